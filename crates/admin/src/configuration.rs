@@ -20,9 +20,10 @@ impl Operator {
     /// Learns what `hosts` know of the configuration. Returns whether the operator's has changed. Edits to the
     /// operator's own file are set aside, since they are not in force.
     pub fn catch_up_with(&mut self, hosts: &[ProcessId]) -> bool {
-        let stamps = self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp));
+        let stamps: Vec<_> =
+            self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp)).collect();
         let mut seen = BTreeSet::from([self.cluster.configuration.stamp]);
-        for (&host, stamp) in hosts.iter().zip(stamps) {
+        for (&host, stamp) in hosts.iter().zip(stamps.clone()) {
             if let Some(stamp) = stamp.filter(|stamp| stamp.is_versioned() && !seen.contains(stamp))
                 && let Ok((offer, _)) = self.configuration_of(host)
             {
@@ -35,7 +36,14 @@ impl Operator {
         let newest = self.cluster.newest();
         let signed = newest.configuration.as_signed().filter(|_| newest.configuration.stamp.is_unsigned);
         self.use_cluster(signed.and_then(|signed| Cluster::build(signed).ok()).unwrap_or(newest));
-        self.cluster.configuration.stamp != before
+        let own = self.cluster.configuration.stamp;
+        self.is_ahead = stamps.iter().any(Option::is_some) && !stamps.contains(&Some(own));
+        own != before
+    }
+
+    /// Whether [`catch_up_with`](Self::catch_up_with) found that the operator has a version which hosts lack.
+    pub fn is_ahead(&self) -> bool {
+        self.is_ahead
     }
 
     /// The newest configuration that any of `hosts` is using. The operator's own is later, if it was signed while no host

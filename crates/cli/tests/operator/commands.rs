@@ -1,7 +1,9 @@
 //! A command acts on the session that was named and on the hosts' configuration, and says what is true.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
+use statite_admin::{Call, Operator};
 use statite_client::{CellId, Credential};
 use statite_cluster::{ClusterFile, Signed, read_secret};
 use statite_net::HostId;
@@ -90,7 +92,7 @@ fn a_file_whose_version_is_ahead_is_compared_with_what_the_hosts_have() {
     let client = fleet.client(&fleet.create_probe("job", &service), 0);
     fleet.edit_cluster("ahead.toml", |file| (file.version, file.sky.sites) = (2, vec!["annex".into()]));
     // The same change, signed while no host answered.
-    let file = ClusterFile::load(&fleet.path("ahead.toml")).unwrap();
+    let mut file = ClusterFile::load(&fleet.path("ahead.toml")).unwrap();
     let key = read_secret(&fleet.path("cluster.key")).unwrap();
     Signed::new(&file, &key).save(&fleet.path("signed.toml"), &file).unwrap();
 
@@ -105,5 +107,23 @@ fn a_file_whose_version_is_ahead_is_compared_with_what_the_hosts_have() {
     fleet.json("cluster revoke client job 9 --cluster ahead.toml");
     assert_eq!(fleet.json("cluster show")["sites"][0], "farm");
     assert_eq!(fs::read(fleet.path("ahead.toml")).unwrap(), edited);
+    // Nor is it a reason to put a version in force that has never been checked.
+    file.version = 3;
+    Signed::new(&file, &key).save(&fleet.path("signed.toml"), &file).unwrap();
+    fleet.json("cluster revoke client job 8 --cluster signed.toml");
+    let shown = fleet.json("cluster show");
+    assert_eq!(shown["sites"][0], "farm");
+    assert_eq!(shown["revoked"]["clients"].as_array().unwrap().len(), 2, "{shown}");
     assert_eq!(client.ask(".").count, 1);
+}
+
+#[test]
+fn a_wait_is_not_prolonged_by_a_host_that_does_not_answer() {
+    let mut fleet = Fleet::start();
+    fleet.kill(0);
+    // Each of these calls takes over half a second to fail.
+    let look = |operator: &mut Operator| (0..100).find(|_| operator.call(HostId(0), &Call::HostInfo).is_ok());
+    let began = Instant::now();
+    assert_eq!(fleet.operator().within(Duration::ZERO, look), None);
+    assert!(began.elapsed() < Duration::from_secs(30));
 }

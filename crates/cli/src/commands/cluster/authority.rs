@@ -32,7 +32,7 @@ pub enum Step {
 }
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, step: Step) -> Result<ExitCode> {
-    let mut change = Change::begin(out, key)?;
+    let mut change = Change::begin_with_layout_kept(out, key)?;
     let outcome = match step {
         Step::Add { new_key } => add(&mut change, &new_key)?,
         Step::Retire { force } => retire(&mut change, force)?,

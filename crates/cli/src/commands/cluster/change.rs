@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Operator, OperatorError};
+use statite_admin::{Operator, OperatorError, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
 use statite_net::{ClusterKey, Plane, ProcessId};
 
@@ -46,6 +46,24 @@ impl<'a> Change<'a> {
         let (own, current) = (local.configuration.stamp, operator.cluster().configuration.stamp);
         let updates_cluster_file = !own.is_unsigned || !own.is_versioned() || own == current;
         Ok(Self { operator, key, out, updates_cluster_file })
+    }
+
+    /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
+    /// file, and this change would put it in force unchecked. If that would strand a session, the hosts' sky and addresses
+    /// are signed over it first.
+    pub fn begin_with_layout_kept(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
+        let mut change = Self::begin(out, key)?;
+        let operator = &mut change.operator;
+        if operator.is_ahead() && !operator.cluster().configuration.stamp.is_unsigned {
+            let survey = operator.survey().into_diagnostic()?;
+            let theirs = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
+            if !stranded(&survey, &theirs, operator.cluster(), theirs.sky_time(Instant::now())).is_empty() {
+                out.say("The cluster file has a version that no host has, and that would strand sessions. The hosts' sky and addresses are kept");
+                let (sky, book) = (theirs.file.sky.clone(), theirs.file.book.clone());
+                change.commit(ClusterFile { sky, book, ..change.current() })?;
+            }
+        }
+        Ok(change)
     }
 
     pub fn current(&self) -> ClusterFile {

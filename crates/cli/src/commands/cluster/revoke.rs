@@ -40,7 +40,7 @@ pub enum Target {
 }
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<ExitCode> {
-    let mut change = Change::begin(out, key)?;
+    let mut change = Change::begin_with_layout_kept(out, key)?;
     let (mut revoked, mut barred) = (Revoked::default(), None);
     match target {
         Target::Client { session, number } => {
