@@ -1,10 +1,9 @@
 """`cluster apply` must refuse to remove a site that is in use, even if the operator has also raised the file's version."""
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, need, say, sky_of
+from harness import Cluster, apps, case, changes, demand, need, say, sky_of
 
 
 @case("O10")
-@expected_to_fail("removed a site that is in use")
 def with_a_raised_version():
     cluster = Cluster(sky=sky_of([(-10, 100_000)] * 3, sites=["north", "south"]))
     _, client = cluster.serve("turbine", apps.probe(), "--site", "south")

@@ -5,7 +5,7 @@ A change is made while no host answers, so it is signed into the file and reache
 
 import time
 
-from harness import Witness, case, demand, expected_to_fail, mixed_cluster, say
+from harness import Witness, case, demand, mixed_cluster, say
 
 
 def check(hosts_answer):
@@ -28,7 +28,6 @@ def check(hosts_answer):
 
 
 @case("O10", seconds=20)
-@expected_to_fail("removed the site of a running session")
 def after_an_undelivered_change():
     check(hosts_answer=False)
 

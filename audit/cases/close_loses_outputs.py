@@ -3,14 +3,13 @@
 The headset is on a link of 1 Mbit/s, and is downloading 3 MB.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 from harness.headset import Headset, Radio
 
 OUTPUTS = 301
 
 
 @case("O11", seconds=30)
-@expected_to_fail("was told closed with")
 def behind_a_slow_link():
     cluster = Cluster()
     session, radio = cluster.create("turbine", apps.probe()), Radio(cluster)

@@ -5,7 +5,7 @@ Sessions are named after turbines: 1, 2, 3 and so on.
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, wait_for
+from harness import Cluster, apps, case, demand, need, say, wait_for
 
 
 def find_a_clash(ids):
@@ -18,7 +18,6 @@ def find_a_clash(ids):
 
 
 @case("O1", seconds=30)
-@expected_to_fail("has been deleted")
 def repeated_close():
     cluster, app, ids = Cluster(), apps.probe(), {}
     while len(ids) < 9 or not find_a_clash(ids):

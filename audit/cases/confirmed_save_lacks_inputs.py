@@ -8,11 +8,10 @@ import json
 import threading
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, wait_for
+from harness import Cluster, apps, case, demand, machine, wait_for
 
 
 @case("O4")
-@expected_to_fail("the save is marked as confirmed")
 def from_a_deposed_source():
     cluster = Cluster(partable=True)
     _, client = cluster.serve("turbine", apps.probe())

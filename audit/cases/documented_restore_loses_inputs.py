@@ -6,11 +6,10 @@ A client sends 1,000 inputs a second meanwhile, and each command takes a second 
 import re
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, say, wait_for
+from harness import Cluster, apps, case, demand, machine, need, say, wait_for
 
 
 @case("O2")
-@expected_to_fail("and the restored session has")
 def under_load():
     page = (machine.PROJECT / "docs/operating.md").read_text()
     commands = need(re.search(r"### Restoring\n\n((?:    statite .*\n)+)", page), "the page has no such commands")[1]

@@ -5,11 +5,10 @@ All three hosts of a session lose power. Two come back, and the session waits fo
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 @case("O8")
-@expected_to_fail("while the session needed its log")
 def after_a_power_cut():
     cluster = Cluster()
     session, client = cluster.serve("turbine", apps.probe())

@@ -2,11 +2,10 @@
 
 import time
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, changes, demand, wait_for
 
 
 @case("O9")
-@expected_to_fail("is still the source")
 def with_an_older_file():
     cluster = Cluster(4)
     older = changes.other_operator(cluster, "older")

@@ -5,11 +5,10 @@ Another operator has inserted a site, so the sites' numbers differ between the t
 
 import json
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, sky_of
+from harness import Cluster, apps, case, changes, demand, sky_of
 
 
 @case("O9")
-@expected_to_fail("the hosts run it over `north`")
 def with_an_older_file():
     cluster = Cluster(sky=sky_of([(-10, 100_000)] * 3, sites=["north", "south"]))
     _, client = cluster.serve("turbine", apps.probe(), "--site", "south")

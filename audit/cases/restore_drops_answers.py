@@ -5,11 +5,10 @@ The session is closed first, and saved in the 10 s for which it stays, since tha
 
 import time
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait_for
+from harness import Cluster, Service, apps, case, demand, need, say, wait_for
 
 
 @case("O7")
-@expected_to_fail("was given the answers to [4]")
 def that_came_during_a_close():
     cluster = Cluster()
     service, saved = Service(cluster), cluster.directory / "saved"

@@ -5,11 +5,10 @@ The copy sends an effect that the original owed. It is then closed, and the orig
 
 import time
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, Service, apps, case, demand, say, wait, wait_for
 
 
 @case("O6", seconds=30)
-@expected_to_fail("calls as stale")
 def original_is_resumed():
     cluster = Cluster()
     service, saved = Service(cluster), cluster.directory / "saved"

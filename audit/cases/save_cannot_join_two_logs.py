@@ -6,11 +6,10 @@ The longest log is then the newcomer's, and begins after the other's base.
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, still_sky, wait_for
+from harness import Cluster, apps, case, demand, need, still_sky, wait_for
 
 
 @case("O5", seconds=20)
-@expected_to_fail("`session save` failed")
 def while_a_base_is_on_its_way():
     cluster = Cluster(sky=still_sky(3, more="link_mbit = 20"))
     session, client = cluster.serve("notes", apps.notes(64))

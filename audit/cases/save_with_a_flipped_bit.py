@@ -2,13 +2,12 @@
 
 import json
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine, need, say
+from harness import Cluster, apps, case, demand, disks, machine, need, say
 
 NOTE = "blade 2: crack 10 mm"
 
 
 @case("O3")
-@expected_to_fail("crack 00 mm")
 def in_an_input():
     cluster = Cluster()
     _, client = cluster.serve("original", apps.notes())

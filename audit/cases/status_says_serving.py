@@ -3,11 +3,10 @@
 import resource
 import time
 
-from harness import Witness, case, demand, expected_to_fail, mixed_cluster, need
+from harness import Witness, case, demand, mixed_cluster, need
 
 
 @case("O12", seconds=25)
-@expected_to_fail("`statite status` succeeds")
 def with_no_follower_that_can_write():
     cluster = mixed_cluster()
     load = Witness(cluster)
