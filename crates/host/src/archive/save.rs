@@ -32,6 +32,12 @@ impl Archive {
         saved
     }
 
+    /// The save that is here, if it is sound, durable and the last of this session.
+    pub fn last_save_of(&self, session: SessionId) -> Option<Saved> {
+        let saved = self.verify().ok().filter(|saved| saved.is_last && saved.spec.id() == session)?;
+        self.sync(SUMMARY).and_then(|()| self.sync(".")).ok().map(|()| saved)
+    }
+
     /// Fails as [`save`](Self::save) would if the directory cannot be used.
     pub fn check_directory(&self) -> Result<(), ArchiveError> {
         let _lock = self.prepare_directory()?;

@@ -1,4 +1,5 @@
-//! Whether a source can still commit. Followers whose disks fail go on answering it, so its lease does not tell.
+//! Whether a source can still commit, as far as it may emit. Followers whose disks fail, or that lack a base, go on
+//! answering it, so its lease does not tell.
 
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ impl CommitWatch {
     }
 
     pub fn observe(&mut self, now: Time, consensus: &Consensus) {
-        let before = std::mem::replace(&mut self.committed, consensus.committed());
+        let before = std::mem::replace(&mut self.committed, consensus.rebuildable());
         if consensus.has_lease(now) && (self.committed > before || self.committed >= consensus.end().index) {
             self.well_at = now;
         }

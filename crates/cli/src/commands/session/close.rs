@@ -54,7 +54,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         // A closed session is soon deleted, and its tombstones know it only by its id.
         Err(error) => {
             let id = args.session.parse().ok().filter(|&id| is_deleted(operator, id)).ok_or(error)?;
-            let is_saved = archive.is_none_or(|archive| last_save(&archive, id).is_some());
+            let is_saved = archive.is_none_or(|archive| archive.last_save_of(id).is_some());
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
             let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });
             out.print(json, &format!("{id} is closed"));
@@ -102,7 +102,7 @@ fn stop_and_save(
     archive: &Archive,
     wait: Duration,
 ) -> Result<Option<Saved>> {
-    if let Some(saved) = last_save(archive, session.id()) {
+    if let Some(saved) = archive.last_save_of(session.id()) {
         return Ok(Some(saved));
     }
     archive.check_directory().into_diagnostic()?;
@@ -118,10 +118,6 @@ fn stop_and_save(
         "no source confirmed the save, so the session is kept; try again with another directory"
     );
     Ok(Some(saved))
-}
-
-fn last_save(archive: &Archive, session: SessionId) -> Option<Saved> {
-    archive.verify().ok().filter(|saved| saved.is_last && saved.spec.id() == session)
 }
 
 fn why_open(name: &str, session: &SessionSurvey) -> String {

@@ -13,7 +13,7 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
         Some(State::Overloaded) => format!("processor time on a host in range of {}", session.status().site),
         Some(State::Stalled) => {
-            "a majority of its crew to answer its source, and to write to their disks".into()
+            "a majority of its crew to answer its source, and to have its state on their disks".into()
         }
         Some(State::Unsaved) => {
             "an operator, because it has taken inputs or made effects that no save holds".into()
