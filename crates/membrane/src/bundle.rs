@@ -3,9 +3,11 @@
 //! The grants are under the hash along with the code, so they change only together, in an upgrade, and
 //! no two hosts can disagree about what it may do.
 
+mod project;
+
 use std::{
     collections::BTreeMap,
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -13,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::project::Directory;
 use crate::{AsyncifyError, Manifest, ManifestError, Reason, command::asyncify};
 
 /// The last byte is the version of the format.
@@ -45,9 +48,13 @@ struct Encoded<'a> {
 pub enum BundleError {
     #[error("cannot read {path}: {cause}")]
     Read { path: PathBuf, cause: io::Error },
+    #[error("{path} leads out of {directory}; if the app should have it, copy it there")]
+    Outside { path: PathBuf, directory: PathBuf },
+    #[error("{0} is neither an ordinary file nor a link to one; remove it, or put a copy in its place")]
+    NotAFile(PathBuf),
     #[error("the manifest is wrong: {0}")]
     Manifest(#[from] ManifestError),
-    #[error("the bundle takes {0} bytes, over the limit of {limit}; trim its assets", limit = Bundle::MAX_BYTES)]
+    #[error("the bundle takes at least {0} bytes, over the limit of {limit}; trim its assets", limit = Bundle::MAX_BYTES)]
     TooLarge(usize),
     #[error("the path {0:?} is not UTF-8; rename it")]
     Path(PathBuf),
@@ -74,12 +81,12 @@ impl Bundle {
     /// Bundles a project, given its directory or its manifest. The module must have been built.
     pub fn read_project(path: &Path) -> Result<Self, BundleError> {
         let (directory, manifest) = Self::read_manifest(path)?;
-        let module_path = directory.join(&manifest.module);
-        let module = fs::read(&module_path).map_err(reading(&module_path))?;
-        let mut assets = Assets::new();
-        if let Some(root) = &manifest.capabilities.assets {
-            read_assets(&directory.join(root), "", &mut assets)?;
-        }
+        let mut project = Directory::open(&directory)?;
+        let module = project.read(&directory.join(&manifest.module))?;
+        let assets = match &manifest.capabilities.assets {
+            Some(assets) => project.read_assets(&directory.join(assets))?,
+            None => Assets::new(),
+        };
         Self::new(&manifest, &module, &assets)?.resumable()
     }
 
@@ -96,9 +103,11 @@ impl Bundle {
     /// Reads a project's manifest, and returns it with the directory that its paths are relative to.
     pub fn read_manifest(path: &Path) -> Result<(PathBuf, Manifest), BundleError> {
         let file = if path.is_dir() { path.join(Manifest::FILE_NAME) } else { path.to_owned() };
-        let manifest = Manifest::parse(&fs::read_to_string(&file).map_err(reading(&file))?)?;
-        let directory = file.parent().filter(|parent| !parent.as_os_str().is_empty());
-        Ok((directory.unwrap_or(Path::new(".")).to_owned(), manifest))
+        let directory =
+            file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let bytes = Directory::open(directory)?.read(&file)?;
+        let text = io::read_to_string(&bytes[..]).map_err(reading(&file))?;
+        Ok((directory.to_owned(), Manifest::parse(&text)?))
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, BundleError> {
@@ -152,22 +161,10 @@ fn reading(path: &Path) -> impl Fn(io::Error) -> BundleError {
     move |cause| BundleError::Read { path: path.to_owned(), cause }
 }
 
-fn read_assets(directory: &Path, prefix: &str, assets: &mut Assets) -> Result<(), BundleError> {
-    for entry in fs::read_dir(directory).map_err(reading(directory))? {
-        let entry = entry.map_err(reading(directory))?;
-        let path = entry.path();
-        let name = entry.file_name().into_string().map_err(|_| BundleError::Path(path.clone()))?;
-        if entry.file_type().map_err(reading(&path))?.is_dir() {
-            read_assets(&path, &format!("{prefix}{name}/"), assets)?;
-        } else {
-            assets.insert(format!("{prefix}{name}"), fs::read(&path).map_err(reading(&path))?.into());
-        }
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use proptest::prelude::*;
 
     use super::*;
