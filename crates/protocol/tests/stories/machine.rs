@@ -184,3 +184,22 @@ fn only_the_latest_attempts_are_remembered() {
     (1..=65).for_each(|client| assert!(!log.is_blamed_on(0, input(client, ""))));
     assert!(log.is_blamed_on(1, input(2, "")) && !log.is_blamed_on(1, input(1, "")));
 }
+
+/// A tick that has fallen behind uses up a batch's time, or its bytes, long before its share of turns.
+#[test]
+fn a_timer_that_fills_every_batch_takes_turns_with_the_inputs() {
+    for (most_bytes, has_time) in [(usize::MAX, false), (10, true)] {
+        let mut machine =
+            Machine::new(Fixed { is_restless: true, ..Fixed::default() }, BaseMetadata::default());
+        let (mut waiting, mut order) = (vec![input(1, ""); 3], String::new());
+        for _ in 0..8 {
+            let ran = machine.run_while(Batch { most_bytes, ..batch(&machine, waiting) }, || has_time);
+            let turns = wire::decode::<Recording>(&ran.data).unwrap().turns;
+            order.extend(turns.iter().map(|(event, _)| if *event == input(1, "") { 'i' } else { 't' }));
+            waiting = ran.left_over;
+            // A batch that runs no turn takes nobody's.
+            machine.run(Batch { most_bytes: 0, ..batch(&machine, Vec::new()) });
+        }
+        assert_eq!(order, "titititt");
+    }
+}
