@@ -16,6 +16,8 @@
   const unhandled = new Map();
   let lastTimer = 0;
   let app;
+  // The exports of main.js, once it has loaded.
+  let loaded;
   // An upgrade is over when its turn is, so it must not be left waiting for a timer or an answer.
   let isUpgrading = false;
 
@@ -96,9 +98,21 @@
     return main[name];
   }
 
+  // A top-level `await` makes loading last for several turns. An input is acknowledged with its own turn, and cannot be
+  // reported as failed after that, so inputs must wait in the host and not here.
   function load() {
-    app = import("main.js").then((main) => required(main, "input") && main);
+    host.hold_inputs(1);
+    app = import("main.js").then((main) => {
+      required(main, "input");
+      host.hold_inputs(0);
+      return (loaded = main);
+    });
     return app;
+  }
+
+  async function input(client, payload) {
+    if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
+    return loaded.input(client, payload);
   }
 
   async function upgrade(step) {
@@ -113,7 +127,7 @@
     import: (data) => upgrade(async () => required(await load(), "importData")(data)),
     export: () => upgrade(async () => host.export_data(bytes(await required(await app, "exportData")()))),
     joined: (client) => app.then((main) => main.joined?.(client)),
-    input: (client, payload) => app.then((main) => main.input(client, payload)),
+    input,
     // Nothing waits for a timer or an answer that an earlier version asked for.
     timer: (id) => Promise.resolve().then(take(timers, id)),
     answer: (effect, status, body) => take(effects, effect)?.({ status, body }),

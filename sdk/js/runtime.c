@@ -116,6 +116,8 @@ HOST_CALL(export_data) {
     return JS_NewInt32(js, statite_export_data(data.at, data.len));
 }
 
+HOST_CALL(hold_inputs) { return statite_hold_inputs(number(argv[0])), JS_UNDEFINED; }
+
 HOST_CALL(clock) { return JS_NewFloat64(js, statite_clock()); }
 
 /* Date reaches this clock through WASI, and would not notice a refusal. Importing it has
@@ -159,7 +161,7 @@ HOST_CALL(effect) {
 
 static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
-    ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data),
+    ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif

@@ -57,6 +57,7 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("asset_read", &[I32, I32, I32, I32, I32], &[I32], Some(Assets)),
     function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
     function("export_data", &[I32, I32], &[I32], None),
+    function("hold_inputs", &[I32], &[], None),
 ];
 
 /// Why a host call declined. Each depends only on the app's state, so every copy is told the same.

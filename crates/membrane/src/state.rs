@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ImageError, Program, abi::Declined, clock::PULSE, command::Process, limits};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The capability table's changing part. Its grants are in the bundle, and its bindings stay on the host.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub(crate) struct State {
     pub timers: Timers,
     pub effects_emitted: u64,
     pub effects_answered: u64,
+    /// The app has asked for inputs to wait until a timer or an answer has made it ready.
+    pub holds_inputs: bool,
     /// Assets open through WASI, by descriptor.
     pub files: BTreeMap<u32, OpenFile>,
     /// The state of a WASI command, if the app is one. It follows the rest of the header.

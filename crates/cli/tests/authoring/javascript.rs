@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, process::Command, time::Duration};
 
-use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, Wasm};
+use statite_membrane::{Assets, Bindings, Bundle, Engine, LogLevel, Program, Wasm};
 use statite_protocol::{App, BundleHash, ClientId, Emission, Event, Seq};
 
 /// Each input is the body of an async function, whose result is the reply.
@@ -106,6 +106,9 @@ fn wasm_toolchain_javascript_moves_between_engines_after_every_turn() {
     awaiting_spans_turns(&mut app);
     exceptions_fail_only_their_turn(&mut app);
     data_passes_to_the_next_version(&mut app);
+    inputs_wait_for_a_top_level_await(&app.bundle);
+    inputs_fail_if_loading_does(&app.bundle);
+    no_input_vanishes_at_the_memory_limit(&app.bundle);
 }
 
 fn globals_work(app: &mut Moving) {
@@ -165,4 +168,58 @@ fn data_passes_to_the_next_version(app: &mut Moving) {
     app.run("delete globalThis.stall").unwrap();
     app.turn(upgrade).unwrap();
     assert_eq!(app.run("return kept").unwrap(), "imported,args,2");
+}
+
+/// The same build of QuickJS, with another `main.js`.
+fn with_main(built: &Bundle, memory_mib: u32, main: &'static str) -> Bundle {
+    let mut manifest = built.manifest().clone();
+    manifest.limits.memory_mib = memory_mib;
+    Bundle::new(&manifest, built.module(), &Assets::from([("main.js".into(), main.into())])).unwrap()
+}
+
+fn answer() -> Event {
+    Event::Answer { effect: Seq(1), status: 200, body: "not JSON".into() }
+}
+
+fn inputs_wait_for_a_top_level_await(built: &Bundle) {
+    let main = "await new Promise((wake) => setTimeout(wake, 10));
+        await statite.effect('/settings');
+        export const input = (client, payload) => statite.send(client, `${JSON.parse(statite.text(payload))}`);";
+    let mut app = Moving::start(with_main(built, 16, main));
+    assert!(app.unmoved.holds_inputs(), "an input would be acknowledged before main.js has loaded");
+    app.fire(1);
+    assert!(app.unmoved.holds_inputs());
+    app.turn(answer()).unwrap();
+    assert!(!app.unmoved.holds_inputs());
+    assert!(app.run("not JSON").unwrap_err().contains("SyntaxError"));
+    assert_eq!(app.run("7").unwrap(), "7");
+}
+
+fn inputs_fail_if_loading_does(built: &Bundle) {
+    let main = "setInterval(() => {}, 1000);
+        JSON.parse(statite.text((await statite.effect('/settings')).body));
+        export function input() {}";
+    let mut throws = Moving::start(with_main(built, 16, main));
+    assert!(throws.turn(answer()).unwrap_err().contains("SyntaxError"));
+    throws.unmoved.discard(&answer());
+    let stalls =
+        Moving::start(with_main(built, 16, "await new Promise(() => {}); export function input() {}"));
+    for mut app in [throws, stalls] {
+        assert!(!app.unmoved.holds_inputs());
+        assert!(app.run("7").unwrap_err().contains("has not finished loading"));
+    }
+}
+
+/// QuickJS drops a promise's job if it cannot allocate it. Here the reply needs a thousand jobs, when memory is full.
+fn no_input_vanishes_at_the_memory_limit(built: &Bundle) {
+    let main = "export function input(client) {
+            let wake, junk;
+            const woken = new Promise((resolve) => (wake = resolve));
+            Promise.all(Array.from({ length: 1000 }, () => woken)).then(() => statite.send(client, 'done'));
+            try { for (;;) junk = { junk } } catch {}
+            wake();
+            junk = null;
+        }";
+    let outcome = Moving::start(with_main(built, 4, main)).run("");
+    assert!(outcome.as_ref().is_err_and(|why| why.contains("out of memory")), "{outcome:?}");
 }

@@ -30,7 +30,8 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "log", log)?
         .func_wrap(MODULE, "asset_read", asset_read)?
         .func_wrap(MODULE, "effect", effect)?
-        .func_wrap(MODULE, "export_data", export_data)?;
+        .func_wrap(MODULE, "export_data", export_data)?
+        .func_wrap(MODULE, "hold_inputs", hold_inputs)?;
     Ok(())
 }
 
@@ -109,4 +110,8 @@ fn effect(mut caller: Caller, path: u32, path_len: u32, body: u32, body_len: u32
 fn export_data(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
     let (guest, membrane) = reading(&mut caller);
     Ok(status(membrane.export(guest.read(at, len)?)))
+}
+
+fn hold_inputs(mut caller: Caller, holds: u32) {
+    caller.data_mut().state.holds_inputs = holds != 0;
 }

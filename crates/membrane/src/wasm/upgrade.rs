@@ -82,6 +82,7 @@ impl Wasm {
 
         let mut state = self.membrane().state.clone();
         state.files.clear();
+        state.holds_inputs = false;
         if !new.membrane().grants(Capability::Timers) {
             state.timers = Default::default();
         }

@@ -101,3 +101,18 @@ fn a_long_queue_alone_does_not_make_a_source_too_slow() {
     stage.run(1500);
     assert!(!stage.noticed(0, |notice| matches!(notice, Notice::PassedOver { .. })));
 }
+
+/// An input that was acknowledged before the app could handle it could never be reported as failed.
+#[test]
+fn inputs_wait_unacknowledged_while_the_app_holds_them() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.sink_away = true;
+    stage.send(pid, "load");
+    stage.send_many(pid, "input", 3);
+    stage.run(1000);
+    assert_eq!(stage.processes[pid].acknowledged, 1);
+    stage.sink_away = false;
+    stage.settle(pid);
+    stage.expect_exact_service(pid);
+}

@@ -24,6 +24,8 @@ pub struct Defect {
 pub struct Tally {
     digest: Digest,
     has_timer: bool,
+    /// It takes no input until its effect has been answered.
+    is_loading: bool,
     /// Every event that was used up, and whether its turn finished.
     pub history: Vec<(Event, bool)>,
     /// Set by the host before it runs a batch.
@@ -62,6 +64,10 @@ impl App for Tally {
             Some(b"effect") => {
                 emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
             }
+            Some(b"load") => {
+                self.is_loading = true;
+                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
+            }
             Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
             Some(b"flood") => emitted.extend(mib(Some(*client))),
             Some(b"shout") => emitted.extend(mib(None)),
@@ -92,6 +98,10 @@ impl App for Tally {
         Policy { client_expiry: EXPIRY, ..Policy::default() }
     }
 
+    fn holds_inputs(&self) -> bool {
+        self.is_loading
+    }
+
     fn next_timer(&self) -> Option<(u64, Duration)> {
         self.has_timer.then_some((1, Duration::ZERO))
     }
@@ -104,6 +114,7 @@ impl App for Tally {
 impl Tally {
     fn use_up(&mut self, event: &Event, finished: bool) {
         self.has_timer &= !matches!(event, Event::Timer { .. });
+        self.is_loading &= !matches!(event, Event::Answer { .. });
         self.history.push((event.clone(), finished));
     }
 }
