@@ -1,4 +1,5 @@
 /* QuickJS as a Statite app. This file only passes values between the two; prelude.js is the interface. */
+#include <malloc.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -206,8 +207,23 @@ static JSValue payload(size_t len) {
     return array;
 }
 
+/* QuickJS ignores some failures to allocate. It drops a promise's job, for one, and the turn would end well with its
+ * input not handled. So it never sees a failure. */
+static void *granted(void *bytes, size_t size) {
+    static const char message[] = "JavaScript is out of memory";
+    if (!bytes && size) statite_abort(message, sizeof message - 1);
+    return bytes;
+}
+
+static void *heap_calloc(void *unused, size_t count, size_t size) { return granted(calloc(count, size), count && size); }
+static void *heap_malloc(void *unused, size_t size) { return granted(malloc(size), size); }
+static void *heap_realloc(void *unused, void *bytes, size_t size) { return granted(realloc(bytes, size), size); }
+static void heap_free(void *unused, void *bytes) { free(bytes); }
+static size_t heap_size_of(const void *bytes) { return malloc_usable_size((void *)bytes); }
+
 static void create_engine(void) {
-    JSRuntime *runtime = JS_NewRuntime();
+    static const JSMallocFunctions heap = {heap_calloc, heap_malloc, heap_free, heap_realloc, heap_size_of};
+    JSRuntime *runtime = JS_NewRuntime2(&heap, NULL);
     if (!runtime || !(js = JS_NewContext(runtime))) abort();
     JS_SetMaxStackSize(runtime, STACK_BYTES);
     JS_SetModuleLoaderFunc(runtime, NULL, load_module, NULL);
