@@ -19,8 +19,18 @@ pub(crate) fn read(bundles: &Bundles, hash: &BundleHash) -> Option<Bundle> {
     Bundle::decode(read.ok()??).ok()
 }
 
+/// Finds the bundle and compiles it.
+pub(crate) fn load(
+    dependencies: &Dependencies,
+    hash: BundleHash,
+    peers: impl Iterator<Item = HostId>,
+) -> Result<Arc<Program>, String> {
+    let bundle = find(dependencies, hash, peers)?;
+    dependencies.refusals.load(&bundle, dependencies.engine).map_err(|rejection| rejection.to_string())
+}
+
 /// From this host's disk, or else from the first of `peers` that has it. Either way it is on the disk afterwards.
-pub(crate) fn find(
+fn find(
     dependencies: &Dependencies,
     hash: BundleHash,
     peers: impl Iterator<Item = HostId>,
@@ -61,9 +71,7 @@ impl BundleManager {
     pub fn prepare(&mut self, session: SessionId, bundle: BundleHash, peers: Vec<HostId>) {
         let dependencies = self.dependencies.clone();
         self.worker.run(move || {
-            let compile =
-                |found| Program::load(&found, dependencies.engine).map_err(|error| error.to_string());
-            let outcome = find(&dependencies, bundle, peers.into_iter()).and_then(compile).map(drop);
+            let outcome = load(&dependencies, bundle, peers.into_iter()).map(drop);
             dependencies.mailbox.input(Input::BundlePrepared { session, bundle, outcome });
         });
     }

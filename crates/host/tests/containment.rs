@@ -7,9 +7,9 @@ use std::time::Duration;
 use common::{Fleet, eventually, still_sky};
 use statite_admin::NewSession;
 use statite_client::{Grant, Options, Session};
-use statite_membrane::{Assets, Bundle, Manifest};
+use statite_membrane::{Assets, Bundle, Engine, Manifest};
 use statite_protocol::wire::Reason;
-use statite_protocol::{ClientEvent, HostId, Seq, SiteId};
+use statite_protocol::{ClientEvent, HostId, Notice, Seq, SiteId};
 
 const MANIFEST: &str = "name = 'bad'\nmodule = 'bad.wasm'\nlimits = { memory_mib = 2, turn_time = '200ms' }";
 
@@ -63,5 +63,38 @@ fn an_app_that_traps_loops_recurses_or_hoards_stops_only_its_own_session() {
     }
 
     assert_eq!(fleet.settled().status().crew.hosts(), [0, 1, 2].map(HostId));
+    neighbour.finish();
+}
+
+/// The operator's commands refuse such a module. Here it is put on the hosts all the same.
+#[test]
+fn a_module_that_crashes_the_compiler_stops_no_host_and_is_not_compiled_again_after_a_restart() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| config.engine = Engine::Cranelift);
+    let mut neighbour = fleet.open_session();
+    neighbour.served_by(|_| true);
+
+    let globals = "(global funcref (ref.func 0))".repeat(70_000);
+    let module = format!(r#"(module (memory 1) {globals} (func (export "statite_input") (param i32 i32)))"#);
+    let manifest = Manifest::parse(MANIFEST).unwrap();
+    let bundle = Bundle::new(&manifest, &wat::parse_str(module).unwrap(), &Assets::new()).unwrap();
+    // No host can run its start, so the creation need not succeed.
+    let _ = fleet.operator.create(&NewSession::new("poison", SiteId(0), bundle.bytes().clone()));
+    let failures = |fleet: &Fleet| -> Vec<String> {
+        let notices = std::mem::take(&mut *fleet.watcher.notices.lock());
+        let why = |(host, notice)| match notice {
+            Notice::CopyFailed(why) if host == HostId(0) && why.contains("cannot compile") => Some(why),
+            _ => None,
+        };
+        notices.into_iter().filter_map(why).collect()
+    };
+    neighbour.work_until("host 0 has failed to compile it", |_| !failures(&fleet).is_empty());
+
+    fleet.settled();
+    drop(fleet.take(HostId(0)));
+    failures(&fleet);
+    fleet.boot(HostId(0));
+    let again = eventually("host 0 builds a copy again", || failures(&fleet).into_iter().next());
+    assert!(again.contains("has tried it lately"), "{again}");
+    neighbour.served_by(|_| true);
     neighbour.finish();
 }

@@ -26,7 +26,8 @@ impl Trial {
     pub fn new(engine: Engine) -> Result<Self, ImageError> {
         let manifest = Manifest::parse("name = 'trial'\nmodule = 'trial.wasm'").expect("it is a manifest");
         let bundle = Bundle::new(&manifest, &module(), &Assets::new()).expect("it is a bundle");
-        let program = Program::load(&bundle, engine).map_err(|it| ImageError::Instantiate(it.to_string()))?;
+        let program =
+            Program::load_trusted(&bundle, engine).map_err(|it| ImageError::Instantiate(it.to_string()))?;
         let mut trial = Self(Wasm::new(&program, Box::new(SystemBindings::default()))?);
         trial.turn(&Event::Start { args: Bytes::new() });
         Ok(trial)

@@ -8,7 +8,7 @@ use std::{
 
 use miette::{IntoDiagnostic, WrapErr, miette};
 use serde_json::json;
-use statite_membrane::{Assets, Bundle, BundleError, Engine, Manifest, Program, Rejection, Summary};
+use statite_membrane::{Assets, Bundle, BundleError, Engine, Manifest, Rejection, Summary};
 
 use crate::exit;
 
@@ -61,10 +61,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         crate::project::build(&args.path)?;
     }
     let bundle = read(&args.path)?;
-    let verdict = statite_membrane::check(&bundle).and_then(|summary| {
-        Engine::ALL.into_iter().try_for_each(|engine| Program::load(&bundle, engine).map(drop))?;
-        Ok(summary)
-    });
+    let verdict = statite_membrane::admit(&bundle);
     match (&verdict, args.json) {
         (verdict, true) => println!("{:#}", as_json(verdict)),
         (Ok(summary), false) => print_summary(&args.path, &bundle, summary),

@@ -71,7 +71,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Reads a project's bundle and checks that it can be moved. Hosts would reject it otherwise.
 pub fn movable_bundle(project: &Path) -> Result<Bundle> {
-    let bundle = Bundle::read_project(project).into_diagnostic()?;
-    statite_membrane::check(&bundle).into_diagnostic().wrap_err("this app cannot be moved between hosts")?;
+    movable(Bundle::read_project(project).into_diagnostic()?)
+}
+
+pub fn movable(bundle: Bundle) -> Result<Bundle> {
+    statite_membrane::admit(&bundle).into_diagnostic().wrap_err("this app cannot be moved between hosts")?;
     Ok(bundle)
 }

@@ -39,6 +39,7 @@ impl Archive {
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
         let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));
+        statite_membrane::admit(machine.app.program().bundle()).map_err(app_error)?;
         let bundle = machine.app.program().bundle().bytes().clone();
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base =

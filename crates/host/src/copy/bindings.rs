@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
-use statite_membrane::{Bindings, Bundle, LogLevel};
+use statite_membrane::{Bindings, Bundle, LogLevel, Program};
 use statite_protocol::{BundleHash, HostId, SessionId};
 
 use super::work::CopyStatus;
@@ -17,6 +17,16 @@ pub(super) struct HostBindings {
     pub status: Arc<CopyStatus>,
     /// The crew when the copy was built. If none of them has a bundle, the copy is built again.
     pub peers: Vec<HostId>,
+}
+
+impl HostBindings {
+    pub fn program(&self, hash: BundleHash) -> Result<Arc<Program>, String> {
+        bundles::load(
+            &self.dependencies,
+            hash,
+            self.peers.iter().copied().take_while(|_| !self.is_discarded()),
+        )
+    }
 }
 
 impl Bindings for HostBindings {
@@ -33,11 +43,8 @@ impl Bindings for HostBindings {
     }
 
     fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
-        bundles::find(
-            &self.dependencies,
-            hash,
-            self.peers.iter().copied().take_while(|_| !self.is_discarded()),
-        )
+        // Compiling it here leaves the program in the cache, and a failure on this host's record.
+        self.program(hash).map(|program| program.bundle().clone())
     }
 
     fn is_discarded(&self) -> bool {

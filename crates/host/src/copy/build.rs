@@ -54,8 +54,7 @@ impl Instance {
     }
 
     fn program(&self, bundle: BundleHash) -> Result<Arc<Program>, String> {
-        Program::load(&self.bindings().bundle(bundle)?, self.dependencies.engine)
-            .map_err(|error| error.to_string())
+        self.bindings().program(bundle)
     }
 
     /// `loaded` is reused if it is the version that the base needs. Otherwise the bundle is read.
@@ -72,7 +71,7 @@ impl Instance {
         loaded.map_err(|error| format!("cannot load the base at {position}: {error}"))
     }
 
-    fn bindings(&self) -> Box<dyn Bindings> {
+    fn bindings(&self) -> Box<HostBindings> {
         Box::new(HostBindings {
             dependencies: self.dependencies.clone(),
             session: self.session,

@@ -50,7 +50,7 @@ pub(crate) fn make_resumable(module: &[u8]) -> Result<Vec<u8>, AsyncifyError> {
         .update(ARGUMENTS.join(" ").as_bytes())
         .update(module)
         .finalize();
-    let directory = cache_directory();
+    let directory = cache_directory("commands");
     let cached = directory.join(format!("{key}.wasm"));
     if let Ok(resumable) = fs::read(&cached) {
         return Ok(resumable);
@@ -80,8 +80,8 @@ fn wasm_opt(arguments: impl FnOnce(&mut Command) -> &mut Command) -> Result<Vec<
     }
 }
 
-fn cache_directory() -> PathBuf {
+pub(crate) fn cache_directory(name: &str) -> PathBuf {
     let in_home = || env::home_dir().unwrap_or_default().join(".cache");
     let root = env::var_os("XDG_CACHE_HOME").map_or_else(in_home, PathBuf::from);
-    root.join("statite/commands")
+    root.join("statite").join(name)
 }

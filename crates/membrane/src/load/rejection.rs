@@ -54,6 +54,13 @@ pub enum Reason {
     OwnAsyncify,
     #[error("{engine} cannot compile it: {cause}")]
     Engine { engine: Engine, cause: String },
+    #[error("it cannot be validated: {0}")]
+    Uninspectable(String),
+    /// The fault may be this machine's.
+    #[error("the compiler did not finish, so try again: {0}")]
+    Interrupted(String),
+    #[error("this host has tried it lately, and {0}")]
+    FailedLately(String),
 }
 
 impl From<wasmparser::BinaryReaderError> for Reason {

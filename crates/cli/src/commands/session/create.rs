@@ -12,7 +12,7 @@ use statite_client::{CellId, ProcessId};
 use statite_protocol::{MemberId, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
-use crate::commands::deploy::movable_bundle;
+use crate::commands::deploy::{movable, movable_bundle};
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
 
@@ -91,7 +91,10 @@ pub fn ensure_name_is_free(sessions: &[SessionSurvey], name: &str) -> Result<()>
 /// `app` is a project's directory, or the hash of a bundle that some host has.
 pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bytes> {
     match blake3::Hash::from_hex(app) {
-        Ok(hash) => deployed(operator, survey.answering().map(|(process, _)| process), hash),
+        Ok(hash) => {
+            let bytes = deployed(operator, survey.answering().map(|(process, _)| process), hash)?;
+            Ok(movable(statite_membrane::Bundle::decode(bytes).into_diagnostic()?)?.bytes().clone())
+        }
         Err(_) => Ok(movable_bundle(Path::new(app))?.bytes().clone()),
     }
 }
