@@ -31,4 +31,5 @@ legal turn could be committed and then fail on every interpreter. A larger facto
 
 A committed turn is known to end. It can loop only on a copy that has already diverged, so the limit went, and a tick now
 asks whether the copy has been discarded. The price is that such a copy uses a core until then, and is not reported as diverged.
+That, and instructions that escaped the limit, have [since been fixed](bugs/h4-turn-escapes-its-limit.md).
 A turn that *failed* is not known to end, so running one again (`Wasm::replay_failed`) keeps the manifest's limit.

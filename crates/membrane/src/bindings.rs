@@ -35,6 +35,11 @@ pub trait Bindings: Send + 'static {
         Err("no other version of the app is at hand".into())
     }
 
+    /// How many times a turn's time limit its replay may take, before the copy counts as diverged. `None` is no limit.
+    fn replay_time_factor(&self) -> Option<u32> {
+        None
+    }
+
     /// Whether the host has discarded this copy. A long turn asks now and then, in replay too, and fails if so.
     fn is_discarded(&self) -> bool {
         false

@@ -1,6 +1,6 @@
 //! The host's side of an instance: what each capability does, whichever interface the app calls it through.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use statite_protocol::{BundleHash, ClientId, Effect, Emission};
@@ -87,6 +87,14 @@ impl Membrane {
 
     pub fn grants(&self, capability: Capability) -> bool {
         self.bundle.manifest().capabilities.grants(capability)
+    }
+
+    /// The limit for a turn that has `limit` when it is recorded.
+    pub fn time_limit(&self, limit: Duration) -> TimeLimit {
+        match self.tape.is_replaying() {
+            true => TimeLimit::for_replay(limit, self.bindings.replay_time_factor()),
+            false => TimeLimit::of(limit),
+        }
     }
 
     /// Says whether a turn that a tick has found running may go on.

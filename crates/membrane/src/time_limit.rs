@@ -4,13 +4,15 @@
 //! nothing. Reading that clock takes a system call, so it is read only when a tick finds the turn running,
 //! and most turns never read it. What a turn used before its first tick is free.
 //!
-//! Replay of a committed turn has no limit. It is known to end, since it did on the source, and no factor
-//! covers every engine and processor. Only a copy that has diverged can loop, and that ends when its host
-//! discards it.
+//! A committed turn is known to end, since it did on the source, and only a copy that has diverged can loop in it.
+//! No factor covers every engine and processor, so replay has only the limit that its host [chooses](crate::Bindings).
 
 use std::{
     io,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU32, Ordering},
+    },
     thread,
     time::Duration,
 };
@@ -25,13 +27,16 @@ const TICK: Duration = Duration::from_millis(25);
 /// processor time of whichever thread was running.
 const MOST_PER_TICK: Duration = Duration::from_millis(100);
 
+/// One long instruction or host call can last for many ticks, and is charged for all of them.
+static TICKS: AtomicU32 = AtomicU32::new(0);
+
 /// The processor time that the running turn may use. The default is no limit.
 #[derive(Default)]
 pub(crate) struct TimeLimit {
     limit: Option<Duration>,
     used: Duration,
-    /// The thread's processor time at the last tick of this turn.
-    last_tick: Option<Duration>,
+    /// The thread's processor time and the count of ticks, when this turn was last charged.
+    last_tick: Option<(Duration, u32)>,
 }
 
 impl TimeLimit {
@@ -39,10 +44,21 @@ impl TimeLimit {
         Self { limit: Some(limit), ..Self::default() }
     }
 
+    /// For the replay of a turn that had `limit` on the source, where it may have overrun by its first tick.
+    pub fn for_replay(limit: Duration, factor: Option<u32>) -> Self {
+        Self { limit: factor.map(|factor| (limit + MOST_PER_TICK).saturating_mul(factor)), ..Self::default() }
+    }
+
     /// Charges the time since the last tick, given the processor time of the turn's thread.
     pub fn tick(&mut self, thread_time: Duration) -> Result<(), Failure> {
-        let last_tick = self.last_tick.replace(thread_time).unwrap_or(thread_time);
-        self.used += thread_time.saturating_sub(last_tick).min(MOST_PER_TICK);
+        self.charge(thread_time, TICKS.load(Ordering::Relaxed))
+    }
+
+    fn charge(&mut self, thread_time: Duration, ticks: u32) -> Result<(), Failure> {
+        let (time_then, ticks_then) =
+            self.last_tick.replace((thread_time, ticks)).unwrap_or((thread_time, ticks));
+        let most = MOST_PER_TICK * ticks.wrapping_sub(ticks_then).max(1);
+        self.used += thread_time.saturating_sub(time_then).min(most);
         match self.limit {
             Some(limit) if self.used > limit => Err(Failure::TooSlow(limit)),
             _ => Ok(()),
@@ -68,6 +84,7 @@ impl Ticker {
         thread::Builder::new().name("turn-limit".into()).spawn(move || {
             while watched.strong_count() > 0 {
                 thread::sleep(TICK);
+                TICKS.fetch_add(1, Ordering::Relaxed);
                 crate::engine::interrupt_all();
             }
         })?;
@@ -83,13 +100,23 @@ mod tests {
     /// The index of the tick that ends a turn with a limit of one second.
     fn ended_at(thread_ms: impl IntoIterator<Item = u64>) -> Option<usize> {
         let mut limit = TimeLimit::of(Duration::from_secs(1));
-        thread_ms.into_iter().position(|ms| limit.tick(Duration::from_millis(ms)).is_err())
+        thread_ms
+            .into_iter()
+            .zip(0..)
+            .position(|(ms, tick)| limit.charge(Duration::from_millis(ms), tick).is_err())
     }
 
     #[test]
     fn a_turn_ends_once_it_has_used_its_time_however_many_ticks_that_takes() {
         assert_eq!(ended_at((7000..).step_by(25)), Some(41));
         assert_eq!(ended_at(7000..), Some(1001));
+    }
+
+    #[test]
+    fn a_call_that_lasts_for_many_ticks_is_charged_in_full() {
+        let mut limit = TimeLimit::of(Duration::from_secs(1));
+        limit.charge(Duration::ZERO, 0).unwrap();
+        assert!(limit.charge(Duration::from_secs(2), 80).is_err());
     }
 
     #[test]

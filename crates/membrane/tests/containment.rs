@@ -194,3 +194,45 @@ fn no_app_or_image_starts_with_an_earlier_apps_bytes() {
         assert!(is_blank(&blank) && is_blank(&newcomer.image().unwrap()), "{engine}");
     }
 }
+
+/// Each of these turns would take seconds, and has neither a loop nor a call of its own.
+#[test]
+fn host_calls_and_bulk_instructions_do_not_escape_the_time_limit() {
+    let arguments = "(i32.const 0) (i32.const 0x4000000) (i32.const 0) (i32.const 0) (i32.const 0)";
+    let fields = "(memory 1024) (table funcref (elem $asset_read))";
+    for step in [
+        format!("(drop (call $asset_read {arguments}))"),
+        format!("(drop (call_indirect (param i32 i32 i32 i32 i32) (result i32) {arguments} (i32.const 0)))"),
+        "(memory.fill (i32.const 0) (i32.const 1) (i32.const 0x4000000))".into(),
+        "(memory.copy (i32.const 1) (i32.const 0) (i32.const 0x3ffffff))".into(),
+    ] {
+        let app = app("turn_time = '20ms'", fields, &step.repeat(2000));
+        for engine in Engine::ALL {
+            let outcome = record(&mut started(&app, engine), &input(0));
+            assert!(outcome.is_err_and(|trap| trap.why.contains("ran for over 20ms")), "{engine}: {step}");
+        }
+    }
+}
+
+/// Only a copy that has diverged can loop in a turn that ended on the source.
+#[test]
+fn replay_ends_at_the_limit_that_its_host_chooses() {
+    struct Limiting;
+
+    impl Bindings for Limiting {
+        fn probe(&mut self) -> u64 {
+            0
+        }
+
+        fn log(&mut self, _: LogLevel, _: &str) {}
+
+        fn replay_time_factor(&self) -> Option<u32> {
+            Some(2)
+        }
+    }
+
+    let app = app("turn_time = '10ms'", "(memory 1)", "(loop (br 0))");
+    let mut wasm = Wasm::new(&Program::load(&app, Engine::Winch).unwrap(), Box::new(Limiting)).unwrap();
+    replay(&mut wasm, &start(), &[]).unwrap();
+    assert!(replay(&mut wasm, &input(0), &[]).unwrap_err().why.contains("ran for over 220ms"));
+}

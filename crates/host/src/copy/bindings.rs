@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
-use statite_membrane::{Bindings, Bundle, LogLevel, Program};
+use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program};
 use statite_protocol::{BundleHash, HostId, SessionId};
 
 use super::work::CopyStatus;
 use crate::bundles;
 use crate::dependencies::Dependencies;
+
+/// How much slower than a source this host may be at first. The interpreter alone is about 70 times slower.
+const COMPILER_FACTOR: u32 = 30;
+const INTERPRETER_FACTOR: u32 = 1000;
 
 pub(super) struct HostBindings {
     pub dependencies: Arc<Dependencies>,
@@ -45,6 +49,13 @@ impl Bindings for HostBindings {
     fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
         // Compiling it here leaves the program in the cache, and a failure on this host's record.
         self.program(hash).map(|program| program.bundle().clone())
+    }
+
+    /// This host may only have been slower than it allowed for, so each divergence doubles the allowance.
+    fn replay_time_factor(&self) -> Option<u32> {
+        let factor =
+            if self.dependencies.engine == Engine::Pulley { INTERPRETER_FACTOR } else { COMPILER_FACTOR };
+        factor.checked_mul(2u32.checked_pow(self.dependencies.divergences.load(Ordering::Relaxed))?)
     }
 
     fn is_discarded(&self) -> bool {

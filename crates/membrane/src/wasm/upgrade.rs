@@ -10,7 +10,6 @@ use crate::{
     Capability, ImageError, Program, SystemBindings, abi,
     failure::{Failure, explain},
     membrane::{Membrane, Turn},
-    time_limit::TimeLimit,
 };
 
 impl Wasm {
@@ -102,8 +101,7 @@ impl Wasm {
     fn run_half(&mut self, bundle: BundleHash, turn: Turn) -> Result<Turn, Trap> {
         let start_time = self.program.bundle().manifest().limits.start_time;
         let store = self.store.get_mut();
-        let is_limited = !store.data().tape.is_replaying();
-        let time_limit = if is_limited { TimeLimit::of(start_time) } else { TimeLimit::default() };
+        let time_limit = store.data().time_limit(start_time);
         store.data_mut().turn = Turn { time_limit, refused_growth: None, ..turn };
         store.set_epoch_deadline(1);
         let instance = &self.instances[self.running as usize];
