@@ -9,7 +9,7 @@ use statite_admin::NewSession;
 use statite_client::{Grant, Options, Session};
 use statite_membrane::{Assets, Bundle, Engine, Manifest};
 use statite_protocol::wire::Reason;
-use statite_protocol::{ClientEvent, HostId, Notice, Seq, SiteId};
+use statite_protocol::{ClientEvent, HostId, Notice, Position, Seq, SiteId};
 
 const MANIFEST: &str = "name = 'bad'\nmodule = 'bad.wasm'\nlimits = { memory_mib = 2, turn_time = '200ms' }";
 
@@ -96,5 +96,39 @@ fn a_module_that_crashes_the_compiler_stops_no_host_and_is_not_compiled_again_af
     let again = eventually("host 0 builds a copy again", || failures(&fleet).into_iter().next());
     assert!(again.contains("has tried it lately"), "{again}");
     neighbour.served_by(|_| true);
+    neighbour.finish();
+}
+
+fn version(number: u32) -> Bundle {
+    let manifest = "name = 'slow'\nmodule = 'slow.wasm'\ncapabilities = { clock = true, timers = true }\nlimits.turn_time = '300s'";
+    let module = format!(
+        r#"(module (import "statite_v1" "timer_set" (func $set (param i64 i64) (result i32)))
+            (memory 1) (global i32 (i32.const {number})) (func (export "statite_export"))
+            (func (export "statite_import") (param i32) (drop (call $set (i64.const 1) (i64.const 0))))
+            (func (export "statite_timer") (param i64) (loop (br 0))))"#
+    );
+    Bundle::new(&Manifest::parse(manifest).unwrap(), &wat::parse_str(module).unwrap(), &Assets::new())
+        .unwrap()
+}
+
+/// An upgrade makes every member save a base, and the new version at once begins a turn that outlasts the test.
+#[test]
+fn one_sessions_long_turn_does_not_keep_its_host_from_saving_anothers_base() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| config.engine = Engine::Winch);
+    let mut neighbour = fleet.open_session();
+    let [slow, other] = ["slow", "other"].map(|name| {
+        fleet.operator.create(&NewSession::new(name, SiteId(0), version(1).bytes().clone())).unwrap().id()
+    });
+    let mut quiet = version(2).manifest().clone();
+    quiet.limits.turn_time = Duration::from_millis(10);
+    let quiet = Bundle::new(&quiet, version(2).module(), &Assets::new()).unwrap();
+    for (session, next) in [(slow, version(2)), (other, quiet)] {
+        fleet.operator.upgrade(session, next.bytes(), common::TIMEOUT).unwrap();
+        neighbour.served_by(|_| true);
+    }
+    neighbour.work_until("every host has saved a base of the other session", |_| {
+        let held = fleet.operator.survey().find("other").map(|it| it.holders).unwrap_or_default();
+        held.iter().filter(|(_, it)| it.base.is_some_and(|base| base > Position::GENESIS)).count() == 3
+    });
     neighbour.finish();
 }

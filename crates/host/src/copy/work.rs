@@ -7,12 +7,16 @@ use statite_membrane::{Cut, Image};
 use statite_protocol::{BaseMetadata, CopySpec, Job, Order, Position};
 use statite_transfer::Fetched;
 
+use super::cut::LateCut;
+
 /// A copy does these one at a time and in order. `Job` comes from the driver, and the others from the host itself.
 pub(crate) enum Work {
     Build(CopySpec, InitialState),
     Job(Job),
     BeginCut(Sender<Cut>),
     FinishCut(Cut, Sender<CutProgress>),
+    /// Takes a whole image, for a cut that gave up waiting.
+    LateCut,
     /// Freeing an instance takes milliseconds, so the live thread must not do it.
     Free,
 }
@@ -55,4 +59,5 @@ pub(super) struct CopyStatus {
     pub fetching: AtomicBool,
     pub discarded: AtomicBool,
     pub state_bytes: AtomicU64,
+    pub late_cut: LateCut,
 }
