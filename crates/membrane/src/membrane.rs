@@ -46,7 +46,8 @@ pub(crate) struct Turn {
     pub spent: Spent,
     /// While the app hands its data to a new version: that data so far, and the most that the new one could hold.
     pub exported: Option<(Vec<u8>, usize)>,
-    /// The next two fields are used only by commands.
+    /// The next three fields are used only by commands. This is how much more standard input the turn may read.
+    pub readable: usize,
     pub phase: Phase,
     pub written: Written,
 }

@@ -179,7 +179,8 @@ fn wasm_toolchain_a_sleep_and_the_input_that_came_during_it_move_with_the_progra
     for part in ["while ", "it ", "slept"] {
         assert_eq!(moving.turn(&text(part)), b"");
     }
-    assert_eq!(moving.turn(&Event::Timer { id: 0 }), b"while it slept");
+    assert_eq!(moving.turn(&Event::Timer { id: 0 }), b"", "what was left unread gets a turn of its own");
+    assert_eq!(moving.wake(), b"while it slept");
     assert!(moving.source.next_timer().is_some_and(|(id, due)| id != 0 && due <= Duration::from_secs(1)));
 }
 
@@ -215,6 +216,69 @@ fn wasm_toolchain_exiting_fails_the_turn_with_what_was_last_written() {
         let trap = record(&mut started(&bundle, Engine::Winch), &input(argument)).unwrap_err();
         assert!(trap.why.contains(reason) && !trap.depends_on_host, "{trap:?}");
     }
+}
+
+/// Reads into a buffer of its own, as C libraries do. It answers `a`, prints 1.5 MiB for `d`, and exits on `q`.
+fn shell() -> Moving {
+    let main = "(local $at i32) (local $end i32) (local $byte i32) (local $left i32)
+        (loop $next
+            (if (i32.eq (local.get $at) (local.get $end)) (then
+                (local.set $at (i32.const 100))
+                (local.set $end (i32.add (local.get $at) (call $read (local.get $at) (i32.const 1024))))))
+            (local.set $byte (i32.load8_u (local.get $at)))
+            (local.set $at (i32.add (local.get $at) (i32.const 1)))
+            (if (i32.eq (local.get $byte) (i32.const 97)) (then (call $say (i64.const 7))))
+            (if (i32.eq (local.get $byte) (i32.const 100)) (then
+                (local.set $left (i32.const 0x180000))
+                (loop (br_if 0 (local.tee $left
+                    (i32.sub (local.get $left) (call $write (i32.const 1) (i32.const 0x10000) (local.get $left))))))))
+            (br_if $next (i32.ne (local.get $byte) (i32.const 113))))";
+    Moving::new(command("[capabilities]\noutput = true", "", main))
+}
+
+impl Moving {
+    /// Fires timers, and drops those whose turns fail, as a session does. Returns what was sent, and how many failed.
+    fn run_until_idle(&mut self) -> (Vec<u8>, usize) {
+        let (mut sent, mut failures) = (Vec::new(), 0);
+        while let Some((id, _)) = self.source.next_timer() {
+            let event = Event::Timer { id };
+            let mut trial = restored(&self.bundle, Engine::Winch, &self.source.image().unwrap());
+            if record(&mut trial, &event).is_ok() {
+                sent.extend(self.turn(&event));
+            } else {
+                failures += 1;
+                [&mut self.source, &mut self.unmoved].into_iter().for_each(|copy| copy.discard(&event));
+            }
+        }
+        (sent, failures)
+    }
+
+    fn expect_an_answer(&mut self) {
+        let turn = record(&mut self.source, &text("a\n"));
+        assert!(turn.is_ok_and(|turn| turn.said() == [7]), "the command is wedged");
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_line_that_fails_in_a_later_turn_is_dropped_and_no_other_is() {
+    let mut moving = shell();
+    assert_eq!(moving.turn(&text("d\nq\nq\na\n")).len(), limits::TURN_EMITTED_BYTES);
+    assert_eq!(moving.turn(&text("a\n")).len(), 1 << 19, "this input is not blamed for the earlier one");
+    assert!(moving.source.holds_inputs());
+    assert_eq!(moving.run_until_idle(), (7u64.to_le_bytes().repeat(2), 2));
+    moving.expect_an_answer();
+}
+
+/// Known issue H7: the program has read the whole line in a turn that is committed, so there is nothing left to drop.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+#[should_panic(expected = "the command is wedged")]
+fn wasm_toolchain_one_line_that_prints_for_two_turns_and_then_exits_is_survived() {
+    let mut moving = shell();
+    moving.turn(&text("dq\n"));
+    moving.run_until_idle();
+    moving.expect_an_answer();
 }
 
 /// Hosts do not trust whoever bundled the app, so these modules only claim to have been transformed.

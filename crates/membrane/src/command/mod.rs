@@ -5,14 +5,16 @@
 //! that blocked. The code for that is added once, when the app is bundled ([`asyncify`]).
 
 pub(crate) mod asyncify;
+mod stdin;
 pub(crate) mod unwind;
 
-use std::{collections::VecDeque, mem};
+use std::mem;
 
 use serde::{Deserialize, Serialize};
 use statite_protocol::Event;
 
-use crate::{failure::Failure, limits, membrane::Membrane};
+use self::stdin::Stdin;
+use crate::{failure::Failure, limits, membrane::Membrane, state::State};
 
 /// The timer that resumes a command. It has no others.
 const RESUME: u64 = 0;
@@ -24,8 +26,7 @@ const QUOTED_BYTES: usize = 400;
 pub(crate) struct Process {
     /// The unwound call stack. `None` before `main` has been called.
     stack: Option<Vec<u8>>,
-    /// Inputs that the program has not read yet.
-    pub stdin: VecDeque<u8>,
+    pub stdin: Stdin,
     /// Until a client has joined, an output would reach nobody, so writes block.
     has_client: bool,
     /// When the `poll_oneoff` that is blocked was first made. Its timeouts count from then.
@@ -66,6 +67,24 @@ impl Written {
     }
 }
 
+impl State {
+    /// A turn has failed. If all that it did was to read a line from an earlier input, that line is to blame.
+    pub fn skip_failed_line(&mut self, skips: bool) {
+        if let Some(Process { stdin, .. }) = &mut self.process {
+            stdin.skip_line(skips);
+            self.resume_if_unread();
+        }
+    }
+
+    /// Each line that is left gets a turn, and new inputs wait so that none is blamed for it.
+    fn resume_if_unread(&mut self) {
+        if self.process.as_ref().is_some_and(|it| it.stdin.is_awaited && it.stdin.len() > 0) {
+            self.timers.set(RESUME, self.clock).expect("it is the only timer, and is not reserved");
+            self.holds_inputs = true;
+        }
+    }
+}
+
 impl Membrane {
     /// Panics unless the app is a command.
     pub fn process(&mut self) -> &mut Process {
@@ -79,11 +98,20 @@ impl Membrane {
     /// Every event resumes the program, which blocks again if it was waiting for something else.
     pub fn deliver(&mut self, event: &Event) -> Result<(), Failure> {
         self.state.timers.clear(RESUME);
+        self.state.holds_inputs = false;
         let payload = self.turn.payload.clone();
         let process = self.process();
         process.has_client |= matches!(event, Event::Joined { .. } | Event::Input { .. });
-        process.stdin.extend(&payload[..]);
-        if process.is_within_limits() { Ok(()) } else { Err(Failure::InputUnread) }
+        let readable = process.stdin.begin_turn(&payload);
+        let is_within_limits = process.is_within_limits();
+        self.turn.readable = readable;
+        if is_within_limits { Ok(()) } else { Err(Failure::InputUnread) }
+    }
+
+    /// The program waits to read, and may read no more in this turn.
+    pub fn block_on_stdin(&mut self) {
+        self.process().stdin.is_awaited = true;
+        self.state.resume_if_unread();
     }
 
     pub fn resume_at(&mut self, deadline: u64) {

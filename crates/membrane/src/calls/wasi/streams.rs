@@ -15,18 +15,23 @@ use crate::{
 /// A command's standard input never ends, since another client can always come.
 pub(super) fn read(mut caller: Caller, at: u32, count: u32, result: u32) -> Result<i32> {
     let attempt = |caller: &mut Caller| {
-        let (mut wanted, mut read) = (false, 0u32);
-        for (at, capacity) in buffers(caller, at, count)? {
-            let len = capacity.min(caller.data_mut().process().stdin.len() as u32);
-            let (target, membrane) = writing(caller, at, len)?;
-            target
-                .iter_mut()
-                .zip(membrane.process().stdin.drain(..len as usize))
-                .for_each(|(to, byte)| *to = byte);
-            wanted |= capacity > 0;
-            read += len;
+        let buffers = buffers(caller, at, count)?;
+        let wanted: usize = buffers.iter().map(|&(_, capacity)| capacity as usize).sum();
+        let membrane = caller.data_mut();
+        let most = wanted.min(membrane.turn.readable);
+        let line = membrane.process().stdin.line_len(most);
+        if wanted > 0 && line == 0 {
+            membrane.block_on_stdin();
+            return Ok(Poll::Pending);
         }
-        Ok(if wanted && read == 0 { Poll::Pending } else { Poll::Ready(read) })
+        membrane.turn.readable -= line;
+        let mut left = line as u32;
+        for (at, capacity) in buffers {
+            let (target, membrane) = writing(caller, at, capacity.min(left))?;
+            membrane.process().stdin.read(target);
+            left -= target.len() as u32;
+        }
+        Ok(Poll::Ready(line as u32))
     };
     let read = blocking(&mut caller, attempt)?;
     report(&mut caller, result, read)

@@ -1,0 +1,61 @@
+//! A command's standard input: what it has been given and has not read.
+//!
+//! A failed turn is undone, and its event is dropped. But a program may reach part of an input only in a later turn,
+//! and would fail on that part in every turn from then on. So it reads a line at a time, as from a terminal, and keeps
+//! no later line in its own buffer. A line that is left over gets a turn of its own, and is dropped if that fails.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Stdin {
+    unread: VecDeque<u8>,
+    /// The program is blocked in a read.
+    pub is_awaited: bool,
+    /// The first line has failed its turn. It stays until the next, so that the failure can be run again.
+    skips_line: bool,
+}
+
+impl Stdin {
+    pub fn len(&self) -> usize {
+        self.unread.len()
+    }
+
+    /// Returns how many bytes the turn may read.
+    pub fn begin_turn(&mut self, payload: &[u8]) -> usize {
+        self.drop_skipped_line();
+        let readable = match (self.unread.is_empty(), std::mem::take(&mut self.is_awaited)) {
+            (true, _) => payload.len(),
+            (false, true) => self.line_len(usize::MAX),
+            (false, false) => 0,
+        };
+        self.unread.extend(payload);
+        readable
+    }
+
+    pub fn skip_line(&mut self, skips: bool) {
+        if skips {
+            self.drop_skipped_line();
+        }
+        self.skips_line = skips && self.is_awaited && !self.unread.is_empty();
+    }
+
+    fn drop_skipped_line(&mut self) {
+        if std::mem::take(&mut self.skips_line) {
+            self.unread.drain(..self.line_len(usize::MAX));
+        }
+    }
+
+    /// How much of the first `most` bytes is the first line. Binary data has no lines.
+    pub fn line_len(&self, most: usize) -> usize {
+        let bytes = || self.unread.iter().take(most);
+        let end = bytes().position(|&byte| byte == b'\n').filter(|_| bytes().all(|&byte| byte != 0));
+        end.map_or(bytes().len(), |end| end + 1)
+    }
+
+    pub fn read(&mut self, target: &mut [u8]) {
+        let len = target.len();
+        target.iter_mut().zip(self.unread.drain(..len)).for_each(|(to, byte)| *to = byte);
+    }
+}
