@@ -11,13 +11,19 @@ use statite_membrane::{Assets, Bundle, Engine, Manifest};
 use statite_protocol::wire::Reason;
 use statite_protocol::{ClientEvent, HostId, Notice, Position, Seq, SiteId};
 
-const MANIFEST: &str = "name = 'bad'\nmodule = 'bad.wasm'\nlimits = { memory_mib = 2, turn_time = '200ms' }";
+fn manifest(limits: &str) -> Manifest {
+    Manifest::parse(&format!("name = 'bad'\nmodule = 'bad.wasm'\n{limits}")).unwrap()
+}
 
 fn open_session_that_runs(fleet: &mut Fleet, name: &str, on_input: &str) -> Session {
+    open_session_with(fleet, name, "limits = { memory_mib = 2, turn_time = '200ms' }", on_input)
+}
+
+fn open_session_with(fleet: &mut Fleet, name: &str, limits: &str, on_input: &str) -> Session {
     let module = format!(
         r#"(module (memory 1) (func $deep (call $deep)) (func (export "statite_input") (param i32 i32) {on_input}))"#
     );
-    let (manifest, module) = (Manifest::parse(MANIFEST).unwrap(), wat::parse_str(module).unwrap());
+    let (manifest, module) = (manifest(limits), wat::parse_str(module).unwrap());
     let bundle = Bundle::new(&manifest, &module, &Assets::new()).unwrap();
     let id = fleet.operator.create(&NewSession::new(name, SiteId(0), bundle.bytes().clone())).unwrap().id();
     let token = fleet.key.token(Grant {
@@ -75,7 +81,7 @@ fn a_module_that_crashes_the_compiler_stops_no_host_and_is_not_compiled_again_af
 
     let globals = "(global funcref (ref.func 0))".repeat(70_000);
     let module = format!(r#"(module (memory 1) {globals} (func (export "statite_input") (param i32 i32)))"#);
-    let manifest = Manifest::parse(MANIFEST).unwrap();
+    let manifest = manifest("");
     let bundle = Bundle::new(&manifest, &wat::parse_str(module).unwrap(), &Assets::new()).unwrap();
     // No host can run its start, so the creation need not succeed.
     let _ = fleet.operator.create(&NewSession::new("poison", SiteId(0), bundle.bytes().clone()));
@@ -130,5 +136,53 @@ fn one_sessions_long_turn_does_not_keep_its_host_from_saving_anothers_base() {
         let held = fleet.operator.survey().find("other").map(|it| it.holders).unwrap_or_default();
         held.iter().filter(|(_, it)| it.base.is_some_and(|base| base > Position::GENESIS)).count() == 3
     });
+    neighbour.finish();
+}
+
+/// Grows by 160 MiB on each input. A host needs twice an app's memory, to cut a base from it.
+fn open_grower(fleet: &mut Fleet) -> Session {
+    open_session_with(fleet, "grows", "limits.memory_mib = 4096", "(drop (memory.grow (i32.const 2560)))")
+}
+
+/// Sends an input, and returns why it failed if it did.
+fn failure_of_an_input(session: &Session) -> Option<String> {
+    let (number, mut why) = (session.send(&b"grow"[..]).unwrap(), None);
+    eventually("the input is acknowledged", || {
+        match session.next_event_within(Duration::from_millis(10))? {
+            ClientEvent::Failed(input) => why.replace(input.why).and(None),
+            ClientEvent::Acknowledged(through) => (through >= number).then_some(()),
+            _ => None,
+        }
+    });
+    why
+}
+
+#[test]
+fn growth_that_no_host_can_afford_fails_its_input() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| config.limits.memory_mib = Some(512));
+    let mut neighbour = fleet.open_session();
+    let grower = open_grower(&mut fleet);
+    assert_eq!(failure_of_an_input(&grower), None);
+    let why = failure_of_an_input(&grower).expect("the hosts let the app grow beyond their limit");
+    assert!(why.contains("cannot spare 321 MiB"), "{why}");
+    neighbour.served_by(|_| true);
+    neighbour.finish();
+}
+
+/// The fleet checks at the end that no copy has diverged.
+#[test]
+fn a_host_that_cannot_afford_what_its_source_could_gives_up_its_copy() {
+    let mut fleet =
+        Fleet::start_with(still_sky(3), |config| config.limits.memory_mib = (config.id == 2).then_some(128));
+    let mut neighbour = fleet.open_session();
+    let grower = open_grower(&mut fleet);
+    assert_eq!(failure_of_an_input(&grower), None);
+    neighbour.work_until("the small host has given up", |_| {
+        fleet.has_noticed(
+            |notice| matches!(notice, Notice::CopyFailed(why) if why.contains("cannot spare 161 MiB")),
+        )
+    });
+    assert_eq!(failure_of_an_input(&grower), None);
+    neighbour.served_by(|_| true);
     neighbour.finish();
 }

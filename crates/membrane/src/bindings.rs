@@ -35,6 +35,11 @@ pub trait Bindings: Send + 'static {
         Err("no other version of the app is at hand".into())
     }
 
+    /// Whether the host can afford for this copy to hold so many bytes in all. If so, they count as taken.
+    fn reserve_memory(&mut self, _bytes: u64, _is_replaying: bool) -> bool {
+        true
+    }
+
     /// How many times a turn's time limit its replay may take, before the copy counts as diverged. `None` is no limit.
     fn replay_time_factor(&self) -> Option<u32> {
         None

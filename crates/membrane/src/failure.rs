@@ -35,6 +35,8 @@ pub(crate) enum Failure {
     BlockedOutsideMain,
     #[error("a turn ran for over {0:?}; do less in one turn, or raise the manifest's time limit")]
     TooSlow(Duration),
+    #[error("the host cannot spare {0} MiB of memory for the app; use less, or give the hosts more")]
+    HostMemory(u64),
     #[error("the host discarded this copy in mid-turn")]
     Discarded,
     #[error("the app overflowed its call stack")]
@@ -58,6 +60,7 @@ impl Failure {
     fn depends_on_host(&self) -> bool {
         match self {
             Self::TooSlow(_)
+            | Self::HostMemory(_)
             | Self::Discarded
             | Self::RealStackOverflow
             | Self::Diverged(_)

@@ -29,6 +29,8 @@ pub(crate) struct Membrane {
     pub memory: Option<Memory>,
     /// Set while writes must be marked.
     pub cards: Option<Memory>,
+    /// The host refused the last request for memory.
+    pub lacks_memory: bool,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
     line: Vec<u8>,
@@ -69,6 +71,7 @@ impl Membrane {
             turn: Turn::default(),
             memory: None,
             cards: None,
+            lacks_memory: false,
             bindings,
             line: Vec::new(),
             line_level: LogLevel::Info,
@@ -79,6 +82,12 @@ impl Membrane {
     pub fn trade_host_side(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.bindings, &mut other.bindings);
         std::mem::swap(&mut self.clock_estimate, &mut other.clock_estimate);
+        std::mem::swap(&mut self.lacks_memory, &mut other.lacks_memory);
+    }
+
+    pub fn reserve_memory(&mut self, bytes: usize) -> Result<(), Failure> {
+        self.lacks_memory = !self.bindings.reserve_memory(bytes as u64, self.tape.is_replaying());
+        if self.lacks_memory { Err(Failure::HostMemory((bytes as u64).div_ceil(1 << 20))) } else { Ok(()) }
     }
 
     /// The bundle with this hash, from the host.
@@ -227,6 +236,10 @@ impl ResourceLimiter for Membrane {
     fn memory_growing(&mut self, _: usize, desired: usize, maximum: Option<usize>) -> wasmtime::Result<bool> {
         let refused = maximum.filter(|&maximum| desired > maximum);
         self.turn.refused_growth = refused.map(|maximum| maximum as u64);
+        // The memory that an instance is put around is its maker's to account for.
+        if refused.is_none() && self.memory.is_some() {
+            self.reserve_memory(desired)?;
+        }
         Ok(refused.is_none())
     }
 

@@ -16,9 +16,17 @@ pub struct Recording {
     pub marks: Vec<[u8; 2]>,
     /// Chained over every emission and state slice since the session began.
     pub digest: Digest,
+    /// The bytes that its outputs and effects take. It comes last, so that it can be read without decoding the rest.
+    pub weight: [u8; 4],
 }
 
 impl Entry {
+    /// The bytes that replaying this entry will emit, which can be thousands of times its own size.
+    pub(crate) fn emitted_bytes(&self) -> usize {
+        let weight = self.data.last_chunk().filter(|_| self.kind == EntryKind::Turns);
+        weight.map_or(0, |&weight| u32::from_le_bytes(weight) as usize)
+    }
+
     /// The version that this entry upgrades the app to, if it does. Only the first turn's event is decoded.
     pub fn upgrade(&self) -> Option<BundleHash> {
         let body = self.data.strip_prefix(&[wire::VERSION]).filter(|_| self.kind == EntryKind::Turns)?;

@@ -51,6 +51,10 @@ impl Bindings for HostBindings {
         self.program(hash).map(|program| program.bundle().clone())
     }
 
+    fn reserve_memory(&mut self, bytes: u64, is_replaying: bool) -> bool {
+        self.dependencies.memory.reserve(&self.status, bytes, is_replaying)
+    }
+
     /// This host may only have been slower than it allowed for, so each divergence doubles the allowance.
     fn replay_time_factor(&self) -> Option<u32> {
         let factor =

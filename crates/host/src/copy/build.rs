@@ -20,6 +20,7 @@ impl Instance {
             InitialState::Genesis => {
                 let program = self.program(self.first_bundle)?;
                 let app = Wasm::new(&program, self.bindings()).map_err(|error| error.to_string())?;
+                self.reserve(app.memory_len() as u64)?;
                 return Ok(Machine::new(app, BaseMetadata::default()));
             }
             InitialState::Base(position) => self.load(position)?,
@@ -30,6 +31,7 @@ impl Instance {
                 }
             }
         };
+        self.reserve(base.image.memory().len() as u64)?;
         self.restore(base, likely)
     }
 
@@ -40,9 +42,11 @@ impl Instance {
         let mut image = app.into_image().map_err(|error| error.to_string())?;
         let (status, manager) = (self.status.clone(), &self.dependencies.transfer_manager);
         let is_discarded = move || status.discarded.load(Ordering::Relaxed);
-        let (position, ledger) = match self
-            .fetch(|| manager.delta_sync_unless(self.session, donor, &mut image, is_discarded))
-        {
+        let (position, ledger) = match self.fetch(|| {
+            manager.delta_sync_unless(self.session, donor, &mut image, is_discarded, |bytes| {
+                self.reserve(bytes).is_ok()
+            })
+        }) {
             Ok(reached) => reached,
             Err(error) if error.spoiled => return Err(format!("a delta sync to {donor} broke off: {error}")),
             Err(error) => {
@@ -67,8 +71,17 @@ impl Instance {
     }
 
     fn load(&self, position: Position) -> Result<Base, String> {
-        let loaded = Base::load(self.session, position, &self.dependencies.bases);
-        loaded.map_err(|error| format!("cannot load the base at {position}: {error}"))
+        let failed = |error| format!("cannot load the base at {position}: {error}");
+        let reader = self.dependencies.bases.load(self.session, position).map_err(failed)?;
+        self.reserve(reader.preamble().memory_len)?;
+        Base::read(reader).map_err(failed)
+    }
+
+    fn reserve(&self, bytes: u64) -> Result<(), String> {
+        let fits = self.dependencies.memory.reserve(&self.status, bytes, true);
+        let mib = bytes.div_ceil(1 << 20);
+        fits.then_some(())
+            .ok_or_else(|| format!("this host cannot spare {mib} MiB of memory; raise `limits.memory_mib`"))
     }
 
     fn bindings(&self) -> Box<HostBindings> {

@@ -59,5 +59,9 @@ pub(super) struct CopyStatus {
     pub fetching: AtomicBool,
     pub discarded: AtomicBool,
     pub state_bytes: AtomicU64,
+    /// What it counts for in the host's [`MemoryBudget`](super::MemoryBudget).
+    pub charged_bytes: AtomicU64,
+    /// It has been refused the memory for state that is committed.
+    pub lacked_memory: AtomicBool,
     pub late_cut: LateCut,
 }

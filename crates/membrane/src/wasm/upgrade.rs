@@ -27,6 +27,7 @@ impl Wasm {
         let (unbound, no_memory) =
             (|| Box::new(SystemBindings::default()), |error: ImageError| hosts_fault(error.to_string()));
         let mut new = Self::new(&program, unbound()).map_err(no_memory)?;
+        self.membrane().reserve_memory(new.memory_len()).map_err(|it| hosts_fault(it.to_string()))?;
         let mut own_emissions = Vec::new();
         if !self.membrane().state.started {
             // Its start has failed, so there is no data, and the new version will be given the start.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::{Event, MoveCause, Notice, Order};
+use statite_protocol::{Entry, Event, MoveCause, Notice, Order, Recording, wire};
 
 use crate::stage::{Pid, Stage};
 
@@ -115,4 +115,27 @@ fn inputs_wait_unacknowledged_while_the_app_holds_them() {
     stage.sink_away = false;
     stage.settle(pid);
     stage.expect_exact_service(pid);
+}
+
+/// Each of these entries is a few bytes, and emits a mebibyte.
+#[test]
+fn a_copy_that_is_behind_is_not_ordered_to_emit_more_than_it_should_hold() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.run(600);
+    stage.hosts[1].copy_stalled = true;
+    for _ in 0..40 {
+        stage.send(pid, "flood");
+        stage.settle(pid);
+    }
+    stage.hosts[1].copy_stalled = false;
+    stage.run(1);
+    stage.hosts[1].copy_stalled = true;
+    stage.run(100);
+    let turns = |entry: &Entry| wire::decode::<Recording>(&entry.data).map_or(0, |it| it.turns.len());
+    let floods = stage.hosts[1].jobs.iter().map(|job| match &job.order {
+        Order::Replay { entries, .. } => entries.iter().map(turns).sum(),
+        _ => 0,
+    });
+    assert_eq!(floods.max(), Some(4));
 }
