@@ -133,7 +133,7 @@ fn one_sessions_long_turn_does_not_keep_its_host_from_saving_anothers_base() {
         neighbour.served_by(|_| true);
     }
     neighbour.work_until("every host has saved a base of the other session", |_| {
-        let held = fleet.operator.survey().find("other").map(|it| it.holders).unwrap_or_default();
+        let held = fleet.operator.survey().unwrap().find("other").unwrap().holders;
         held.iter().filter(|(_, it)| it.base.is_some_and(|base| base > Position::GENESIS)).count() == 3
     });
     neighbour.finish();

@@ -7,6 +7,7 @@ use std::ops::Range;
 use wasmparser::{
     BinaryReaderError, DataKind, ExternalKind, FuncToValidate, FunctionBody, Import, Operator, Parser,
     Payload, TypeRef, ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures,
+    WasmModuleResources,
     types::{Types, TypesRef},
 };
 
@@ -62,6 +63,8 @@ pub(super) fn deepens(operator: &Operator, outline: &Outline) -> bool {
 pub(crate) struct Outline {
     pub summary: Summary,
     pub imported_functions: u32,
+    /// Whether a table could hold a host call.
+    pub refers_to_imports: bool,
     pub globals: u32,
     pub mutable_globals: Vec<u32>,
     pub start: Option<u32>,
@@ -134,6 +137,7 @@ impl<'a> Inspection<'a> {
         let outline = Outline {
             summary,
             imported_functions: 0,
+            refers_to_imports: false,
             globals,
             mutable_globals: (0..globals).filter(|&index| types.global_at(index).mutable).collect(),
             start: None,
@@ -278,6 +282,10 @@ impl<'a> Inspection<'a> {
         body: &FunctionBody,
     ) -> Result<(), Reason> {
         let index = function.index;
+        if self.outline.frames.is_empty() {
+            let mut imports = 0..self.outline.imported_functions;
+            self.outline.refers_to_imports = imports.any(|it| function.resources.is_function_referenced(it));
+        }
         let mut validator = function.into_validator(Default::default());
         validator.read_locals(&mut body.get_binary_reader())?;
         let mut operators = body.get_operators_reader()?;

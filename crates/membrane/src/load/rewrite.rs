@@ -2,11 +2,12 @@
 //!
 //! Its memory becomes an import, its mutable globals become exports, and its data segments and start
 //! function are left for the host to apply, once, when the session starts. An instance can then be put
-//! around any image without disturbing it. No function, table or global changes its index.
+//! around any image without disturbing it. No function, table or global changes its index. An empty function is
+//! appended, which [`instrument`] calls to have the time limit checked.
 
 use wasm_encoder::{
-    CodeSection, ConstExpr, DataSection, ExportKind, ExportSection, GlobalSection, GlobalType, ImportSection,
-    MemoryType, Module, RawSection, SectionId, ValType,
+    CodeSection, ConstExpr, DataSection, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
+    GlobalType, ImportSection, MemoryType, Module, RawSection, SectionId, TypeSection, ValType,
     reencode::{self, Reencode, RoundtripReencoder},
 };
 use wasmparser::{DataKind, Parser, Payload};
@@ -41,7 +42,8 @@ pub(super) fn rewrite(original: &[u8], outline: &Outline, variant: Variant) -> R
     let mut module = Module::new();
     let mut imports = Some(ImportSection::new());
     let mut globals = GlobalSection::new();
-    let mut code = CodeSection::new();
+    let (mut types, mut code) = (TypeSection::new(), CodeSection::new());
+    let mut empty_type = 0;
 
     for payload in Parser::new(0).parse_all(original) {
         let payload = payload?;
@@ -52,6 +54,21 @@ pub(super) fn rewrite(original: &[u8], outline: &Outline, variant: Variant) -> R
             module.section(&with_memories(imports, variant));
         }
         match payload {
+            Payload::TypeSection(reader) => {
+                for ty in reader.into_iter_err_on_gc_types() {
+                    types.ty().func_type(&RoundtripReencoder.func_type(ty?)?);
+                }
+                empty_type = types.len();
+                types.ty().function([], []);
+                module.section(&types);
+            }
+            Payload::FunctionSection(reader) => {
+                let mut functions = FunctionSection::new();
+                RoundtripReencoder.parse_function_section(&mut functions, reader)?;
+                if !functions.is_empty() {
+                    module.section(functions.function(empty_type));
+                }
+            }
             Payload::ImportSection(reader) => {
                 RoundtripReencoder.parse_import_section(imports.get_or_insert_default(), reader)?
             }
@@ -67,7 +84,9 @@ pub(super) fn rewrite(original: &[u8], outline: &Outline, variant: Variant) -> R
             Payload::CodeSectionEntry(body) => {
                 code.function(&instrument(&body, outline.frames[code.len() as usize], outline, variant)?);
                 if code.len() as usize == outline.frames.len() {
-                    module.section(&code);
+                    let mut empty = Function::new([]);
+                    empty.instructions().end();
+                    module.section(code.function(&empty));
                 }
             }
             Payload::DataSection(reader) => {
