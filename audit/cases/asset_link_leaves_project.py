@@ -2,7 +2,7 @@
 
 import os
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait
+from harness import Cluster, apps, case, demand, need, wait
 
 APP = f"""(module {apps.IMPORTS} {apps.ASSET_IMPORT} (memory 1) (data (i32.const 0) "page.txt")
  (func (export "statite_input") (param $client i32) (param i32)
@@ -11,7 +11,6 @@ APP = f"""(module {apps.IMPORTS} {apps.ASSET_IMPORT} (memory 1) (data (i32.const
 
 
 @case("S5")
-@expected_to_fail("sent its client all of cluster.key")
 def to_the_clusters_key():
     cluster, app = Cluster(), apps.from_text(APP, 'assets = "assets"')
     (app / "assets/page.txt").symlink_to(os.path.relpath(cluster.key, app / "assets"))

@@ -6,7 +6,7 @@ carries on. After a `dump` in the same input, the first turn ends at 1 MiB of ou
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait, wait_for
+from harness import Cluster, apps, case, demand, need, wait, wait_for
 
 PROGRAM = r"""#include <stdio.h>
 #include <string.h>
@@ -28,7 +28,6 @@ def is_answered(client, seconds):
 
 
 @case("H7", seconds=50)
-@expected_to_fail("none of 12 further inputs was answered")
 def dump_and_quit():
     cluster = Cluster(engines=["winch"])
     _, client = cluster.serve("shell", apps.command(PROGRAM))

@@ -5,7 +5,7 @@ locals times blocks. Hosts 0 to 2 use Winch and hosts 3 to 5 Cranelift, and each
 first three. When one of them is drained, the source invites the others in turn.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait
+from harness import Cluster, apps, case, demand, need, wait
 
 # (block (br_if 0 (local.get 0)))
 BLOCK = b"\x02\x40\x20\0\x0d\0\x0b"
@@ -39,6 +39,5 @@ def check(app):
 
 
 @case("H1", seconds=65, memory_gib=6)
-@expected_to_fail("compiling the module killed hosts")
 def on_cranelift():
     return check(module(10_000, 45_000))

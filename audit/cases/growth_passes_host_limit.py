@@ -3,7 +3,7 @@
 The hosts have 512 MiB. An app of 64 KiB, whose manifest allows 4,096 MiB, is told to grow by 1,280 MiB and fill that.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, wait
+from harness import Cluster, apps, case, demand, machine, need, wait
 
 APP = f"""(module {apps.IMPORTS} (memory 1)
  (func (export "statite_input") (param $client i32) (param $length i32)
@@ -14,7 +14,6 @@ APP = f"""(module {apps.IMPORTS} (memory 1)
 
 
 @case("H3", memory_gib=6)
-@expected_to_fail("hosts that are limited to 512 MiB")
 def in_one_input():
     cluster = Cluster(tables="[limits]\nmemory_mib = 512")
     app = apps.from_text(APP, limits='memory_mib = 4096\nturn_time = "30s"')

@@ -7,7 +7,7 @@ import random
 import re
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait, wait_for
+from harness import Cluster, apps, case, demand, need, wait, wait_for
 
 SESSIONS, LIMIT_S = 80, 130
 PROGRAMS = [
@@ -26,7 +26,6 @@ def fill(client, sizes):
 
 
 @case("O14", seconds=170, cores=3, online=True)
-@expected_to_fail("reported as failed")
 def among_many_sizes():
     app = apps.javascript()
     manifest, limits = app / "statite.toml", "memory_mib = 2\nsuspend_after_failures = 16"

@@ -5,7 +5,7 @@ Three inputs arrive while the module is still loading, and the second makes the 
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, wait
+from harness import Cluster, apps, case, demand, need, say, wait
 
 MAIN = """const notes = [];
 await new Promise((resolve) => setTimeout(resolve, 4000));
@@ -34,7 +34,6 @@ def send_while_loading(cluster, name, app, inputs):
 
 
 @case("O13", seconds=80, online=True)
-@expected_to_fail("were never handled")
 def when_one_throws():
     app = apps.javascript()
     (app / "src/main.js").write_text(MAIN)

@@ -7,7 +7,7 @@ allows. Meanwhile a healthy session writes 4 MB of log a second, which hosts tri
 import os
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, sleep_until
+from harness import Cluster, apps, case, demand, sleep_until
 
 SPIN_FOR_100_S = """(loop $busy
   (local.set $left (i32.const 100000000))
@@ -42,13 +42,11 @@ def check(work, is_closed):
 
 
 @case("H5", seconds=50, cores=3)
-@expected_to_fail("MiB of a healthy session's log")
 def while_it_runs():
     check(SPIN_FOR_100_S, is_closed=False)
 
 
 @case("H5", seconds=50, cores=3)
-@expected_to_fail("MiB of a healthy session's log")
 def closed():
     """The turn is a run of slow host calls, and its session is closed by force before the healthy one begins."""
     check(apps.SLOW_CALL * 50000, is_closed=True)

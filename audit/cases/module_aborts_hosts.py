@@ -3,7 +3,7 @@
 It is valid, has 340 KB, and is an empty handler with 70,000 immutable globals. Cranelift panics on it.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, wait
 
 GLOBALS, GLOBAL_SECTION = 70_000, 6
 FUNCTION_REFERENCE = b"\x70\0\xd2\0\x0b"
@@ -33,12 +33,10 @@ def check(*command):
 
 
 @case("H1", seconds=25)
-@expected_to_fail("compiling the module brought down hosts")
 def create():
     return check("create", "poison")
 
 
 @case("H1", seconds=25)
-@expected_to_fail("compiling the module brought down hosts")
 def upgrade():
     return check("upgrade", "healthy")

@@ -6,7 +6,7 @@ limit. Their entries in the log are a few bytes each. The hosts have 256 MiB, an
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, wait_for
+from harness import Cluster, apps, case, demand, machine, wait_for
 
 TURNS = 5000
 APP = f"""(module {apps.IMPORTS} {apps.TIMER_IMPORTS} (memory 1 1)
@@ -40,7 +40,6 @@ def check(output_bytes):
 
 
 @case("H3", seconds=35, memory_gib=4)
-@expected_to_fail("hosts that are limited to 256 MiB")
 def after_a_restart():
     check(65536)
 

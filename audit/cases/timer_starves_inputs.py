@@ -6,7 +6,7 @@ It ticks every 10 ms, and an input sets how long each tick works. With 12 ms, th
 import struct
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 APP = f"""(module {apps.IMPORTS} {apps.TIMER_IMPORTS} (memory 1)
  (global $work (mut i64) (i64.const 0))
@@ -30,7 +30,6 @@ def work_ms(milliseconds):
 
 
 @case("H6", seconds=45, cores=3)
-@expected_to_fail("an input was not served in 40 s")
 def ticks_that_overrun():
     _, client = Cluster().serve("ticker", apps.from_text(APP, "clock = true\ntimers = true"))
     client.must_be_served(work_ms(5))

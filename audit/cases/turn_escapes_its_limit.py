@@ -5,7 +5,7 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, wait
 
 APP = f"""(module {apps.IMPORTS} {apps.ASSET_IMPORT} (memory 768)
  (func (export "statite_start") (param i32) (local $at i32)
@@ -17,7 +17,6 @@ APP = f"""(module {apps.IMPORTS} {apps.ASSET_IMPORT} (memory 768)
 
 
 @case("H4", cores=3)
-@expected_to_fail("passed a limit of 250 ms")
 def in_host_calls():
     cluster = Cluster(engines=["winch"])
     _, client = cluster.serve("slow", apps.from_text(APP, 'assets = "assets"', 'turn_time = "250ms"'))

@@ -22,7 +22,7 @@ Clients see no service while the module loads. The header of an image has one mo
 ## Tests
 `inputs_wait_unacknowledged_while_the_app_holds_them`, in the protocol's stories. `inputs_wait_for_a_top_level_await` and `inputs_fail_if_loading_does`, in `cli/tests/authoring/javascript.rs`.
 
-The script insisted that its first three inputs be acknowledged before the module had loaded, which is the bug. Without that one line, it has the same faults and the same demand.
+The first script insisted that three inputs be acknowledged before the module had loaded, which is the bug. Without that line it prints: 8 acknowledged, 7 answered, 1 failure.
 
 ## Attacks
 None yet.
