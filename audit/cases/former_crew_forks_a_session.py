@@ -9,7 +9,7 @@ import shutil
 import time
 
 import model
-from harness import FormerCrew, case, demand, expected_to_fail, need, say
+from harness import FormerCrew, case, demand, need, say
 
 
 def revive_the_former_crew(load, empties_a_disk):
@@ -74,13 +74,11 @@ def check(keeps_position, empties_a_disk=True):
 
 
 @case("R1", seconds=40)
-@expected_to_fail("both serve the session")
 def without_position():
     check(keeps_position=False)
 
 
 @case("R1", seconds=65)
-@expected_to_fail("no effect was applied")
 def position():
     check(keeps_position=True)
 

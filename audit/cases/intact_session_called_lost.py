@@ -6,7 +6,7 @@ when neither holds the session any more. Host 0 comes back with its own. Then th
 
 import time
 
-from harness import FormerCrew, case, demand, expected_to_fail, need
+from harness import FormerCrew, case, demand, need
 
 
 def check(empties_disks):
@@ -31,7 +31,6 @@ def check(empties_disks):
 
 
 @case("R11", seconds=35)
-@expected_to_fail("refused for good, ['lost'")
 def after_two_new_disks():
     check(empties_disks=True)
 

@@ -5,7 +5,7 @@ Two hosts, one of them the source, restart with their disks. Client 7 has a toke
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say
+from harness import Cluster, apps, case, demand, say
 
 
 def is_served_again(with_stranger):
@@ -27,7 +27,6 @@ def is_served_again(with_stranger):
 
 
 @case("R15", seconds=35)
-@expected_to_fail("stopped the session for everyone")
 def by_claiming_an_input():
     # The stranger must be heard before the honest client has confirmed the log, which is a race.
     for recovery in range(1, 13):

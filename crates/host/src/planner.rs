@@ -70,6 +70,15 @@ impl Planner {
         });
     }
 
+    pub fn list_hosts(&mut self, session: SessionId, site: SiteName, crew: Vec<HostId>) {
+        let (cluster, absent, mailbox) = (self.cluster.clone(), self.absent.clone(), self.mailbox.clone());
+        self.worker.run(move || {
+            let mut hosts = cluster.sky.possible_holders(&site, &crew, cluster.sky_time(Instant::now()));
+            hosts.retain(|host| !absent.contains(host));
+            mailbox.input(Input::Hosts { session, hosts });
+        });
+    }
+
     pub fn knows(&self, site: SiteName) -> bool {
         self.cluster.sky.site_named(&site).is_some()
     }

@@ -25,6 +25,9 @@ impl Roles {
             learners: Vec::new(),
             reformed: Term(0),
             gaps: Vec::new(),
+            confirmed: Term(0),
+            loss_accepted: Term(0),
+            lacked_disk: false,
         });
     }
 

@@ -6,8 +6,6 @@ use statite_sky::{HostId, SiteName};
 
 use crate::{MemberId, Position, Seq, SessionId, Term, wire};
 
-const MOST_GAPS: usize = 16;
-
 /// Everything about a session that never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SessionSpec {
@@ -58,6 +56,16 @@ pub struct Crew {
     /// For each recovery, oldest first, where the recovered log ended and the term in which it carried on.
     /// Nothing between the two is in this crew's log.
     pub gaps: Vec<(Position, Term)>,
+    /// The latest recovery that has been confirmed. It is logged before any turn, so that every disk which holds
+    /// acknowledged work says so, without the log being replayed.
+    #[serde(default)]
+    pub confirmed: Term,
+    /// The latest recovery for which an operator has accepted that something may have been lost.
+    #[serde(default)]
+    pub loss_accepted: Term,
+    /// A recovery that is not confirmed yet found a voter's disk empty or damaged.
+    #[serde(default)]
+    pub lacked_disk: bool,
 }
 
 impl Crew {
@@ -69,6 +77,9 @@ impl Crew {
             learners: Vec::new(),
             reformed: Term(0),
             gaps: Vec::new(),
+            confirmed: Term(0),
+            loss_accepted: Term(0),
+            lacked_disk: false,
         }
     }
 
@@ -103,40 +114,6 @@ impl Crew {
         hosts.sort();
         hosts.dedup();
         hosts
-    }
-
-    /// The term of the last recovery before this position of the crew's log; zero if there was none.
-    pub(crate) fn recovery_before(&self, position: Position) -> Term {
-        self.gaps.iter().map(|&(_, term)| term).rfind(|&term| term <= position.term).unwrap_or_default()
-    }
-
-    /// Moves a position back to the end of the recovered log, if a recovery up to `term` has cut it off.
-    pub(crate) fn without_gaps(&self, position: Position, term: Term) -> Position {
-        let later = self.gaps.iter().filter(|&&(_, recovery)| position.term < recovery && recovery <= term);
-        later.map(|&(end, _)| end).fold(position, Position::min)
-    }
-
-    /// Whether this crew was recovered without an entry that was `committed` after the given `recovery`. It then
-    /// came from old disks, and any host that holds that entry may hold the only copy of acknowledged inputs.
-    ///
-    /// Two live crews of one session can end up using the same terms, so only their recoveries tell them apart.
-    pub(crate) fn was_recovered_without(&self, committed: Position, recovery: Term) -> bool {
-        let is_known = recovery == Term(0) || self.gaps.iter().any(|&(_, term)| term == recovery);
-        !is_known || self.gaps.iter().any(|&(end, term)| term > recovery && committed > end)
-    }
-
-    /// The gaps of a crew that is recovered now. Earlier gaps are kept, because recovering a crew from old disks a
-    /// second time does not make it current. The oldest gaps are merged, which at worst makes a host keep data that
-    /// it could delete.
-    pub(crate) fn gaps_after_recovery(&self, end: Position, term: Term) -> Vec<(Position, Term)> {
-        let mut gaps = self.gaps.clone();
-        // An earlier recovery that started from this same end wrote nothing to the log, so this one replaces it.
-        gaps.pop_if(|&mut (earlier_end, _)| earlier_end == end);
-        gaps.push((end, term));
-        if gaps.len() > MOST_GAPS {
-            gaps[0].1 = gaps.remove(1).1;
-        }
-        gaps
     }
 
     /// Whether `holds` is true of a majority of each half.
@@ -195,44 +172,5 @@ mod tests {
         ] {
             assert!(!bad.is_well_formed(), "{bad:?}");
         }
-    }
-
-    #[test]
-    fn the_oldest_gaps_are_merged_and_none_is_forgotten() {
-        let mut crew = crew(at(1, 1), &[0, 1, 2]);
-        for term in (10..).step_by(10).take(MOST_GAPS + 1) {
-            crew.gaps = crew.gaps_after_recovery(at(term - 5, 1), Term(term));
-        }
-        let gaps: Vec<_> = crew.gaps.iter().map(|(end, term)| (end.term.0, term.0)).collect();
-        assert_eq!((gaps.len(), &gaps[..3]), (MOST_GAPS, &[(5, 20), (25, 30), (35, 40)][..]));
-    }
-
-    /// Simulator seed 21015796, in which such recoveries pushed an earlier one out of the list, and its members
-    /// were never released.
-    #[test]
-    fn recoveries_that_add_nothing_to_the_log_count_as_one() {
-        let mut crew = Crew { gaps: vec![(at(1, 1), Term(9))], ..crew(at(9, 2), &[0, 1, 2]) };
-        (10..99).for_each(|term| crew.gaps = crew.gaps_after_recovery(at(9, 7), Term(term)));
-        assert_eq!(crew.gaps, [(at(1, 1), Term(9)), (at(9, 7), Term(98))]);
-        assert!(
-            !crew.was_recovered_without(at(9, 7), Term(9)) && crew.was_recovered_without(at(12, 8), Term(12))
-        );
-    }
-
-    #[test]
-    fn a_recovery_lacks_what_was_committed_after_its_log_and_before_its_term() {
-        let recovered = Crew { gaps: vec![(at(2, 5), Term(9))], ..crew(at(9, 6), &[0, 1, 2]) };
-        let lacks = [at(2, 4), at(2, 5), at(2, 6), at(8, 1), at(9, 6), at(10, 7)];
-        assert_eq!(
-            lacks.map(|it| recovered.was_recovered_without(it, recovered.recovery_before(it))),
-            [false, false, true, true, false, false]
-        );
-    }
-
-    #[test]
-    fn a_recovery_lacks_whatever_follows_another_crews_recovery_even_in_terms_that_it_uses_too() {
-        let recovered = Crew { gaps: vec![(at(2, 5), Term(9))], ..crew(at(12, 6), &[0, 1, 2]) };
-        assert!(recovered.was_recovered_without(at(12, 6), Term(11)));
-        assert!(recovered.was_recovered_without(at(12, 6), Term(0)));
     }
 }

@@ -46,6 +46,15 @@ pub fn crew(since: Position, voters: &[u32]) -> Crew {
     Crew { since, voters: members(voters), ..Crew::founding(&spec()) }
 }
 
+/// The crew on hosts 0, 1 and 2 that a recovery in `term` makes of a log that ends here.
+pub fn recovered_crew(end: Position, term: u64) -> Crew {
+    Crew {
+        reformed: Term(term),
+        gaps: vec![(end, Term(term))],
+        ..crew(at(term, end.index.0 + 1), &[0, 1, 2])
+    }
+}
+
 /// Host 3 is replacing host 2.
 pub fn joint_crew(since: Position) -> Crew {
     Crew { outgoing: members(&[0, 1, 2]), ..crew(since, &[0, 1, 3]) }

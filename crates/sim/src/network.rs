@@ -90,9 +90,11 @@ impl Topic {
                 MemberMessage::Joined => Self::Joining,
                 _ => Self::Other,
             },
-            PeerBody::RecoveryProbe(_) | PeerBody::ProbeReply(_) | PeerBody::Release { .. } => {
-                Self::RecoveryProbes
-            }
+            PeerBody::RecoveryProbe(_)
+            | PeerBody::ProbeReply(_)
+            | PeerBody::Census { .. }
+            | PeerBody::CensusReply { .. }
+            | PeerBody::Release { .. } => Self::RecoveryProbes,
             PeerBody::Forwarded(_) => Self::Entries,
             PeerBody::Bookings(_) => Self::Other,
             _ => Self::Joining,

@@ -169,6 +169,7 @@ impl World {
         };
         let requests = &mut self.sessions[number].oracle.requests;
         requests.resumes += 1;
+        requests.accepted_loss |= resume.accept_loss;
         requests.barred.extend(&resume.bar);
         if self.operate(*source, Request::Resume { session: id, resume })? == Some(Response::Done) {
             self.tally.count("resumptions by an operator");

@@ -14,6 +14,10 @@ use crate::sky::Sky;
 
 /// About one stay, in orbit time.
 const NEAR_S: f64 = 120.0;
+/// About one orbit.
+const LOOK_BACK_S: f64 = 6000.0;
+/// With no more hosts than this, a recovery asks all of them.
+const SMALL_SKY: u32 = 64;
 
 /// Numbered from zero. A cluster that names no cells has only cell 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -107,6 +111,26 @@ impl Sky {
             .collect();
         hosts.sort_unstable();
         hosts.dedup();
+        hosts
+    }
+
+    /// The hosts that a session could have moved to from `crew`, as far as they can be reached.
+    ///
+    /// In a small sky that is all of them. In a large one it is those that are near the site now, where the session
+    /// would be running, and those that were when the crew last was, to which it would have moved first.
+    pub fn possible_holders(&self, site: &str, crew: &[HostId], now: SkyTime) -> Vec<HostId> {
+        let mut hosts: Vec<_> = match self.site_named(site).filter(|_| self.host_count() > SMALL_SKY) {
+            None => self.hosts().collect(),
+            Some(site) => {
+                let passes = self.windows(site, now.saturating_sub(self.timing.real(LOOK_BACK_S)), now);
+                let crew_set = passes.iter().rfind(|pass| crew.contains(&pass.host)).map(|pass| pass.set);
+                let times = crew_set.filter(|&set| set < now).into_iter().chain([now]);
+                times.flat_map(|time| self.hosts_near(site, time)).collect()
+            }
+        };
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts.retain(|&host| self.reachable(host, now));
         hosts
     }
 }

@@ -162,7 +162,17 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
         store.bases.save(&Preamble { position, ..preamble.clone() }, &memory).unwrap();
     }
     let (voters, outgoing, learners, reformed, gaps) = Default::default();
-    let crew = Crew { since: POSITION, voters, outgoing, learners, reformed, gaps };
+    let crew = Crew {
+        since: POSITION,
+        voters,
+        outgoing,
+        learners,
+        reformed,
+        gaps,
+        confirmed: reformed,
+        loss_accepted: reformed,
+        lacked_disk: false,
+    };
     let tombstone = wire::encode(&Tombstone { crew, ending: None, progress: None, owner: None });
     store.log.submit(Ticket(1), vec![(SESSION, Write::Retire(tombstone))], Duration::ZERO).unwrap();
     assert!(matches!(syncs.recv(), Ok(LogEvent::Synced(_))));

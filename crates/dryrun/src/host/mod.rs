@@ -181,6 +181,10 @@ impl Process {
                     Input::Service { session, term, answer: ServiceAnswer::Position(None) },
                 );
             }
+            Action::ListHosts { session, site, crew } => {
+                let hosts = env.setup.sky.possible_holders(&site, &crew, env.now());
+                self.answer(env, Duration::ZERO, Input::Hosts { session, hosts });
+            }
             Action::Plan { session, situation } => self.plan(env, session, situation),
             Action::Trial => {
                 let cores = env.setup.scenario.hosts.cores(self.id.host);

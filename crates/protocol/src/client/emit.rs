@@ -74,7 +74,7 @@ impl Client {
             (self.outbound, self.since) = (Outbound::after(self.acknowledged), emit.since);
         }
         if emit.term > self.term {
-            (self.term, self.source) = (emit.term, Some(from));
+            (self.term, self.seal, self.source) = (emit.term, emit.seal, Some(from));
             self.refusal_hint.take_if(|(reason, _)| matches!(reason, Reason::Disputed { .. }));
             self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
         }

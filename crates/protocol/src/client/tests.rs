@@ -22,6 +22,8 @@ fn emit(term: u64, saved: u64, produced: u64) -> Emit {
         term: Term(term),
         since: Time::ZERO,
         holder: Holder { nonce: 0, generation: 1 },
+        round: 0,
+        seal: 0,
         failed: vec![],
         halt: None,
         acknowledged: Seq(saved),
@@ -63,13 +65,14 @@ fn trickle(times: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, Emit)
 #[test]
 fn a_client_that_has_heard_of_a_recovery_delivers_nothing_more_from_before_it() {
     let output = |term, number, payload: &'static str| {
-        let emit = Emit { first: Seq(number), outputs: vec![payload.into()], ..emit(term, 0, number) };
+        let (round, outputs) = (u32::from(payload == "kept"), vec![payload.into()]);
+        let emit = Emit { round, first: Seq(number), outputs, ..emit(term, 0, number) };
         HostMessage::Emit(emit)
     };
     let recovery = HostMessage::Crew { term: Term(9), hosts: Vec::new(), recovery: Term(9) };
     let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO);
     client.handle(Time::ZERO, HostId(0), output(1, 2, "lost"));
-    for message in [recovery, output(1, 1, "lost"), output(9, 1, "kept")] {
+    for message in [recovery, output(1, 1, "lost"), output(20, 1, "lost"), output(9, 1, "kept")] {
         client.handle(Time::at(SEARCH_AFTER), HostId(0), message);
     }
     let events = std::iter::from_fn(|| client.next_event());

@@ -70,7 +70,8 @@ impl Bases {
 
     /// Whether a base is on disk but the log has not yet reached or committed it.
     pub fn awaits_commit(&self, consensus: &Consensus) -> bool {
-        self.stored.last().is_some_and(|base| base.index > consensus.applied() && Some(*base) != self.suspect)
+        let newest = self.stored.iter().rfind(|&&base| !is_beyond_recovery(consensus, base));
+        newest.is_some_and(|base| base.index > consensus.applied() && Some(*base) != self.suspect)
     }
 
     pub fn can_start(&self, ctx: &Context) -> bool {
@@ -139,10 +140,16 @@ impl Bases {
     pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus) {
         let held = self.held(consensus);
         let useless = |base: &mut Position| {
-            Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never
+            let is_replaced = Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never;
+            is_replaced && !is_beyond_recovery(consensus, *base)
         };
         for base in self.stored.extract_if(.., useless) {
             ctx.need(Need::DropBase(ctx.session, base));
         }
     }
+}
+
+/// Such a base may hold the only copy of acknowledged work, so it is kept until an operator accepts the loss.
+fn is_beyond_recovery(consensus: &Consensus, base: Position) -> bool {
+    consensus.crew().may_lack_base(base, consensus.term())
 }

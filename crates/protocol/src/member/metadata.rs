@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{BundleHash, Crew, HostId, Index, MemberId, Position, SessionId, SessionSpec};
+use crate::{BundleHash, Crew, HostId, Index, MemberId, Position, SessionId, SessionSpec, StoredLog};
 
 /// What a restarted host must know to interpret a log.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +22,12 @@ pub(crate) struct ReplicaMetadata {
 impl ReplicaMetadata {
     pub fn is_of(&self, session: SessionId, host: HostId) -> bool {
         self.spec.id() == session && self.member.host() == host && self.newest_crew.is_well_formed()
+    }
+
+    /// The newest position that is known to be committed, given the log that is stored with this.
+    pub fn committed(&self, log: &StoredLog) -> Position {
+        let is_only_told = self.newest_crew.is_made_by_recovery();
+        if is_only_told { self.committed_crew.min(log.end()) } else { self.committed_crew.max(log.start) }
     }
 }
 

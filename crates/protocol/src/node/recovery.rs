@@ -5,14 +5,18 @@
 //! replaces or releases the asker. If instead a majority of identities are dead, no election can
 //! ever succeed, and the survivors give up theirs too. Once every host of that crew has answered
 //! with a log that can no longer change, the one with the most advanced log re-forms the crew.
+//!
+//! The crew's hosts may all have lost what they knew of a newer one. So a recovered replica that finds no leader
+//! also takes a census of the other hosts, and follows any newer crew that it finds there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::census::Census;
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
-use crate::wire::{Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
-use crate::{Crew, HostId, Index, MemberId, Position, StoredLog, Term, Time};
+use crate::wire::{HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
+use crate::{Crew, Evidence, HostId, Index, MemberId, Position, SiteName, StoredLog, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and probes are sent less often.
@@ -24,6 +28,10 @@ const _: () = assert!(
 );
 /// If everyone answers and still nobody leads after this long, no election is going to work.
 const STALEMATE: Duration = Duration::from_secs(2);
+/// A census begins once the crew's hosts have answered, or have had this long to.
+const CENSUS_AFTER: Duration = Duration::from_millis(500);
+/// How long it holds up re-forming. The new source takes another, and serves nothing until that is complete.
+const CENSUS_WITHIN: Duration = Duration::from_millis(200);
 
 pub(super) enum Finding {
     Ended(Tombstone),
@@ -35,20 +43,15 @@ pub(super) enum Finding {
     Lost,
 }
 
-/// What the asker holds, if it is a recovered replica.
-pub(super) struct Own<'a> {
-    pub log: &'a StoredLog,
-    pub readable_after: Index,
-    pub has_base: bool,
-}
-
 pub(super) struct Recovery {
     member: MemberId,
     alive: bool,
     committed: Position,
-    kept: Position,
-    recovery: Term,
+    /// The newest crew on the asker's disk, and how much of that crew's log it knows to be committed.
+    own: (Crew, Position),
+    site: SiteName,
     crew: Crew,
+    pub census: Option<Census>,
     /// Rounds are readings of the clock plus this, which no earlier process will have used.
     nonce: u64,
     /// When `crew` became the newest known. Earlier answers may predate their host's joining it.
@@ -61,17 +64,14 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    /// `newest` is the latest position in the asker's log or bases.
-    pub fn new(ctx: &mut Context, metadata: &ReplicaMetadata, newest: Position, alive: bool) -> Self {
-        let kept = metadata
-            .newest_crew
-            .without_gaps(metadata.committed_crew.min(newest), metadata.committed_crew.term);
+    pub fn new(ctx: &mut Context, metadata: &ReplicaMetadata, log: &StoredLog, alive: bool) -> Self {
         Self {
             member: metadata.member,
             alive,
             committed: metadata.committed_crew,
-            kept,
-            recovery: metadata.newest_crew.recovery_before(kept),
+            own: (metadata.newest_crew.clone(), metadata.committed(log)),
+            site: metadata.spec.site,
+            census: None,
             crew: metadata.newest_crew.clone(),
             nonce: ctx.host.random(),
             since: ctx.now,
@@ -82,11 +82,6 @@ impl Recovery {
         }
     }
 
-    /// The newest position that the asker holds and knows to be committed.
-    pub fn kept(&self) -> Position {
-        self.kept
-    }
-
     pub fn crew(&self) -> &Crew {
         &self.crew
     }
@@ -95,6 +90,12 @@ impl Recovery {
     pub fn silent_hosts(&self) -> Vec<HostId> {
         let hosts = self.crew.electors().map(MemberId::host);
         hosts.filter(|&host| host != self.member.host() && self.answer(host).is_none()).collect()
+    }
+
+    /// Those, or else the hosts outside the crew that have not.
+    pub fn awaited_hosts(&self, ctx: &Context) -> Vec<HostId> {
+        let outside = || self.census.as_ref()?.silent(ctx, &self.crew);
+        Some(self.silent_hosts()).filter(|hosts| !hosts.is_empty()).or_else(outside).unwrap_or_default()
     }
 
     /// Whether the answers so far show the session going on without the asker.
@@ -115,26 +116,56 @@ impl Recovery {
             }
             Holding::Nothing { .. } => None,
         };
-        if let Some(newer) = crew.filter(|crew| crew.since > self.crew.since && crew.is_well_formed()) {
-            (self.crew, self.since, self.ask_at) = (newer.clone(), now, now);
-            self.answers.clear();
+        if let Some(newer) = crew.filter(|crew| self.may_follow(crew)) {
+            self.follow(now, newer.clone());
         } else if self.answers.get(&from).is_none_or(|&(_, earlier)| earlier <= asked_at) {
             self.answers.insert(from, (reply.holding, asked_at));
         }
     }
 
+    /// A crew that was recovered from old disks has a later term, and is not where the session has gone.
+    fn may_follow(&self, crew: &Crew) -> bool {
+        let (own, committed) = &self.own;
+        crew.since > self.crew.since && crew.is_well_formed() && !crew.lacks_work_of(own, *committed)
+    }
+
+    fn follow(&mut self, now: Time, newer: Crew) {
+        (self.crew, self.since, self.ask_at) = (newer, now, now);
+        self.answers.clear();
+    }
+
     /// `own` is `None` while the asker is still a live member.
-    pub fn poll(&mut self, ctx: &mut Context, own: Option<Own>) -> Option<Finding> {
+    pub fn poll(&mut self, ctx: &mut Context, own: Option<HeldLog>) -> Option<Finding> {
         if let Some(tombstone) = self.ended.take() {
             return Some(Finding::Ended(tombstone));
         }
         self.answers.retain(|_, &mut (_, asked_at)| ctx.now.since(asked_at) < ANSWER_LIFE);
+        if own.is_some() {
+            self.take_census(ctx);
+        }
         if ctx.is_due(self.ask_at) {
             self.ask(ctx);
         }
         match own {
             None => self.has_no_majority(ctx).then_some(Finding::NoMajority),
-            Some(own) => self.decide_recovery(ctx, &own),
+            Some(own) => self.decide_recovery(ctx, own),
+        }
+    }
+
+    fn take_census(&mut self, ctx: &mut Context) {
+        if self.hears_of_leader() {
+            self.census = None;
+        } else if self.census.is_none()
+            && (self.silent_hosts().is_empty() || ctx.is_due(self.since + CENSUS_AFTER))
+        {
+            self.census = Some(Census::new(ctx, self.site));
+        }
+        let found = self.census.iter().flat_map(Census::evidence).map(|(_, evidence)| &evidence.crew);
+        if let Some(newer) = found.filter(|crew| self.may_follow(crew)).max_by_key(|crew| crew.since) {
+            self.follow(ctx.now, newer.clone());
+        }
+        if let Some(census) = &mut self.census {
+            census.poll(ctx, &self.crew);
         }
     }
 
@@ -148,8 +179,6 @@ impl Recovery {
             member: self.member,
             alive: self.alive,
             committed: self.committed,
-            kept: self.kept,
-            recovery: self.recovery,
             about: self.crew.since,
         };
         let me = ctx.host.id;
@@ -176,41 +205,42 @@ impl Recovery {
         hopeless || self.stalemate_since.is_some_and(|since| ctx.now.since(since) > STALEMATE)
     }
 
-    fn decide_recovery(&self, ctx: &mut Context, own: &Own) -> Option<Finding> {
+    fn decide_recovery(&self, ctx: &mut Context, own: HeldLog) -> Option<Finding> {
         let me = ctx.host.id;
         self.crew.electors().find(|member| member.host() == me)?;
 
         // Every host must answer, not just a majority. Any one disk may be old, and only another host's log can
         // reveal that.
-        let mut logs = BTreeMap::from([(me, (Some(own.log.end()), own.has_base))]);
+        let mut logs = BTreeMap::from([(me, own)]);
         let mut fresh = BTreeMap::new();
         for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {
-            let (log, has_base, spare) = match self.answer(host)? {
-                Holding::Recovered { log, has_base, spare, .. } => (Some(*log), *has_base, *spare),
-                Holding::Nothing { spare } => (None, false, *spare),
+            let (log, spare) = match self.answer(host)? {
+                Holding::Recovered { log, spare, .. } => (Some(*log), *spare),
+                Holding::Nothing { spare } => (None, *spare),
                 Holding::Replica { .. } | Holding::Retired(_) => return None,
             };
-            logs.insert(host, (log, has_base));
+            logs.extend(log.map(|log| (host, log)));
             fresh.insert(host, Some(spare).filter(|spare| spare.host() == host)?);
         }
+        let census = self.census.as_ref()?;
+        let have_all_answered = census.silent(ctx, &self.crew).is_some_and(|silent| silent.is_empty());
 
-        // A host that holds nothing does not count towards the majority: it may have held a newer log before it
-        // lost its disk.
-        if !self.crew.majority(|member| logs[&member.host()].0.is_some()) {
-            return Some(Finding::Lost);
+        // A disk that is empty or has lost its end does not count towards the majority: it may have held a newer log.
+        let is_whole = |member: MemberId| logs.get(&member.host()).is_some_and(|log| !log.is_incomplete);
+        let (&best, best_log) = logs.iter().max_by_key(|&(&host, log)| (log.end, log.has_base, host))?;
+        let joins_on = |log: &HeldLog| log.has_base && log.end.index >= best_log.readable_after;
+        if !self.crew.majority(is_whole) || !logs.values().any(joins_on) {
+            // Clients give up for good on hearing this, so no host may be left that could know better.
+            let knows_better = |(_, it): (_, &Evidence)| it.is_live || it.crew.since > self.crew.since;
+            return (have_all_answered && !census.evidence().any(knows_better)).then_some(Finding::Lost);
         }
-        let (&best, _) = logs.iter().max_by_key(|&(&host, &(log, has_base))| (log, has_base, host))?;
-        if best != me {
+        if best != me || !(have_all_answered || census.has_lasted(ctx, CENSUS_WITHIN)) {
             return None;
-        }
-        let joins_on = |log: Option<Position>| log.is_some_and(|end| end.index >= own.readable_after);
-        if !logs.values().any(|&(log, has_base)| has_base && joins_on(log)) {
-            return Some(Finding::Lost);
         }
 
         fresh.insert(me, MemberId::new(me, ctx.host.random()));
         let rename = |half: &[MemberId]| half.iter().map(|member| fresh[&member.host()]).collect();
-        let end = own.log.end();
+        let end = own.end;
         let term = end.term.max(self.crew.since.term).jump(ctx.host.random());
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },
@@ -219,6 +249,8 @@ impl Recovery {
             learners: Vec::new(),
             reformed: term,
             gaps: self.crew.gaps_after_recovery(end, term),
+            lacked_disk: self.crew.lacked_disk || !self.crew.electors().all(is_whole),
+            ..self.crew
         };
         crew.is_well_formed().then_some(Finding::Reform(crew))
     }

@@ -1,13 +1,16 @@
-//! A recovered log may have been read from old disks. The session does nothing with it until a client and
-//! the outside service have shown that it holds all they saw, or an operator has accepted that it may not.
+//! A recovered log may have been read from old disks. The session does nothing with it until the other hosts, a
+//! client and the outside service have shown that it holds all they know of, or an operator has accepted that it may
+//! not.
 
 use std::time::Duration;
 
 use super::effects::Effects;
+use super::rivals::Rivals;
+use super::seal::SealKey;
 use crate::context::Context;
 use crate::member::LocalClients;
 use crate::wire::{Hello, Resume};
-use crate::{ClientId, Clients, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
+use crate::{ClientId, Clients, Crew, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
 
 /// How long the other clients get to object once one has confirmed the log.
 const OBJECTION_WINDOW: Duration = Duration::from_millis(300);
@@ -20,6 +23,9 @@ pub(super) struct Confirmation {
     dispute: Dispute,
     /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
     waiver: Option<Resume>,
+    rivals: Rivals,
+    /// Nothing more is waited for, as of the last look.
+    is_concluded: bool,
 }
 
 impl Confirmation {
@@ -32,11 +38,30 @@ impl Confirmation {
             vouched_at: None,
             dispute,
             waiver: None,
+            rivals: Rivals { is_early: true, ..Rivals::default() },
+            is_concluded: false,
         })
     }
 
     pub fn awaits_clients(&self) -> bool {
         !self.is_final && self.vouched_at.is_none() && self.waiver.is_none()
+    }
+
+    /// Nothing is concluded until the next review has taken this into account.
+    pub fn set_rivals(&mut self, rivals: Rivals) {
+        (self.rivals, self.is_concluded) = (rivals, false);
+    }
+
+    /// Whether the other hosts have shown that no crew holds more.
+    pub fn is_newest(&self) -> bool {
+        self.rivals.are_ruled_out()
+    }
+
+    /// The other hosts, if they are what the session waits for.
+    pub fn awaited_rivals(&self) -> Option<&Rivals> {
+        let Rivals { silent, ahead, running, is_early } = &self.rivals;
+        let is_in_doubt = !ahead.is_empty() || (!silent.is_empty() && !is_early);
+        (running.is_some() || (is_in_doubt && self.waiver.is_none())).then_some(&self.rivals)
     }
 
     /// Whether only an operator can let the session carry on, and none has.
@@ -45,6 +70,13 @@ impl Confirmation {
     }
 
     pub fn waive(&mut self, resume: Resume) -> Result<(), String> {
+        if let Some(host) = self.rivals.running {
+            return Err(format!(
+                "host {} is a member of a crew that holds more than the recovered log, and both would serve. \
+                 If that crew is running, this one came from old disks",
+                host.0
+            ));
+        }
         if let Some((applied, held)) = self.dispute.service {
             return Err(format!(
                 "the service has applied {applied} effects, which are not the {held} that the recovered log holds. \
@@ -72,10 +104,14 @@ impl Confirmation {
         ledger: &Ledger,
         local_clients: &LocalClients,
         effects: &Effects,
+        seals: SealKey,
     ) -> Option<Note> {
         let before = (self.dispute.clients.len(), self.dispute.service);
         for (&client, local_client) in local_clients {
-            if let Some(objection) = objection(&ledger.clients, client, &local_client.hello) {
+            let hello = &local_client.hello;
+            if let Some(objection) = objection(&ledger.clients, client, hello)
+                && (may_object_unproven(&ledger.clients, client) || seals.proves(client, hello))
+            {
                 self.dispute.clients.entry(client).or_insert(objection);
             }
         }
@@ -88,33 +124,49 @@ impl Confirmation {
         has_grown.then(|| Note::Disputed(Box::new(self.dispute.clone())))
     }
 
-    /// Once the log is confirmed, returns the notes that say so.
-    pub fn conclude(
+    /// Finds out whether anything more is waited for.
+    pub fn review(
         &mut self,
         ctx: &mut Context,
         (term, lease): (Term, Time),
         ledger: &Ledger,
         local_clients: &LocalClients,
         effects: &mut Effects,
-    ) -> Option<Vec<Note>> {
+    ) {
         let clients_agree = match &self.waiver {
             Some(resume) => self.unbarred_objector(resume).is_none(),
             // Its clients have been told of the close and have gone, and none can have seen more than it holds.
             None if self.is_final => self.dispute.is_empty(),
             None => self.dispute.is_empty() && self.clients_agree(ctx, &ledger.clients, local_clients),
         };
-        if !clients_agree || self.dispute.service.is_some() {
-            return None;
-        }
-        if effects.position.is_none() && !self.waiver.as_ref().is_some_and(|resume| resume.without_service) {
+        let hosts_agree = !self.rivals.is_early && self.awaited_rivals().is_none();
+        let asks_service =
+            effects.position.is_none() && !self.waiver.as_ref().is_some_and(|resume| resume.without_service);
+        let others_agree = clients_agree && hosts_agree && self.dispute.service.is_none();
+        if others_agree && asks_service {
             // Asking for the position also shuts earlier terms out of the service. It comes last, so that a crew
-            // which the clients would have contradicted cannot cut off the real one.
+            // which hosts or clients would have contradicted cannot cut off the real one.
             effects.ask_position(ctx, term, lease);
-            return None;
         }
-        let barred = self.waiver.iter().flat_map(|resume| &resume.bar).copied().map(Note::Barred);
-        let accepted = self.waiver.as_ref().map(|_| Note::LossAccepted(self.reformed));
-        Some(barred.chain(accepted).chain([Note::Vouched(self.reformed)]).collect())
+        self.is_concluded = others_agree && !asks_service;
+    }
+
+    /// Once the log is confirmed, returns the crew that says so.
+    pub fn conclude(&self, crew: &Crew) -> Option<Crew> {
+        let loss_accepted = if self.waiver.is_some() { self.reformed } else { crew.loss_accepted };
+        self.is_concluded.then(|| Crew {
+            confirmed: self.reformed,
+            loss_accepted,
+            lacked_disk: false,
+            outgoing: Vec::new(),
+            ..crew.clone()
+        })
+    }
+
+    /// What the ledger must be told of the confirmation.
+    pub fn into_notes(self) -> Vec<Note> {
+        let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
+        barred.chain([Note::Vouched(self.reformed)]).collect()
     }
 
     fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, local_clients: &LocalClients) -> bool {
@@ -136,6 +188,12 @@ impl Confirmation {
     fn unbarred_objector(&self, resume: &Resume) -> Option<ClientId> {
         self.dispute.clients.keys().copied().find(|client| !resume.bar.contains(client))
     }
+}
+
+/// A process that was restarted has no seal. Its word counts if the log knows its client, or knows no client whose
+/// word would be better. Otherwise anyone with a token could stop the recovery.
+fn may_object_unproven(clients: &Clients, client: ClientId) -> bool {
+    clients.get(client).is_some() || clients.departed(client).is_some() || clients.iter().len() == 0
 }
 
 fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objection> {

@@ -182,8 +182,7 @@ impl MembershipManager {
         let silent = tracker.iter().filter(|(_, follower)| follower.is_missing(now));
         let silent = silent.map(|(member, _)| member.host()).chain(placement.awaited());
         for host in unanswered.map(|(&host, _)| host).chain(silent) {
-            let (needs, may_overwrite) = (member.needs(), member.may_overwrite());
-            ctx.send(host, PeerBody::Invite { needs, crew: Box::new(crew.clone()), may_overwrite });
+            ctx.send(host, PeerBody::Invite { needs: member.needs(), crew: Box::new(crew.clone()) });
         }
     }
 

@@ -3,7 +3,7 @@
 use super::Source;
 use super::pipeline::Pipeline;
 use crate::member::Member;
-use crate::wire::{Resume, Role};
+use crate::wire::{Resume, Role, State};
 use crate::{ClientId, Closure, HostId, Owner, Saving, SessionId, Time, Upgrade};
 
 impl Source {
@@ -60,6 +60,12 @@ impl Source {
 
     pub fn awaits_service(&self) -> bool {
         self.pipeline.as_ref().is_some_and(Pipeline::awaits_service)
+    }
+
+    /// The session's state, if other hosts keep its recovered log from being confirmed.
+    pub fn awaits_hosts(&self) -> Option<State> {
+        let rivals = self.pipeline.as_ref()?.awaited_rivals()?;
+        Some(State::AwaitsHosts { silent: rivals.silent.clone(), ahead: rivals.ahead.clone() })
     }
 
     pub fn role(&self, now: Time) -> Role {

@@ -140,7 +140,7 @@ fn the_app_hears_of_a_client_once_even_if_another_process_comes_while_it_is_away
 #[test]
 fn a_hello_from_a_later_term_or_from_before_a_recovery_is_not_answered() {
     for (term, recovery, is_answered) in
-        [(6, 0, false), (2, 2, false), (2, 3, true), (3, 0, true), (5, 0, true)]
+        [(6, 0, false), (2, 2, false), (2, 3, true), (3, 0, false), (5, 4, false), (5, 3, true)]
     {
         let mut it = Harness::connected();
         it.reformed = Term(3);

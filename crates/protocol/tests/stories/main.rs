@@ -15,6 +15,7 @@ mod disputes;
 mod effects;
 mod failures;
 mod fence;
+mod former_crews;
 mod late_reports;
 mod lease;
 mod log_paths;

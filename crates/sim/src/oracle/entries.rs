@@ -21,23 +21,28 @@ impl Written {
 }
 
 #[derive(Debug, Default)]
-pub struct Entries(BTreeMap<(Index, Term), Written>);
+pub struct Entries {
+    all: BTreeMap<(Index, Term), Written>,
+    /// The position before each term's first entry.
+    before_term: BTreeMap<Term, Position>,
+}
 
 impl Entries {
     fn get(&self, position: Position) -> Option<&Written> {
-        self.0.get(&(position.index, position.term))
+        self.all.get(&(position.index, position.term))
     }
 
     pub fn add(&mut self, mut before: Position, entries: &[Entry]) -> Checked {
         for entry in entries {
             let position = entry.position;
             let first = || Written { entry: entry.clone(), before, disks: 0 };
-            let first = self.0.entry((position.index, position.term)).or_insert_with(first);
+            let first = self.all.entry((position.index, position.term)).or_insert_with(first);
             ensure!(
                 first.entry == *entry && first.before == before,
                 NoDivergence,
                 "two logs differ at {position}"
             );
+            self.before_term.entry(position.term).or_insert(before);
             before = position;
         }
         Ok(())
@@ -45,7 +50,9 @@ impl Entries {
 
     pub fn synced(&mut self, host: HostId, entries: &[Entry]) {
         for Entry { position, .. } in entries {
-            self.0.entry((position.index, position.term)).and_modify(|written| written.disks |= 1 << host.0);
+            self.all
+                .entry((position.index, position.term))
+                .and_modify(|written| written.disks |= 1 << host.0);
         }
     }
 
@@ -63,9 +70,17 @@ impl Entries {
         a
     }
 
+    /// Whether the log that ends at `end` has passed through `position`.
+    pub fn leads_to(&self, position: Position, end: Position) -> bool {
+        let mut term_ends = std::iter::successors(Some(end), |end| {
+            self.before_term.get(&end.term).copied().filter(|before| before.term < end.term)
+        });
+        term_ends.any(|end| end.term == position.term && end.index >= position.index)
+    }
+
     pub fn forget(&mut self, before: Index) {
-        while self.0.first_key_value().is_some_and(|(&(index, _), _)| index < before) {
-            self.0.pop_first();
+        while self.all.first_key_value().is_some_and(|(&(index, _), _)| index < before) {
+            self.all.pop_first();
         }
     }
 }

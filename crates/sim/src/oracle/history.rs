@@ -20,6 +20,7 @@ pub struct OperatorRequests {
     pub closed: bool,
     pub forced: bool,
     pub resumes: u64,
+    pub accepted_loss: bool,
     pub barred: BTreeSet<ClientId>,
     pub upgrades: BTreeSet<Upgrade>,
 }

@@ -42,6 +42,8 @@ pub struct Oracle {
     abandoned: Vec<Abandoned>,
     /// The furthest that each host's own base and log have ever reached. A source cannot know of later damage.
     rebuildable: BTreeMap<HostId, Index>,
+    /// The entries with an input that was the last of some acknowledgement, in whichever history.
+    pub acknowledged_entries: BTreeSet<Position>,
 }
 
 /// A history whose end was lost with its disks.
@@ -67,6 +69,7 @@ impl Oracle {
             sink_seen: Index(0),
             contradicted: BTreeSet::new(),
             abandoned: Vec::new(),
+            acknowledged_entries: BTreeSet::new(),
         }
     }
 
@@ -101,6 +104,11 @@ impl Oracle {
     /// How much of history is in the log that ends here.
     pub fn shared_with(&self, log: Position) -> Position {
         self.entries.fork(self.history.end(), log)
+    }
+
+    /// Whether the state at `base` includes this entry's turns.
+    pub fn is_in_base(&self, entry: Position, base: Position) -> bool {
+        self.entries.leads_to(entry, base)
     }
 
     /// A host whose log ends at `log` says that it is committed this far.
@@ -203,7 +211,13 @@ impl Oracle {
             return Promise::AcknowledgedMeansKept
                 .broken(format!("{client:?}'s input {through} is not in history"));
         };
-        self.saw(process, term, inputs.index_of(through))
+        let index = inputs.index_of(through);
+        if !self.forgets {
+            let end = self.history_of(term).end();
+            let entry = self.entries.back_from(end).nth(end.index.beyond(index) as usize);
+            self.acknowledged_entries.extend(entry.map(|it| it.entry.position));
+        }
+        self.saw(process, term, index)
     }
 
     /// A client that follows `term` gives its application an output.

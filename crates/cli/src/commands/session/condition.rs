@@ -36,11 +36,23 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::Unconfirmed { clients, .. }) => {
             format!("a client that remembers it ({}) to confirm its recovered log", numbers(clients))
         }
+        Some(State::AwaitsHosts { silent, ahead }) if ahead.is_empty() => {
+            format!(
+                "{} to answer, since the session may have moved there before its log was recovered",
+                list(silent)
+            )
+        }
+        Some(State::AwaitsHosts { ahead, .. }) => {
+            format!(
+                "an operator, because the session went on beyond its recovered log, as shown by {}",
+                list(ahead)
+            )
+        }
         Some(State::Recovering { silent }) if silent.is_empty() => {
             "its hosts to recover it from their disks".into()
         }
         Some(State::Recovering { silent }) => {
-            format!("{} to answer, since a recovery needs every host of its crew", list(silent))
+            format!("{} to answer, since a recovery needs every host that could hold it", list(silent))
         }
         Some(State::Lost) => {
             "an operator, because too few of its disks are left to be sure of its log".into()
@@ -76,6 +88,12 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         }
         State::Disputed(Dispute { service: None, .. }) | State::Unconfirmed { .. } => {
             "`session resume` says what carrying on would risk"
+        }
+        State::AwaitsHosts { ahead, .. } if ahead.is_empty() => {
+            "start those hosts, or revoke any that is gone for good; `session resume` says what carrying on would risk"
+        }
+        State::AwaitsHosts { .. } => {
+            "start every host of the later crew; `session resume` says what carrying on without it would risk"
         }
         State::Disputed(_) | State::Lost => {
             "`session save`, `session close --force` and `session restore` start anew"

@@ -124,10 +124,7 @@ fn take_over(
 }
 
 fn awaits_confirmation(session: &SessionSurvey) -> bool {
-    matches!(
-        session.state(),
-        Some(State::Disputed(_) | State::Unconfirmed { .. } | State::Closing { unconfirmed: true, .. })
-    )
+    session.state().is_some_and(State::is_unconfirmed)
 }
 
 fn describe(session: &SessionSurvey) -> String {
@@ -142,6 +139,17 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
         risks.extend(
             objections(dispute).iter().map(|it| format!("If this is true, the difference is lost: {it}.")),
         );
+    }
+    if let Some(State::AwaitsHosts { silent, ahead }) = session.state() {
+        risks.extend((!ahead.is_empty()).then(|| {
+            format!(
+                "The session went on beyond this log, as shown by {}. All that it did since is lost.",
+                list(ahead)
+            )
+        }));
+        risks.extend((!silent.is_empty()).then(|| {
+            format!("If the session is running on {}, which did not answer, it will run twice.", list(silent))
+        }));
     }
     let held = match session.source().map(|source| operator.inspect(source, session.id())) {
         Some(Ok(Trace::Held { progress: Some(progress), .. })) if !progress.clients.is_empty() => {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use super::{Alone, invite, metadata, stored, welcome};
-use crate::fixtures::{at, crew, member, ms, outline, restarted, spec};
+use crate::fixtures::{at, crew, member, ms, outline, recovered_crew, restarted, spec};
 use crate::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response, Welcome};
 use crate::{
     Ancestor, Crew, HostId, Index, Input, Limits, MemberId, Needs, Position, Seq, SessionSpec, Term, Ticket,
@@ -112,26 +112,25 @@ fn a_member_gives_up_its_identity_only_for_a_newer_crew_without_it_and_with_its_
 /// Joining would overwrite what may be the only copy of acknowledged inputs.
 #[test]
 fn a_host_that_holds_more_than_was_recovered_declines_until_an_operator_accepts_the_loss() {
-    let declines = |recovered_end, may_overwrite| {
-        let crew = Box::new(Crew { gaps: vec![(recovered_end, Term(9))], ..crew(at(9, 2), &[1, 2, 3]) });
-        let invite = PeerBody::Invite { needs: Needs::default(), crew, may_overwrite };
-        Alone::restarted(at(1, 9), &[]).hear(1, invite) == [PeerBody::Decline]
+    let declines = |recovered_end, accepted| {
+        let crew = Crew { loss_accepted: Term(accepted), ..recovered_crew(recovered_end, 9) };
+        Alone::restarted(at(1, 9), &[]).hear(1, invite(crew)) == [PeerBody::Decline]
     };
-    assert!(declines(at(1, 1), false) && !declines(at(1, 1), true) && !declines(at(1, 2), false));
+    assert!(declines(at(1, 1), 0) && declines(at(1, 8), 0), "its last entry may have been committed");
+    assert!(!declines(at(1, 1), 9) && !declines(at(1, 9), 0));
 }
 
 /// Simulator seeds 9404750 and 30031859, in which such a host was never released.
 #[test]
 fn a_replica_in_a_recovery_that_wrote_nothing_is_not_mistaken_for_lost_entries() {
-    let recovered = |term| Crew { gaps: vec![(at(1, 9), Term(term))], ..crew(at(term, 10), &[1, 2, 3]) };
-    let declines = |bases: &[Position]| {
-        let mut alone =
-            Alone::starting_with(vec![stored(&metadata(recovered(5)), outline(at(1, 3), at(1, 9)), bases)]);
-        let invite =
-            PeerBody::Invite { needs: Needs::default(), crew: Box::new(recovered(9)), may_overwrite: false };
-        alone.hear(1, invite) == [PeerBody::Decline]
+    let declines = |confirmed, end, bases: &[Position]| {
+        let own = Crew { confirmed: Term(confirmed), ..recovered_crew(at(1, 9), 5) };
+        let mut alone = Alone::starting_with(vec![stored(&metadata(own), outline(at(1, 3), end), bases)]);
+        alone.hear(1, invite(recovered_crew(at(1, 9), 9))) == [PeerBody::Decline]
     };
-    assert!(!declines(&[]) && !declines(&[at(1, 10)]) && declines(&[at(5, 12)]));
+    assert!(
+        !declines(0, at(1, 9), &[]) && !declines(0, at(1, 9), &[at(1, 10)]) && declines(5, at(5, 12), &[])
+    );
 }
 
 #[test]

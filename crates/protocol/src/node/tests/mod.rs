@@ -43,7 +43,7 @@ fn welcome(member: MemberId) -> Welcome {
 }
 
 fn invite(crew: Crew) -> PeerBody {
-    PeerBody::Invite { needs: Needs::default(), crew: Box::new(crew), may_overwrite: true }
+    PeerBody::Invite { needs: Needs::default(), crew: Box::new(crew) }
 }
 
 struct Alone {

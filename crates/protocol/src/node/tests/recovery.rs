@@ -1,9 +1,9 @@
 use super::metadata;
 use crate::context::Host;
 use crate::fixtures::{at, crew, joint_crew, member, ms, outline, restarted};
-use crate::node::recovery::{Finding, Own, Recovery};
-use crate::wire::{Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
-use crate::{Action, Crew, Ending, HostId, MemberId, Position, SessionId, Settings};
+use crate::node::recovery::{Finding, Recovery};
+use crate::wire::{HeldLog, Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
+use crate::{Action, Crew, Ending, HostId, Index, MemberId, Position, SessionId, Settings};
 
 /// Host 0, asking since 1000 ms. Once it has restarted, its log runs from 3@1 to 9@1.
 struct Asker {
@@ -23,7 +23,7 @@ impl Asker {
         let recovery = Recovery::new(
             &mut host.at(ms(1000), SessionId::default()),
             &metadata(crew),
-            Position::GENESIS,
+            &outline(at(1, 3), at(1, 9)),
             alive,
         );
         let mut asker =
@@ -33,23 +33,22 @@ impl Asker {
     }
 
     fn poll(&mut self, now: u64) -> Option<Finding> {
-        let (log, mut actions) = (outline(at(1, 3), at(1, 9)), Vec::new());
-        let own = (!self.alive).then_some(Own {
-            log: &log,
-            readable_after: log.start.index,
-            has_base: self.has_base,
-        });
+        let (own, mut actions) = ((!self.alive).then_some(held(at(1, 9), self.has_base)), Vec::new());
         let finding = self.recovery.poll(&mut self.host.at(ms(now), SessionId::default()), own);
         self.host.drain(&mut actions);
         (self.now, self.asked) = (now, Vec::new());
         for action in actions {
-            let Action::Send { to, message: PeerMessage { body: PeerBody::RecoveryProbe(probe), .. } } =
-                action
-            else {
-                unreachable!()
-            };
-            self.round = probe.round;
-            self.asked.push(to.0);
+            match action {
+                Action::Send { to, message: PeerMessage { body: PeerBody::RecoveryProbe(probe), .. } } => {
+                    self.round = probe.round;
+                    self.asked.push(to.0);
+                }
+                // There is no host outside the crew.
+                Action::ListHosts { .. } => {
+                    self.recovery.census.as_mut().unwrap().on_hosts(ms(now), Vec::new())
+                }
+                other => unreachable!("{other:?}"),
+            }
         }
         finding
     }
@@ -63,7 +62,10 @@ impl Asker {
         for (from, answer) in (1..).zip(answers) {
             answer.into_iter().for_each(|holding| self.hear(from, self.round, holding));
         }
-        self.poll(self.now)
+        let (finding, asked) = (self.poll(self.now), self.asked.clone());
+        let finding = finding.or_else(|| self.poll(self.now));
+        self.asked = asked;
+        finding
     }
 }
 
@@ -76,7 +78,11 @@ fn replica(member: MemberId, leader: Option<u32>) -> Option<Holding> {
 }
 
 fn disk(host: u32, log: Position, has_base: bool) -> Option<Holding> {
-    Some(Holding::Recovered { crew: three(), log, has_base, spare: restarted(host) })
+    Some(Holding::Recovered { crew: three(), log: held(log, has_base), spare: restarted(host) })
+}
+
+fn held(end: Position, has_base: bool) -> HeldLog {
+    HeldLog { end, readable_after: end.index.min(Index(3)), has_base, is_incomplete: false }
 }
 
 fn nothing(host: u32) -> Option<Holding> {

@@ -27,15 +27,7 @@ fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
 }
 
 fn holding(alone: &mut Alone, about: Position) -> Holding {
-    let probe = RecoveryProbe {
-        round: 7,
-        member: member(1),
-        alive: false,
-        committed: about,
-        kept: about,
-        recovery: Term(0),
-        about,
-    };
+    let probe = RecoveryProbe { round: 7, member: member(1), alive: false, committed: about, about };
     match &alone.hear(1, PeerBody::RecoveryProbe(probe))[..] {
         [PeerBody::ProbeReply(reply)] if reply.round == 7 => reply.holding.clone(),
         other => panic!("{other:?}"),
@@ -73,7 +65,7 @@ fn a_disk_of_another_session_or_host_or_with_a_malformed_crew_counts_as_empty() 
 fn a_restarted_host_claims_no_base_from_before_entries_that_it_cannot_read() {
     let mut alone = Alone::restarted(at(1, 9), &[at(1, 3)]);
     alone.handle(Input::LogDamaged { session: spec().id(), through: at(1, 5) });
-    assert!(matches!(holding(&mut alone, at(1, 2)), Holding::Recovered { has_base: false, .. }));
+    assert!(matches!(holding(&mut alone, at(1, 2)), Holding::Recovered { log, .. } if !log.has_base));
 }
 
 /// An answer under a new identity to a message for an old one would be a vote from a disk that may be old.
@@ -112,7 +104,7 @@ fn a_tombstone_is_shown_only_if_it_names_a_newer_crew_or_an_ending() {
 #[test]
 fn a_restarted_host_claims_a_base_only_if_its_log_continues_from_it() {
     let has_base = |base| match holding(&mut Alone::restarted(at(1, 9), &[base]), at(1, 2)) {
-        Holding::Recovered { has_base, .. } => has_base,
+        Holding::Recovered { log, .. } => log.has_base,
         other => panic!("{other:?}"),
     };
     assert_eq!([at(1, 2), at(1, 3), at(2, 5), at(1, 10)].map(has_base), [false, true, false, false]);

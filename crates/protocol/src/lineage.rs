@@ -1,0 +1,177 @@
+//! Which history a crew continues.
+//!
+//! Old disks can bring back a crew that the session has left. Two crews of one session can then use the same terms,
+//! so positions do not say which of them holds more. Their recoveries do: each crew lists its own.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Crew, Position, Term};
+
+const MOST_GAPS: usize = 16;
+
+/// What one host can show of a session, from its log or its tombstone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The newest crew on its disk.
+    pub crew: Crew,
+    /// The newest position in that crew's log that it knows to be committed.
+    pub committed: Position,
+    /// It is a member still, and can vote.
+    pub is_live: bool,
+}
+
+impl Crew {
+    /// Whether it may serve: it was never recovered, or its last recovery has been confirmed.
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed >= self.reformed
+    }
+
+    /// Whether a recovery made this crew. Its members are told of it before its first entry is committed.
+    pub(crate) fn is_made_by_recovery(&self) -> bool {
+        self.gaps.last().is_some_and(|&(end, term)| self.since == Position { term, index: end.index.next() })
+    }
+
+    /// Whether an operator has accepted the loss of whatever its last recovery lacked.
+    pub(crate) fn may_overwrite(&self) -> bool {
+        self.reformed > Term(0) && self.loss_accepted >= self.reformed
+    }
+
+    /// Whether this crew's log lacks something that `other` may have acknowledged, up to `position` in its own.
+    /// Whoever holds that may hold the only copy.
+    pub fn lacks_work_of(&self, other: &Self, position: Position) -> bool {
+        self.lacks(other, other.served_end().map_or(position, |end| end.min(position)))
+    }
+
+    /// Whether a base may be of a history that this crew's recoveries left out, as when logs were put back and bases
+    /// were not. A base does not name its recoveries, so any from after `term` counts.
+    pub(crate) fn may_lack_base(&self, base: Position, term: Term) -> bool {
+        self.unaccepted_gaps().any(|(end, recovery)| end < base && !(recovery..=term).contains(&base.term))
+    }
+
+    /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
+    /// another recovery of that log is under way.
+    pub fn is_contradicted_by(&self, Evidence { crew: other, committed, is_live }: &Evidence) -> bool {
+        // What was there to be found before the last confirmation has been weighed already.
+        let is_settled = committed.term < self.confirmed && !is_live;
+        let is_behind = !self.lacks_work_of(other, *committed)
+            && self.served_end().is_some_and(|end| other.lacks(self, end));
+        !is_settled && !is_behind && self.lacks(other, *committed)
+    }
+
+    /// Where the log ended before the recoveries that are not confirmed. Nothing after that has been acknowledged.
+    fn served_end(&self) -> Option<Position> {
+        self.gaps.iter().find(|&&(_, term)| term > self.confirmed).map(|&(end, _)| end)
+    }
+
+    /// Whether this crew's recoveries show that its log will never hold this position of `other`'s.
+    fn lacks(&self, other: &Self, position: Position) -> bool {
+        let recovery = other.recovery_before(position);
+        let is_known = recovery == Term(0) || self.gaps.iter().any(|&(_, term)| term == recovery);
+        let is_cut_off = self.unaccepted_gaps().any(|(end, term)| term > recovery && position > end);
+        is_cut_off || (!is_known && !self.may_overwrite())
+    }
+
+    fn unaccepted_gaps(&self) -> impl Iterator<Item = (Position, Term)> {
+        self.gaps.iter().copied().filter(|&(_, term)| term > self.loss_accepted)
+    }
+
+    /// The term of the last recovery before this position of the crew's log; zero if there was none.
+    fn recovery_before(&self, position: Position) -> Term {
+        self.gaps.iter().map(|&(_, term)| term).rfind(|&term| term <= position.term).unwrap_or_default()
+    }
+
+    /// The gaps of a crew that is recovered now. Earlier gaps are kept, because recovering a crew from old disks a
+    /// second time does not make it current. The oldest gaps are merged, which at worst makes a host keep data that
+    /// it could delete.
+    pub(crate) fn gaps_after_recovery(&self, end: Position, term: Term) -> Vec<(Position, Term)> {
+        let mut gaps = self.gaps.clone();
+        // An earlier recovery that started from this end, or beyond it, has left nothing in the log.
+        gaps.retain(|&(earlier_end, _)| earlier_end < end);
+        gaps.push((end, term));
+        if gaps.len() > MOST_GAPS {
+            // The last confirmed recovery must stay apart from the next, since work was acknowledged between them.
+            let first = usize::from(gaps[0].1 == self.confirmed);
+            gaps[first].1 = gaps.remove(first + 1).1;
+        }
+        gaps
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, crew, recovered_crew};
+
+    fn unrecovered() -> Crew {
+        crew(at(1, 1), &[0, 1, 2])
+    }
+
+    fn confirmed(crew: Crew) -> Crew {
+        Crew { confirmed: crew.reformed, ..crew }
+    }
+
+    fn contradicts(other: &Crew, committed: Position, crew: &Crew) -> bool {
+        crew.is_contradicted_by(&Evidence { crew: other.clone(), committed, is_live: false })
+    }
+
+    #[test]
+    fn the_oldest_gaps_are_merged_and_none_is_forgotten() {
+        for (confirmed, oldest) in [(0, [(5, 20), (25, 30), (35, 40)]), (10, [(5, 10), (15, 30), (35, 40)])] {
+            let mut crew = Crew { confirmed: Term(confirmed), ..unrecovered() };
+            for term in (10..).step_by(10).take(MOST_GAPS + 1) {
+                crew.gaps = crew.gaps_after_recovery(at(term - 5, 1), Term(term));
+            }
+            let gaps: Vec<_> = crew.gaps.iter().map(|(end, term)| (end.term.0, term.0)).collect();
+            assert_eq!((gaps.len(), &gaps[..3]), (MOST_GAPS, &oldest[..]));
+        }
+    }
+
+    /// Simulator seed 21015796, in which such recoveries pushed an earlier one out of the list, and its members
+    /// were never released.
+    #[test]
+    fn recoveries_that_add_nothing_to_the_log_count_as_one() {
+        let first = recovered_crew(at(1, 1), 9);
+        let mut crew = first.clone();
+        (10..99).for_each(|term| crew.gaps = crew.gaps_after_recovery(at(9, 7), Term(term)));
+        assert_eq!(crew.gaps, [(at(1, 1), Term(9)), (at(9, 7), Term(98))]);
+        assert!(!crew.lacks(&first, at(9, 7)) && crew.lacks(&recovered_crew(at(9, 7), 12), at(12, 8)));
+    }
+
+    #[test]
+    fn a_recovery_lacks_what_was_committed_after_its_log_and_before_its_term() {
+        let recovered = recovered_crew(at(2, 5), 9);
+        let lacks = [at(2, 4), at(2, 5), at(2, 6), at(8, 1), at(9, 6), at(10, 7)];
+        assert_eq!(lacks.map(|it| recovered.lacks(&recovered, it)), [false, false, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_recovery_lacks_whatever_follows_another_crews_recovery_even_in_terms_that_it_uses_too() {
+        let recovered = recovered_crew(at(2, 5), 9);
+        assert!(recovered.lacks(&recovered_crew(at(2, 5), 11), at(12, 6)));
+        assert!(recovered.lacks(&unrecovered(), at(12, 6)));
+    }
+
+    #[test]
+    fn only_a_confirmed_crew_has_done_work_that_must_be_kept() {
+        let stale = recovered_crew(at(2, 5), 9);
+        assert!(!unrecovered().lacks_work_of(&stale, at(9, 7)));
+        assert!(unrecovered().lacks_work_of(&confirmed(stale), at(9, 7)));
+    }
+
+    #[test]
+    fn of_two_unconfirmed_crews_only_one_that_recovered_more_may_go_on() {
+        let (stale, twin, real) =
+            (recovered_crew(at(2, 5), 20), recovered_crew(at(2, 5), 30), recovered_crew(at(2, 8), 10));
+        assert!(contradicts(&real, at(10, 9), &stale) && !contradicts(&stale, at(20, 6), &real));
+        assert!(contradicts(&twin, at(30, 6), &stale) && contradicts(&stale, at(20, 6), &twin));
+        assert!(contradicts(&confirmed(stale), at(20, 7), &real), "it has served");
+    }
+
+    #[test]
+    fn a_tombstone_from_before_the_last_confirmation_contradicts_no_later_recovery() {
+        let mut crew = confirmed(recovered_crew(at(2, 5), 9));
+        (crew.gaps, crew.reformed) = (crew.gaps_after_recovery(at(9, 20), Term(15)), Term(15));
+        assert!(!contradicts(&unrecovered(), at(2, 8), &crew));
+        assert!(contradicts(&confirmed(recovered_crew(at(2, 5), 9)), at(9, 21), &crew));
+    }
+}

@@ -1,0 +1,226 @@
+//! Hosts that a session has left, and that old and empty disks bring together again.
+
+use statite_protocol::wire::{Reason, Response, Resume, State};
+use statite_protocol::{Ending, HostId, Notice, Term};
+
+use crate::stage::{Disk, Fate, Pid, Stage};
+
+const REAL: [usize; 3] = [3, 4, 5];
+
+struct Story {
+    stage: Stage,
+    /// Has been cut off since before the session moved.
+    away: Pid,
+    /// Joined after that.
+    present: Pid,
+    old: [Disk; 3],
+}
+
+/// Host 0 is down with its own disk, and the session has moved from hosts 0, 1 and 2 to the others.
+fn moved_on() -> Story {
+    let mut stage = Stage::without_clients();
+    let away = stage.join(1);
+    stage.send_many(away, "input", 5);
+    stage.run(600);
+    stage.processes[away].cut_off = true;
+    let old = stage.disks();
+    stage.kill(0);
+    stage.wanted = REAL.into();
+    stage.move_to(3);
+    stage.run_until("two founders have retired", |stage| stage.disks()[1..].iter().all(Disk::is_retired));
+    let present = stage.join(2);
+    stage.send_many(present, "effect", 5);
+    stage.expect_exact_service(present);
+    Story { stage, away, present, old }
+}
+
+impl Story {
+    fn bring_back_the_founders(&mut self, last: Disk) {
+        self.stage.restart_with(2, last);
+        self.stage.restart_with(1, self.old[1].clone());
+        self.stage.start(0);
+    }
+
+    fn return_and_send(&mut self) {
+        self.stage.processes[self.away].cut_off = false;
+        self.stage.send(self.away, "after");
+    }
+
+    fn founders_state(&mut self) -> Option<State> {
+        let source = self.stage.source().filter(|&host| host < 3)?;
+        self.stage.status(source)?.state
+    }
+
+    fn expect_one_history(&mut self) {
+        self.stage.send(self.present, "effect");
+        self.stage.expect_exact_service(self.away);
+        self.stage.expect_exact_service(self.present);
+        self.stage.run_until("the effect is applied", |stage| stage.applied.len() == 6);
+    }
+}
+
+fn hosts(numbers: &[usize]) -> Vec<HostId> {
+    numbers.iter().map(|&host| HostId(host as u32)).collect()
+}
+
+#[test]
+fn a_former_crew_finds_the_later_one_and_is_released() {
+    let mut story = moved_on();
+    story.bring_back_the_founders(Disk::default());
+    story.stage.run(3000);
+    story.return_and_send();
+    story.expect_one_history();
+    assert!(!story.stage.notices.iter().any(|(_, notice)| matches!(notice, Notice::Reformed { .. })));
+    assert!(story.stage.disks()[..2].iter().all(Disk::is_retired));
+}
+
+/// Silence is no consent. The client that was away has seen nothing that the former crew lacks.
+#[test]
+fn a_former_crew_serves_nobody_and_leaves_the_service_alone_while_the_later_one_is_silent() {
+    for (fault, is_last_disk_old) in
+        ["down", "frozen", "cut off"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut story = moved_on();
+        let Story { stage, away, present, .. } = &mut story;
+        let (away, present) = (*away, *present);
+        stage.processes[present].cut_off = true;
+        match fault {
+            "down" => REAL.into_iter().for_each(|host| stage.kill(host)),
+            "frozen" => REAL.into_iter().for_each(|host| stage.hosts[host].frozen = true),
+            _ => {
+                stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose })
+            }
+        }
+        (stage.wanted, stage.sink_term) = (vec![0, 1, 2], Term(0));
+        story.bring_back_the_founders(if is_last_disk_old { story.old[2].clone() } else { Disk::default() });
+        story.stage.run(1500);
+        story.return_and_send();
+        story.stage.run(5000);
+        // If the client can reach the real crew, it is served there, and then contradicts the former one.
+        let (state, silent) = (story.founders_state().unwrap(), hosts(&REAL));
+        assert_eq!(story.stage.processes[away].is_saved(), fault == "cut off");
+        assert!(fault == "cut off" || state == State::AwaitsHosts { silent, ahead: Vec::new() }, "{state:?}");
+        assert!(story.stage.emissions.iter().all(|&(.., term)| term < Term(1000)), "{fault}");
+        assert!(story.stage.sink_term < Term(1000), "{fault}: the real crew is shut out of the service");
+        assert!(story.stage.processes[away].refusals.iter().all(|refusal| refusal.can_reopen()));
+
+        story.stage.heal();
+        (story.stage.wanted, story.stage.processes[present].cut_off) = (REAL.into(), false);
+        for host in REAL {
+            story.stage.hosts[host].frozen = false;
+            if fault == "down" {
+                story.stage.start(host);
+            }
+        }
+        story.stage.settle(away);
+        story.stage.send(present, "effect");
+        story.stage.run_until("the effect is applied", |stage| stage.applied.len() == 6);
+    }
+}
+
+#[test]
+fn one_host_of_the_later_crew_is_enough_to_stop_a_former_one_even_if_it_then_falls_silent() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    REAL.into_iter().for_each(|host| story.stage.kill(host));
+    story.stage.wanted = vec![0, 1, 2];
+    story.bring_back_the_founders(story.old[2].clone());
+    story.stage.run(2000);
+    story.stage.start(3);
+    story.stage.run(1500);
+    story.stage.kill(3);
+    [4, 5].into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
+    story.return_and_send();
+    story.stage.run(8000);
+    assert_eq!(story.founders_state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead: hosts(&[3]) }));
+    assert!(!story.stage.processes[story.away].is_saved());
+}
+
+#[test]
+fn not_even_an_operator_can_resume_a_former_crew_beside_the_one_that_is_running() {
+    let mut story = moved_on();
+    story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    story.bring_back_the_founders(Disk::default());
+    story.stage.run(2000);
+    assert!(story.founders_state().is_some_and(|state| state.is_unconfirmed()));
+    story.stage.heal();
+    story.stage.run(600);
+    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
+    assert!(story.founders_state().is_none() || matches!(story.stage.resume(resume), Response::Refused(_)));
+    story.return_and_send();
+    story.stage.settle(story.away);
+    assert!(story.stage.emissions.iter().all(|&(.., term)| term < Term(1000)));
+}
+
+/// One host cannot have run the session alone, but it may have with a voter that has since lost its disk.
+#[test]
+fn a_recovery_does_without_one_silent_host_unless_a_voters_disk_is_gone() {
+    for (silent, is_disk_gone) in [(&[5][..], false), (&[5], true), (&[4, 5], false)] {
+        let mut stage = Stage::serving();
+        silent.iter().for_each(|&host| stage.kill(host));
+        let [zero, one, two] = stage.disks();
+        stage.restart_with_disks([zero, one, if is_disk_gone { Disk::default() } else { two }]);
+        if is_disk_gone || silent.len() > 1 {
+            stage.expect_no_service_for(3000);
+            assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: hosts(silent), ahead: Vec::new() }));
+            stage.start(5);
+        }
+        stage.expect_service();
+    }
+}
+
+#[test]
+fn an_operator_can_end_the_wait_for_hosts_that_are_gone() {
+    let mut stage = Stage::serving();
+    REAL.into_iter().for_each(|host| stage.kill(host));
+    stage.cut_power();
+    stage.await_state(|state| matches!(state, State::AwaitsHosts { .. }));
+    assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+    stage.expect_service();
+}
+
+/// Host 0 finds the two hosts with which it last shared a crew empty.
+#[test]
+fn a_host_that_the_session_has_left_does_not_call_it_lost() {
+    for hears_the_crew_first in [true, false] {
+        let Story { mut stage, present, .. } = moved_on();
+        [1, 2].into_iter().for_each(|host| stage.restart_with(host, Disk::default()));
+        stage.start(0);
+        if hears_the_crew_first {
+            stage.run(2000);
+        }
+        REAL.into_iter().for_each(|host| stage.hosts[host].frozen = true);
+        stage.send(present, "after");
+        stage.run(5000);
+        let told = &stage.processes[present].refusals;
+        assert!(
+            !told.is_empty() && told.iter().all(|it| it.reason != Reason::Ended(Ending::Lost)),
+            "{told:?}"
+        );
+        assert_ne!(stage.status(0).and_then(|status| status.state), Some(State::Lost));
+        REAL.into_iter().for_each(|host| stage.hosts[host].frozen = false);
+        stage.expect_exact_service(present);
+    }
+}
+
+/// The logs are put back and the bases are not, so the bases alone hold the later inputs.
+#[test]
+fn a_recovery_keeps_bases_that_are_newer_than_its_log_until_an_operator_accepts_the_loss() {
+    let mut stage = Stage::serving();
+    let mut disks = stage.disks();
+    let old_end = disks.iter().map(|disk| disk.entries.last().unwrap().position).max().unwrap();
+    let has_newer_base =
+        |disk: &Disk| disk.bases.keys().any(|base| *base > old_end && base.term == old_end.term);
+    stage.run_until("every voter has a newer base", |stage| stage.disks().iter().all(has_newer_base));
+    disks.iter_mut().zip(stage.disks()).for_each(|(old, current)| old.bases.extend(current.bases));
+    stage.restart_with_disks(disks);
+    stage.await_state(|state| matches!(state, State::Disputed(_)));
+    stage.wanted = REAL.into();
+    stage.move_to(3);
+    stage.run(10_000);
+    assert!(stage.disks().iter().all(has_newer_base));
+
+    let bar = vec![statite_protocol::ClientId(0)];
+    assert_eq!(stage.resume(Resume { accept_loss: true, bar, without_service: false }), Response::Done);
+    stage.run_until("they are released", |stage| stage.disks().iter().all(Disk::is_retired));
+}
