@@ -13,7 +13,7 @@ from harness import Cluster, apps, case, demand, machine, wait_for
 
 @case("O4")
 def from_a_deposed_source():
-    cluster = Cluster(partable=True)
+    cluster = Cluster(has_network=True)
     _, client = cluster.serve("turbine", apps.probe())
     client.must_be_served(*[b"note"] * 10)
     time.sleep(1)

@@ -1,9 +1,10 @@
-;; Each input starts with a u64, and is answered after that many steps of arithmetic.
+;; Each input starts with a u64, and is answered after that many steps of arithmetic. An empty one traps.
 (module
  (import "statite_v1" "payload" (func $payload (param i32 i32) (result i32)))
  (import "statite_v1" "send" (func $send (param i32 i32 i32) (result i32)))
  (memory (export "memory") PAGES)
- (func (export "statite_input") (param $client i32) (param i32) (local $left i64) (local $value i64)
+ (func (export "statite_input") (param $client i32) (param $length i32) (local $left i64) (local $value i64)
+  (if (i32.eqz (local.get $length)) (then unreachable))
   (drop (call $payload (i32.const 0) (i32.const 8)))
   (local.set $left (i64.load (i32.const 0)))
   (local.set $value (i64.load (i32.const 8)))

@@ -12,7 +12,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from forwarder import FIRST_HOST, Forwarder
+from forwarder import FIRST_HOST, OPERATOR, Forwarder
 
 from . import machine
 from .clients import Client
@@ -51,7 +51,7 @@ class Cluster:
 
     def __init__(
         self, hosts=3, sky=None, *, engines=("cranelift",), keys="", tables="", terminals=1, start=True,
-        steppable_clocks=False, partable=False,
+        steppable_clocks=False, has_network=False,
     ):
         self.directory, self.net = machine.new_directory("cluster"), machine.claim_net()
         self.file, self.key = self.directory / "cluster.toml", self.directory / "cluster.key"
@@ -64,11 +64,11 @@ class Cluster:
         # What is on the ground: terminals and the outside service.
         self.ground_ip = f"127.{self.net}.0.200"
         always = [(host, 0, 1, 1) for host in self.hosts]
-        self.network = Forwarder(self.net, HOST_PORT, always, 1, {}) if partable else None
+        self.network = Forwarder(self.net, HOST_PORT, always, 1, {}) if has_network else None
         clusters.append(self)
 
         (self.directory / "sky.toml").write_text(sky or still_sky(hosts))
-        listed = ",".join(f"127.{self.net}.{int(partable)}.{FIRST_HOST + host}:{HOST_PORT}" for host in self.hosts)
+        listed = ",".join(f"127.{self.net}.{int(has_network)}.{FIRST_HOST + host}:{HOST_PORT}" for host in self.hosts)
         machine.run("keys", "new", self.directory, "--hosts", listed, "--sky", self.directory / "sky.toml")
         self.epoch = time.time()
         for host in self.hosts:
@@ -177,6 +177,11 @@ class Cluster:
         """Cuts one host off from the others, but not from terminals or operators."""
         pairs = itertools.permutations(self.hosts, 2)
         self.network.impose([(FIRST_HOST + one, FIRST_HOST + other) for one, other in pairs if host in (one, other)], loss=1)
+
+    def lose(self, share):
+        """Drops so much of the packets on every link, the ground's included."""
+        parties = [OPERATOR, *(FIRST_HOST + host for host in self.hosts)]
+        self.network.impose(list(itertools.permutations(parties, 2)), loss=share)
 
     def clock_file(self, host):
         return self.directory / f"clock-{host}"

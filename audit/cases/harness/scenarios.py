@@ -1,9 +1,13 @@
-"""Scenarios, run in the lab or in virtual time."""
+"""Whole runs: scenarios in the lab or in virtual time, and the audit."""
 
 import json
+import subprocess
+import sys
 
 from . import machine
 from .outcomes import demand, need, say
+
+SCENARIOS = machine.PROJECT / "scenarios"
 
 
 def finished(*words):
@@ -29,10 +33,23 @@ def figure(report, name):
 
 
 def real_run(scenario, *overrides):
-    """The run's report.json."""
+    """The run's report.json. `scenario` is a path, or a name in files/."""
     out = machine.new_directory("run")
     say(finished("run", machine.FILES / scenario, "--out", out, *overriding(overrides)).output)
     return json.loads((out / "report.json").read_text())
+
+
+def broken(report, promise):
+    return [each["what"] for each in report["violations"] if each["promise"] == promise]
+
+
+def audit(flags):
+    """The verdict of one run of ../../audit.py."""
+    out = machine.new_directory("audit") / "out"
+    program = [sys.executable, "-B", machine.PROJECT / "audit/audit.py", "local", out]
+    subprocess.run([*program, "--statite", machine.statite(), "--net", str(machine.claim_net()), *flags.split()])
+    need((out / "verdict.json").exists(), "the audit broke down")
+    return json.loads((out / "verdict.json").read_text())
 
 
 def demand_no_refusal(report):

@@ -1,0 +1,32 @@
+"""A command must end when its `--wait` is over, even if the hosts stop answering meanwhile."""
+
+import time
+
+from harness import Cluster, Service, apps, case, demand, expected_to_fail
+
+WAIT_S, SLACK_S = 1, 1.5
+
+
+def check(*command):
+    cluster = Cluster()
+    service = Service(cluster)
+    _, client = cluster.serve("turbine", apps.probe(service.url))
+    service.available = False
+    client.must_be_served(b"E")
+    cluster.freeze(*(host for host in cluster.hosts if host != client.source))
+    began = time.time()
+    result = cluster.attempt("session", *command, "--wait", f"{WAIT_S}s")
+    took = time.time() - began
+    demand(took <= WAIT_S + SLACK_S, f"a wait of {WAIT_S} s took {took:.1f} s: {result.text}")
+
+
+@case("H14")
+@expected_to_fail("a wait of 1 s took")
+def close():
+    check("close", "turbine")
+
+
+@case("H14")
+@expected_to_fail("a wait of 1 s took")
+def move():
+    check("move", "turbine")

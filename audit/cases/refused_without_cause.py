@@ -1,0 +1,38 @@
+"""A client must not be refused after one failed turn, one upgrade or one restart of its terminal."""
+
+import time
+
+from harness import Cluster, advisory, apps, case, demand, expected_to_fail, need, scenarios, sky_of
+
+
+@case("T7", seconds=20, cores=4)
+@expected_to_fail("one failed turn left the client refused")
+def first_failed_turn():
+    """Only the source is in range. The failure costs it its copy, and rebuilding that replays 4 s of turns."""
+    cluster = Cluster(sky=sky_of([(-10, 100_000), (-100, -10), (-100, -10)]))
+    _, client = cluster.serve("spin", apps.spinner())
+    speed = apps.steps_a_second(client)
+    for _ in range(80):
+        client.must_be_served(apps.steps(speed / 20))
+    began = time.time()
+    client.must_be_served(b"", apps.steps(1))
+    need(client.failed, "the turn did not fail")
+    demand(not client.refusals(began), f"one failed turn left the client refused as {client.refusals(began)}")
+
+
+def demand_an_audit_in_time(flags):
+    verdict = scenarios.audit(flags)
+    demand(not verdict["wrong"], f"the audit found wrong answers: {verdict['wrong']}")
+    demand(not verdict["late"], f"the audit found late answers or needless refusals: {verdict['late']}")
+
+
+@case("T7", seconds=120, cores=5, memory_gib=8)
+@advisory("a fault must happen to meet an upgrade, and the machine must be quiet")
+def upgrade_of_256_mib():
+    demand_an_audit_in_time("--plan disks --seed 85037 --state-mib 256 --sessions 1 --speedup 5 --duration 90 --amid upgrades")
+
+
+@case("T7", seconds=80, cores=4)
+@advisory("it is a race, and the machine must be quiet")
+def terminal_with_a_wrong_clock():
+    demand_an_audit_in_time("--plan disks --seed 81029 --amid changes clocks --duration 60")

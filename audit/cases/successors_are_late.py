@@ -1,0 +1,15 @@
+"""A successor must be hot before its source sets, wherever the links have room for its base.
+
+These are dry runs at loads under 1. The bug shows for as long as any of them has a late successor.
+"""
+
+from harness import case, demand, expected_to_fail, scenarios
+
+
+@case("T8", seconds=20, cores=1)
+@expected_to_fail("successors were late")
+def in_dry_runs():
+    reports = [scenarios.finished("dry-run", "--draw", draw).output for draw in (100, 165, 180)]
+    reports.append(scenarios.dry_run("donors_flood_a_link.toml", "load.state_mib=8"))
+    late = {scenarios.figure(each, "load"): int(scenarios.figure(each, "late successors")) for each in reports}
+    demand(not any(late.values()), f"successors were late. By load: {late}")
