@@ -6,11 +6,10 @@ of full size, and the links are as thin as those of plane-pass.toml. Then the so
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, still_sky, wait, wait_for
+from harness import Cluster, apps, case, demand, need, still_sky, wait, wait_for
 
 
 @case("R5", seconds=50, memory_gib=4)
-@expected_to_fail("were lost with the source")
 def two_emptied_followers():
     cluster = Cluster(sky=still_sky(3, more="link_mbit = 180"))
     session, client = cluster.serve("notes", apps.notes(256))

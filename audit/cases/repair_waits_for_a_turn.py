@@ -6,7 +6,7 @@ One follower comes back at once with an empty disk, and 8 s later a second does.
 import os
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say
+from harness import Cluster, apps, case, demand, say
 
 GAP_S = 8
 
@@ -42,14 +42,12 @@ def check_one_turn(seconds):
 
 
 @case("R4", seconds=25, cores=3)
-@expected_to_fail("sessions are lost")
 def long_turn():
     """One turn of about 15 s, which the manifest allows. The source is never touched."""
     check_one_turn(15)
 
 
 @case("R4", seconds=30, cores=4)
-@expected_to_fail("sessions are lost")
 def overload():
     """Six sessions with the default limits take turns of 0.5 s, on four hosts of one core each."""
     cluster, cores = Cluster(4, keys="file_pool_mib = 64", start=False), sorted(os.sched_getaffinity(0))

@@ -5,13 +5,12 @@ This is a dry run, and so deterministic.
 
 import re
 
-from harness import case, demand, expected_to_fail, need, scenarios
+from harness import case, demand, need, scenarios
 
 LOST_AT_S, FOUNDERS = 10, {0, 1, 2}
 
 
 @case("R6", cores=1)
-@expected_to_fail("did not ask for its base within 10 s")
 def behind_planned_bases():
     trace = scenarios.dry_run("voter_waits_for_its_base.toml")
     votes_from, asks_at = {}, {}
