@@ -4,7 +4,7 @@ import time
 
 from harness import Cluster, Service, apps, case, demand, expected_to_fail
 
-WAIT_S, SLACK_S = 1, 1.5
+WAIT_S, SLACK_S = 1, 1
 
 
 def check(*command):

@@ -15,4 +15,7 @@ def scaled_down():
     )
     growth = report["growth"]
     need(growth["link_bytes"], f"there were too few handovers: {report['handovers']}")
-    demand(max(growth["link_bytes"], growth["disk"]) <= 1.1, f"link bytes grew by {growth['link_bytes']:.2f}, and disk by {growth['disk']:.2f}")
+    demand(
+        max(growth["link_bytes"], growth["disk"]) <= 1.1,
+        f"link bytes grew by {growth['link_bytes']:.2f}, and disk by {growth['disk']:.2f}",
+    )

@@ -5,11 +5,10 @@ files/earlier-build.tar.gz was written by commit 9228d0c, and holds a session wi
 
 import shutil
 
-from harness import Cluster, case, demand, expected_to_fail, machine, wait
+from harness import Cluster, case, demand, machine, wait
 
 
 @case("R9")
-@expected_to_fail("shows no session")
 def of_commit_9228d0c():
     cluster = Cluster(keys='keep_unused_bundles = "2s"', start=False)
     shutil.unpack_archive(machine.FILES / "earlier-build.tar.gz", cluster.data(0))

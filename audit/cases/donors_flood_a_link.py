@@ -8,12 +8,16 @@ SCENARIO = "donors_flood_a_link.toml"
 @case("T2", seconds=30, cores=1)
 @expected_to_fail("sessions were refused with no fault")
 def dry_runs():
-    """These are deterministic."""
-    refusals = {}
-    for state_mib in (4, 8):
-        report = scenarios.dry_run(SCENARIO, f"load.state_mib={state_mib}")
-        refusals[scenarios.figure(report, "load")] = int(scenarios.figure(report, "refusals").split(",")[0])
-    demand(not any(refusals.values()), f"sessions were refused with no fault. Refusals by load: {refusals}")
+    """What one run does changes with the protocol, so the bug shows for as long as any of them has a refusal."""
+    for seed in (1, 2, 3, 4):
+        for state_mib in (4, 5, 6, 8):
+            report = scenarios.dry_run(SCENARIO, f"load.state_mib={state_mib}", f"seed={seed}")
+            refusals = int(scenarios.figure(report, "refusals").split(",")[0])
+            demand(
+                not refusals,
+                f"sessions were refused with no fault, {refusals} times at a load of {scenarios.figure(report, 'load')} "
+                f"with seed {seed}",
+            )
 
 
 @case("T2", seconds=90, cores=5, memory_gib=8)

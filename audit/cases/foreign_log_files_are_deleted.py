@@ -1,13 +1,12 @@
 """A host must leave other programs' files in its log directory alone, even if their names end in .log."""
 
-from harness import Cluster, case, demand, expected_to_fail
+from harness import Cluster, case, demand
 
 RECORDS = "somebody's records\n" * 100
 FILES = {"turbine-service.log": RECORDS, "statite.log": RECORDS, "empty.log": ""}
 
 
 @case("R10")
-@expected_to_fail("the host deleted")
 def at_start():
     cluster = Cluster(start=False)
     directory = cluster.data(0) / "log"

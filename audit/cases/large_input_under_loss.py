@@ -1,4 +1,4 @@
-"""An input of 64 KiB must be served over links that lose a tenth of their packets."""
+"""An input of 64 KiB must be served over links that lose a tenth of their packets, and not send its session from host to host."""
 
 import time
 
@@ -15,4 +15,4 @@ def of_ten_percent():
     is_served = client.is_served(30, bytes(65536))
     handovers = len(client.record.of("moved", since=began))
     demand(is_served, f"the input was not served in 30 s, in which there were {handovers} handovers")
-    return f"it took {time.time() - began:.1f} s and {handovers} handovers"
+    demand(handovers <= 1, f"the input took {time.time() - began:.1f} s and {handovers} handovers")

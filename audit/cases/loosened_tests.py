@@ -17,7 +17,10 @@ def faults_do_not_wait_for_repair():
     for host in sorted(cluster.members(session), key=lambda host: host == client.source):
         cluster.restart(host, emptied=True)
         time.sleep(3)
-    demand(client.is_served(30), f"three disks were emptied 3 s apart, and the session is {cluster.state(session)}: {client}")
+    demand(
+        client.is_served(30),
+        f"three disks were emptied 3 s apart, and the session is {cluster.state(session)}: {client}",
+    )
 
 
 @case("K5", seconds=60, cores=3, online=True)

@@ -20,4 +20,7 @@ def far_handovers_by_default():
 def near_handovers():
     report = scenarios.real_run(scenarios.SCENARIOS / "demo.toml", "lab.poll=false")
     pause, control = report["pause_ms"]["p95"], report["control_ms"]["p95"]
-    demand(need(pause, "there was no handover") <= 10, f"the pause was {pause:.1f} ms at p95, and the control {control} ms")
+    demand(
+        need(pause, "there was no handover") <= 10,
+        f"the pause was {pause:.1f} ms at p95, and the control {control} ms",
+    )

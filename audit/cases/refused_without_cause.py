@@ -8,8 +8,8 @@ from harness import Cluster, advisory, apps, case, demand, expected_to_fail, nee
 @case("T7", seconds=20, cores=4)
 @expected_to_fail("one failed turn left the client refused")
 def first_failed_turn():
-    """Only the source is in range. The failure costs it its copy, and rebuilding that replays 4 s of turns."""
-    cluster = Cluster(sky=sky_of([(-10, 100_000), (-100, -10), (-100, -10)]))
+    """No other host is in range, or fast enough to be hot. The failure costs the source its copy, and 4 s of replay."""
+    cluster = Cluster(sky=sky_of([(-10, 100_000), (-100, -10), (-100, -10)]), engines=["cranelift", "pulley", "pulley"])
     _, client = cluster.serve("spin", apps.spinner())
     speed = apps.steps_a_second(client)
     for _ in range(80):

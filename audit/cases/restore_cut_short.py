@@ -1,11 +1,11 @@
 """A restore that was cut short must be repeatable under the same name."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait_for
+from harness import Cluster, advisory, apps, case, demand, say, wait_for
 
 
-@case("H14")
-@expected_to_fail("could not be repeated")
-def by_its_wait():
+@case("H14", seconds=35)
+@advisory("where the command is cut short is a race")
+def by_a_kill():
     cluster = Cluster()
     _, client = cluster.serve("turbine", apps.notes(64))
     client.must_be_served()
@@ -14,8 +14,9 @@ def by_its_wait():
     cluster.operate("session", "close", "turbine", "--force")
 
     first = cluster.operate_in_background("session", "restore", "rescue", "--from", saved)
-    wait_for(lambda: any("rescue" in cluster.log(host) for host in cluster.hosts) or cluster.show("rescue"), "the restore to begin", every=0)
+    wait_for(lambda: cluster.show("rescue"), "the new session to be founded", every=0)
     first.kill()
     say(cluster.state("rescue"))
     again = cluster.attempt("session", "restore", "rescue", "--from", saved)
-    demand(again.status == 0 or cluster.client("rescue").is_served(10), f"the restore could not be repeated: {again.text}")
+    # The first may have got so far that the session runs, and then the second is rightly refused.
+    demand(cluster.client("rescue").is_served(30), f"the restore could not be repeated: {again.text}")

@@ -6,7 +6,7 @@ crew then restarts. Every entry and base of the live session is still intact on 
 
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, disks, wait_for
 
 
 def check(rotten_hosts):
@@ -38,12 +38,10 @@ def check(rotten_hosts):
 
 
 @case("R2", seconds=20)
-@expected_to_fail("did not come back")
 def on_two_hosts():
     check([0, 1])
 
 
 @case("R2", seconds=20)
-@expected_to_fail("did not come back")
 def on_three_hosts():
     check([0, 1, 2])

@@ -7,7 +7,7 @@ writer has left, and a colleague is connected.
 
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail
+from harness import Cluster, apps, case, demand, disks
 
 
 def check(flips_a_bit):
@@ -41,7 +41,6 @@ def check(flips_a_bit):
 
 
 @case("R2")
-@expected_to_fail("of 200 acknowledged notes")
 def one_bit():
     check(flips_a_bit=True)
 

@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, disks, wait_for
 
 
 def start_without_logs(cluster):
@@ -41,7 +41,6 @@ def check(misses_the_logs):
 
 
 @case("R3", seconds=20)
-@expected_to_fail("had [0, 0, 0] bases left")
 def once():
     check(misses_the_logs=True)
 

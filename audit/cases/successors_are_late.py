@@ -10,6 +10,6 @@ from harness import case, demand, expected_to_fail, scenarios
 @expected_to_fail("successors were late")
 def in_dry_runs():
     reports = [scenarios.finished("dry-run", "--draw", draw).output for draw in (100, 165, 180)]
-    reports.append(scenarios.dry_run("donors_flood_a_link.toml", "load.state_mib=8"))
+    reports += [scenarios.dry_run("donors_flood_a_link.toml", f"load.state_mib={mib}") for mib in (5, 12)]
     late = {scenarios.figure(each, "load"): int(scenarios.figure(each, "late successors")) for each in reports}
     demand(not any(late.values()), f"successors were late. By load: {late}")
