@@ -66,7 +66,7 @@ fn harsh_seeds_abort_no_host() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
     let kinds = sweep.tally.counts.keys().filter(|what| what.starts_with("harsh faults: ")).count();
-    assert_eq!(kinds, 6, "\n{}", sweep.tally);
+    assert_eq!(kinds, 7, "\n{}", sweep.tally);
     assert!(sweep.tally.get("inputs that followed another without a poll") > 0);
 }
 

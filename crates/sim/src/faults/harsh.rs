@@ -8,6 +8,7 @@ use super::draw::{Aim, Fault, FaultKind};
 use crate::event::HostEvent;
 use crate::host::Damage;
 use crate::intensity::Intensity;
+use crate::network::{End, Ends, PacketFault, Rule};
 use crate::phase::Phase;
 use crate::plan::Plan;
 use crate::rng::{Rng, ms};
@@ -15,25 +16,25 @@ use crate::trace::trace;
 use crate::world::World;
 
 pub(super) fn draw(plan: &Plan, rng: &mut Rng) -> Vec<Fault> {
-    use Aim::{Crew, FormerMembers, Reporter, Source, TwoVoters, Voter};
+    use Aim::{Crew, FormerMembers, Source, TwoVoters, Voter};
     use Damage::{Ancient, BasesMissing, Emptied, LogsMissing, Old, RecordsLost};
-    use FaultKind::{DamageDisk, Kill, LongTurnInRepair, Rot, TwoLostDisks};
+    use FaultKind::{DamageDisk, KillInSwap, LongTurnInRepair, Rot, TwoLostDisks};
     let fault = |_| {
         let (kind, aim) = match rng.below(7) {
+            _ if plan.loses_sources_in_swaps() => (KillInSwap, Source),
             0 => (DamageDisk(rng.pick(&[Emptied, Old, Ancient])), FormerMembers),
             1 => (DamageDisk(RecordsLost), rng.pick(&[Source, Voter, TwoVoters])),
             2 => (DamageDisk(rng.pick(&[LogsMissing, BasesMissing])), rng.pick(&[Source, Voter, TwoVoters])),
             3 => (Rot { is_last: rng.percent(50) }, rng.pick(&[Source, Voter])),
             4 => (LongTurnInRepair, rng.pick(&[Source, Crew])),
             5 => (TwoLostDisks, rng.pick(&[Source, Voter])),
-            _ => (Kill, Reporter),
+            _ => (KillInSwap, Source),
         };
-        // A source that is lost in the middle of a swap can leave a voter to complete its own removal.
-        let trigger = (kind == Kill).then(|| (Phase::Joint, rng.span(Duration::ZERO, ms(12))));
+        let trigger = (kind == KillInSwap).then_some((Phase::Joint, Duration::ZERO));
         let (least, most) = if kind == LongTurnInRepair { (2_000, 15_000) } else { (30, 1_500) };
         Fault { session: rng.below(plan.sessions), kind, aim, trigger, lasts: rng.span(ms(least), ms(most)) }
     };
-    (0..4).map(fault).collect()
+    (0..if plan.loses_sources_in_swaps() { 8 } else { 4 }).map(fault).collect()
 }
 
 impl World {
@@ -49,6 +50,18 @@ impl World {
             let kind = FaultKind::DamageDisk(Damage::Emptied);
             self.schedule(delay, Fault { kind, aim, lasts: fault.lasts.min(ms(1_500)), ..fault });
         }
+    }
+
+    /// Only the voter that is being removed gets the source's last entries, so it wins the election and completes its
+    /// own removal.
+    pub(super) fn kill_in_swap(&mut self, id: HostId, fault: Fault) {
+        let survey = self.survey(self.sessions[fault.session].id);
+        let staying = survey.source().into_iter().flat_map(|(_, status)| &status.crew.voters);
+        let to = Ends::of(staying.map(|voter| End::Host(voter.host())));
+        let (from, delay) = (Ends::of([End::Host(id)]), self.rng.span(ms(1), ms(30)));
+        let until = self.agenda.now() + delay;
+        self.network.impose(Rule { from, to, packet_fault: PacketFault::Cut, only: None, until });
+        self.schedule(delay, Fault { kind: FaultKind::Kill, trigger: None, ..fault });
     }
 
     /// Hosts that have been released by this session, and that no session needs.

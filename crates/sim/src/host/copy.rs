@@ -71,7 +71,9 @@ impl World {
         };
         self.process(id).map(|process| process.copies.insert(session, live));
         let base = match from {
-            Origin::Fetch => return,
+            Origin::Fetch if self.process(id).is_some_and(|it| it.fetches.contains_key(&session)) => return,
+            // The fetch has ended already, so the build fails, as it does on a real host.
+            Origin::Fetch => None,
             Origin::Base(position) => self.host(id).disk.base(session, position),
             Origin::Genesis => {
                 let bytes = wire::encode(&(BaseMetadata::default(), State::default()));
