@@ -126,6 +126,22 @@ fn a_replacement_gets_a_base_while_every_copy_is_in_a_long_turn() {
 }
 
 #[test]
+fn so_does_a_learner_that_was_invited_before_the_loss() {
+    let mut stage = trimmed();
+    stage.run(500);
+    stage.hosts[..3].iter_mut().for_each(|host| host.is_in_a_turn = true);
+    stage.run(1500);
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 3 has asked for a cut", |stage| {
+        stage.noticed(3, |it| matches!(it, Notice::Seeding { .. }))
+    });
+    stage.kill(2);
+    stage.run_until("host 3 votes, with a base", |stage| {
+        stage.voters(0) == Some(vec![0, 1, 3]) && has_base(stage, 3)
+    });
+}
+
+#[test]
 fn a_replacements_base_is_not_queued_behind_planned_ones() {
     let mut stage = trimmed();
     (stage.wanted, stage.notice_period) = (vec![0, 1, 3], Duration::from_secs(60));

@@ -107,11 +107,11 @@ impl Host {
         self.copy.as_ref()?.machine().map(|copy| (copy.app.clone(), copy.base_metadata.clone()))
     }
 
-    /// What it sends as a donor: `None` while that has to wait for a turn, and then `None` if it has nothing.
-    pub fn donate(&self, stored_from: Option<Index>) -> Option<Option<Base>> {
+    /// What it sends as a donor: nothing during a turn, unless a base on its disk will do.
+    pub fn donate(&self, stored_from: Option<Index>) -> Option<Base> {
         let newest = self.disk.bases.last_key_value().filter(|_| self.node.is_some());
         let stored = newest.filter(|(base, _)| stored_from.is_some_and(|from| base.index >= from));
-        stored.map(|(_, base)| Some(base.clone())).or((!self.is_in_a_turn).then(|| self.cut()))
+        stored.map(|(_, base)| base.clone()).or(self.cut().filter(|_| !self.is_in_a_turn))
     }
 
     pub fn restore(&mut self, (app, base_metadata): Base) {
