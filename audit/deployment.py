@@ -148,8 +148,8 @@ class Program:
         """Whether it would not run, which is a clear error and no crash."""
         return self.process.poll() == 2
 
-    def kill(self, wait=True):
-        if self.process.poll() is not None:
+    def kill(self, wait=True, may_refuse=False):
+        if self.process.poll() is not None and not (may_refuse and self.has_refused()):
             self.crashes.append(self.process.returncode)
         self.process.kill()
         if wait:

@@ -15,6 +15,7 @@ import time
 import traceback
 
 import audit
+import disks
 import episodes
 import history
 from episodes.common import HONEST, SERVES
@@ -42,7 +43,7 @@ class Disasters(MachineFaults):
     """What an episode acts with: one session, its clients, and all the hosts."""
 
     def inflict(self, plan, until):
-        self.down, self.frozen, self.drained, self.scenes = set(), set(), set(), []
+        self.down, self.frozen, self.drained, self.mismatched, self.scenes = set(), set(), set(), set(), []
         names, queue = self.ground.options.stories or episodes.NAMES, []
         while time.time() < until:
             self.scene = Unattended(self.ground, len(self.scenes), f"session-{len(self.scenes)}")
@@ -121,7 +122,7 @@ class Disasters(MachineFaults):
         self.scene.record.add("closing", original, True)
         self.discard()
         name = self.scene.unique(f"restored-{self.scene.index}")
-        self.adopt(self.scene.wait(lambda: self.scene.run("session", "restore", name, "--from", save)[1].get("id") or time.sleep(1)), original, whole_until)
+        self.adopt(self.scene.wait(lambda: self.scene.restore(name, save).get("id") or time.sleep(1)), original, whole_until)
 
     def adopt(self, restored, original, whole_until):
         self.scene.expect("only an operator discards", restored, f"the save of {original} could not be restored")
@@ -195,7 +196,7 @@ class Disasters(MachineFaults):
     def stop(self, *hosts):
         self.log(f"kill {hosts}")
         for host in set(hosts) - self.down:
-            self.hosts[host].kill(wait=False)
+            self.hosts[host].kill(wait=False, may_refuse=host in self.mismatched)
         for host in hosts:
             self.hosts[host].process.wait()
         self.down |= set(hosts)
@@ -232,6 +233,19 @@ class Disasters(MachineFaults):
         super().spoil(host, disk)
         self.disk(host).mkdir(exist_ok=True)
 
+    def spoil_half(self, host, directory, disk):
+        self.log(f"the {directory} directory of {host} is {disk}")
+        disks.replace(self.disk(host), directory, disk == "rolled back" and self.data / f"{host}.old")
+        self.mismatched.add(host)
+
+    def replace_refused_disks(self):
+        """A host may refuse two directories that do not belong together. Its operator then gives it empty ones."""
+        time.sleep(2 * bool(self.mismatched))
+        for host in (host for host in self.mismatched if self.hosts[host].has_refused()):
+            self.ground.faults.add("reached", "a refusal of mismatched directories")
+            self.reboot(host, "emptied")
+        self.mismatched.clear()
+
     def reboot(self, host, disk):
         self.stop(host)
         self.spoil(host, disk)
@@ -257,6 +271,7 @@ class Disasters(MachineFaults):
         self.mend_links()
         self.wake(*self.frozen)
         self.start(*self.down)
+        self.replace_refused_disks()
         for host in list(self.drained):
             self.scene.wait(lambda: self.scene.run("host", "drain", host, "--undo")[0] == 0 or time.sleep(0.3), 5)
         self.drained.clear()

@@ -24,18 +24,28 @@ def flip(path, offset, draw):
         file.write(bytes([byte ^ 1 << draw.randrange(8)]))
 
 
-def flip_anywhere(path, draw):
-    """Files end in padding, where a flip would test nothing."""
+def damage(path, offset, draw):
+    """One bit, or more than a checksum could put right: some bytes, or the whole sector."""
+    how = draw.choice(["bit", "bytes", "sector"])
+    if how == "bit":
+        return flip(path, offset, draw)
+    with open(path, "r+b") as file:
+        file.seek(offset if how == "bytes" else offset - offset % 512)
+        file.write(draw.randbytes(40) if how == "bytes" else draw.choice([bytes(512), draw.randbytes(512)]))
+
+
+def anywhere(harm, path, draw):
+    """Files end in padding, where harm would test nothing."""
     if length := len(path.read_bytes().rstrip(b"\0")):
-        flip(path, draw.randrange(length), draw)
+        harm(path, draw.randrange(length), draw)
         return True
 
 
-def flip_input(disk, payload, draw):
-    """One bit of an input that the log holds."""
+def damage_input(disk, payload, draw):
+    """Strikes an input that the log holds."""
     for path in segments(disk):
         if (offset := path.read_bytes().find(payload)) >= 0:
-            flip(path, offset + draw.randrange(len(payload)), draw)
+            damage(path, offset + draw.randrange(len(payload)), draw)
             return True
 
 
@@ -56,22 +66,31 @@ def rot(disk, place, draw):
     if "missing" in place:
         path.unlink()
     elif "header" in place:
-        flip(path, draw.randrange(64), draw)
+        damage(path, draw.randrange(64), draw)
     else:
-        flip_anywhere(path, draw)
+        anywhere(damage, path, draw)
     return True
 
 
 ROT_PLACES = ["a log's frame"] * 3 + ["a segment's header", "a missing segment", "the missing last segment", "a base", "a bundle"]
 
 
-def unmount(disk, directory):
-    """An empty mount point is left in its place."""
+def unmount(disk, directory, leaves_mount_point):
     (disk / directory).rename(disk.with_name(f"{disk.name}.{directory}"))
-    (disk / directory).mkdir()
+    if leaves_mount_point:
+        (disk / directory).mkdir()
 
 
 def mount(disk, directory):
     """Whatever was written to the mount point is hidden."""
     shutil.rmtree(disk / directory, ignore_errors=True)
     disk.with_name(f"{disk.name}.{directory}").rename(disk / directory)
+
+
+def replace(disk, directory, old_disk=None):
+    """One of the two directories is put back from a copy, or else emptied."""
+    shutil.rmtree(disk / directory, ignore_errors=True)
+    if old_disk and (old_disk / directory).exists():
+        shutil.copytree(old_disk / directory, disk / directory)
+    else:
+        (disk / directory).mkdir()

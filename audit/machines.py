@@ -38,14 +38,13 @@ class MachineFaults(Faults):
         for host in hosts:
             self.hosts[host].kill()
         for host in hosts:
-            disks.unmount(self.disk(host), directory)
+            disks.unmount(self.disk(host), directory, self.draw.random() < 0.75)
             self.hosts[host].start()
         self.lasting(0.3, 1, 3)
         for host in hosts:
+            self.hosts[host].kill(may_refuse=True)
             if self.hosts[host].has_refused():
                 self.ground.faults.add("reached", "a refusal to start without a directory")
-            else:
-                self.hosts[host].kill()
         for host in hosts:
             disks.mount(self.disk(host), directory)
             self.hosts[host].start()

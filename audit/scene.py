@@ -232,9 +232,19 @@ class Scene:
         self.expect("no divergence", status == 0, f"{directory.name} does not replay: {replayed}")
         return directory, printed.get("confirmed")
 
+    def restore(self, name, directory):
+        """What the command printed. If it asks for a doubtful effect to be accepted, that is done."""
+        printed = self.run("session", "restore", name, "--from", directory, with_errors=True)[1]
+        if "doubtful" in printed["errors"]:
+            return self.run("session", "restore", name, "--from", directory, "--accept-doubtful-effects")[1]
+        return printed
+
     def close(self, session, *flags):
         self.record.add("closing", session, bool(flags))
         status, printed = self.run("session", "close", session, "--wait", "2s", *flags)
+        if printed.get("state") == "unsaved":
+            # A save was made only to be replayed, and nobody means to restore it.
+            status, printed = self.run("session", "close", session, "--wait", "2s", "--discard-unsaved")
         if status == 0:
             self.record.add("closed", session)
             self.watched.discard(session)

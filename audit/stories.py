@@ -237,7 +237,7 @@ def wrecks(scene):
     scene.leave(witness)
     if saved:
         scene.expect("honest refusal", not saved[1], f"a save that lacks acknowledged inputs of {original} is confirmed")
-        restored = scene.run("session", "restore", scene.unique("restored"), "--from", saved[0])[1]
+        restored = scene.restore(scene.unique("restored"), saved[0])
         witness = scene.adopt(restored["id"], {}, original, 0)
         time.sleep(2)
         scene.finish(witness)

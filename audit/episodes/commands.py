@@ -88,7 +88,7 @@ def careless_operator(world):
     if saved := scene.save(world.session):
         for path in sorted(saved[0].iterdir()):
             shutil.copytree(saved[0], damaged := scene.out / scene.unique("save"))
-            if disks.flip_anywhere(damaged / path.name, world.draw):
+            if disks.anywhere(disks.flip, damaged / path.name, world.draw):
                 scene.expect("no divergence", scene.run("replay", damaged)[0] != 0, f"a save with a flipped bit in {path.name} replays")
             shutil.rmtree(damaged)
     world.pause(*(host for host in world.everyone if host != source))

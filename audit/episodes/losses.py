@@ -30,7 +30,7 @@ def rotten_log(world):
         world.spoil(source, "emptied")
     for host, mark in zip([holder] + [source] * (fate == "flipped"), world.draw.sample(marks, 2)):
         if world.draw.random() < 0.7:
-            is_hit, place = disks.flip_input(world.disk(host), mark, world.draw), "an input"
+            is_hit, place = disks.damage_input(world.disk(host), mark, world.draw), "an input"
         else:
             is_hit = disks.rot(world.disk(host), place := world.draw.choice(disks.ROT_PLACES[:5]), world.draw)
         world.log(f"damage to {place} on {host}")
@@ -56,7 +56,7 @@ def rotten_garbage(world):
     world.stop(*world.everyone)
     world.allow_loss()
     for host in world.draw.choice([crew, crew, crew[:2], crew[1:]]):
-        if disks.flip_input(world.disk(host), mark, world.draw):
+        if disks.damage_input(world.disk(host), mark, world.draw):
             world.ground.faults.add("reached", "damage to a deleted session's input")
     return KEPT
 

@@ -15,7 +15,9 @@ def at_random(world, unreliable, may_leave):
 
     def spoil(host):
         world.stop(host)
-        if (disk := draw.choice(["emptied", "rolled back", "rolled back", "rotten"])) == "rotten":
+        if (disk := draw.choice(["emptied", "rolled back", "rolled back", "rotten", "half"])) == "half":
+            world.spoil_half(host, draw.choice([disks.LOG, disks.BASES]), draw.choice(["emptied", "rolled back"]))
+        elif disk == "rotten":
             world.log(f"damage to {(place := draw.choice(disks.ROT_PLACES))} on {host}")
             disks.rot(world.disk(host), place, draw)
         else:
