@@ -58,7 +58,10 @@ impl Endpoint {
             self.review_by(now);
         }
         if self.review_at.take_if(|at| *at <= now).is_some() {
+            let first = self.events.len();
             self.end_links_if(now, |endpoint, handle| endpoint.review_link(handle, now).err());
+            // A connection that was held back until now may have envelopes waiting on it.
+            self.open_envelopes(first);
         }
     }
 
