@@ -180,3 +180,68 @@ fn unfinished_handshakes_and_garbage_are_bounded_and_keep_nobody_out() {
     assert!(host.endpoint.connections() > 1);
     run([&mut host], |[host]| host.endpoint.connections() == 0);
 }
+
+/// Begins handshakes from one address, and answers Retries as any caller can, but finishes none.
+struct Stranger {
+    callers: Vec<(UdpSocket, quinn_proto::Endpoint, quinn_proto::Connection)>,
+    config: quinn_proto::ClientConfig,
+    host: std::net::SocketAddr,
+}
+
+impl Stranger {
+    fn new(host: std::net::SocketAddr) -> Self {
+        #[allow(deprecated, reason = "there is only one provider")]
+        let tls = rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+        let mut tls = tls.with_no_client_auth();
+        tls.alpn_protocols = vec![b"statite/none".to_vec()];
+        let config = quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+        Self { callers: Vec::new(), config, host }
+    }
+
+    fn step(&mut self, begins_another: bool) {
+        let (now, mut packet, mut out) = (Instant::now(), [0; 2048], Vec::new());
+        if begins_another {
+            let (socket, mut quic) = (
+                UdpSocket::bind("127.0.0.99:0").unwrap(),
+                quinn_proto::Endpoint::new(Arc::default(), None, false, None),
+            );
+            socket.set_nonblocking(true).unwrap();
+            let (_, connection) = quic.connect(now, self.config.clone(), self.host, "statite").unwrap();
+            self.callers.insert(0, (socket, quic, connection));
+            self.callers.truncate(16);
+        }
+        for (socket, quic, connection) in &mut self.callers {
+            while let Ok(size) = socket.recv(&mut packet) {
+                let is_retry = packet[0] & 0xb0 == 0xb0;
+                let event = quic.handle(now, self.host, None, None, packet[..size].into(), &mut Vec::new());
+                if let (true, Some(quinn_proto::DatagramEvent::ConnectionEvent(_, event))) = (is_retry, event)
+                {
+                    connection.handle_event(event);
+                }
+            }
+            while connection.poll_transmit(now, 1, &mut out).is_some() {
+                socket.send_to(&std::mem::take(&mut out), self.host).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn one_address_that_holds_every_handshake_gives_way_to_another() {
+    let (key, address) = (ClusterKey::generate(), own_address());
+    let mut host = Party::new(Config { max_handshakes: 8, ..config(&key, key.host(B), address, &[]) });
+    let mut stranger = Stranger::new(address);
+    let mut honest = Party::new(config(&key, key.token(grant()), any_port(), &[(B, address)]));
+    // The stranger takes each place that comes free, before the honest caller is heard.
+    run([&mut host], |[host]| {
+        let is_full = host.endpoint.connections() >= 8;
+        stranger.step(!is_full);
+        if is_full {
+            let _ = honest.endpoint.send_datagram(B, b"honest");
+            honest.endpoint.flush();
+        }
+        honest.endpoint.receive(&mut honest.events);
+        assert!(host.endpoint.connections() <= 9);
+        !host.datagrams().is_empty()
+    });
+}

@@ -141,7 +141,7 @@ impl Endpoint {
         };
         let link = self.links.get_mut(handle);
         match link.stage {
-            Stage::Accepting => self.handshakes -= 1,
+            Stage::Accepting => self.acceptor.iter_mut().for_each(|it| it.forget(handle)),
             Stage::Dialling { host, .. } if identity == Some(Identity::Host(host)) => {}
             _ => return Err(CloseReason::Lost),
         }
@@ -226,7 +226,7 @@ impl Endpoint {
     pub(super) fn discard(&mut self, handle: ConnectionHandle, now: Instant) {
         let mut link = self.links.remove(handle);
         if link.stage == Stage::Accepting {
-            self.handshakes -= 1;
+            self.acceptor.iter_mut().for_each(|it| it.forget(handle));
         }
         link.quic.close(now, VarInt::from_u32(0), <_>::default());
         link.transmit(&mut self.socket, now);

@@ -10,6 +10,8 @@ pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
 /// A connection that has not been admitted after this long is closed.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A handshake that has taken this long gives way to a new caller, if there is no other room.
+pub(super) const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// How long dialling continues after the owner last asked for a host.
 pub(super) const KEEP_DIALLING_FOR: Duration = Duration::from_secs(1);
 /// A host that dials us within this time of our connecting to it was dialling simultaneously. One that dials
