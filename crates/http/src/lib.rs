@@ -20,8 +20,7 @@ pub use ureq_proto::http::StatusCode;
 
 use self::connection::Connection;
 pub use self::request::{Request, Response, Upgraded, is_address_or_localhost};
-use self::slots::Slots;
-pub use self::slots::{Protection, Slot};
+pub use self::slots::{Protection, Slot, Slots};
 
 /// A burst overflows the usual backlog of 128, and a client whose SYN is dropped retries only after a second.
 const BACKLOG: i32 = 4096;
@@ -41,7 +40,7 @@ pub struct Stopper {
 }
 
 impl Server {
-    /// Keeps at most `limit` unprotected connections.
+    /// Keeps at most `limit` unprotected connections, and as many again that are closed and still being handled.
     pub fn new(listener: TcpListener, limit: usize) -> io::Result<Self> {
         rustix::net::listen(&listener, BACKLOG)?;
         let stopper = Stopper { address: listener.local_addr()?, stopped: Arc::default() };
@@ -71,7 +70,9 @@ impl Server {
             thread::Builder::new().name("http".into()).spawn(serve)
         };
         while !self.stopper.stopped.load(Ordering::SeqCst) {
-            if let Err(error) = self.listener.accept().and_then(start) {
+            if self.slots.await_room(RETRY_AFTER)
+                && let Err(error) = self.listener.accept().and_then(start)
+            {
                 tracing::warn!(%error, "cannot take a connection");
                 // The usual cause is a lack of descriptors or threads, which may run out before the limit.
                 self.slots.shed_half();

@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
-pub(crate) struct Slots {
+pub struct Slots {
     limit: usize,
     table: Mutex<Table>,
+    freed: Condvar,
 }
 
 #[derive(Default)]
@@ -17,6 +19,8 @@ struct Table {
     /// In order of arrival.
     open: BTreeMap<u64, Entry>,
     arrivals: u64,
+    /// How many have been closed to make room, and still hold a descriptor and a thread.
+    lingering: usize,
 }
 
 struct Entry {
@@ -36,7 +40,15 @@ pub struct Protection<'a>(&'a Slot);
 
 impl Slots {
     pub fn new(limit: usize) -> Self {
-        Self { limit, table: Mutex::default() }
+        Self { limit, table: Mutex::default(), freed: Condvar::new() }
+    }
+
+    /// Whether another connection may be admitted, after waiting up to `timeout` for that. A connection that has been
+    /// closed keeps its descriptor until its handler returns, so no more than the limit may be in that state.
+    pub fn await_room(&self, timeout: Duration) -> bool {
+        let mut table = self.table.lock();
+        self.freed.wait_while_for(&mut table, |table| table.lingering >= self.limit, timeout);
+        table.lingering < self.limit
     }
 
     pub fn admit(self: &Arc<Self>, stream: Arc<TcpStream>, peer: IpAddr) -> Slot {
@@ -72,6 +84,7 @@ impl Table {
             // This makes the connection's thread fail its read or write. An error here means that the socket
             // was closed already.
             let _ = connection.stream.shutdown(Shutdown::Both);
+            self.lingering += 1;
         }
     }
 
@@ -105,7 +118,11 @@ impl Drop for Protection<'_> {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.slots.table.lock().open.remove(&self.number);
+        let mut table = self.slots.table.lock();
+        if table.open.remove(&self.number).is_none() {
+            table.lingering -= 1;
+            self.slots.freed.notify_one();
+        }
     }
 }
 

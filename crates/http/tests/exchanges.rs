@@ -1,6 +1,6 @@
 //! What a caller gets back for the bytes that it sends.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 
@@ -53,4 +53,42 @@ fn what_is_malformed_or_too_long_is_not_served() {
     assert!(exchange(b"POST / HTTP/1.1\r\nContent-Length: x\r\n\r\n").starts_with("HTTP/1.1 400"));
     assert_eq!(exchange(b"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n123456789"), "");
     assert_eq!(exchange(format!("GET / HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(20_000)).as_bytes()), "");
+}
+
+#[test]
+fn requests_whose_handlers_are_stuck_hold_a_bounded_number_of_descriptors() {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    const LIMIT: usize = 4;
+    static HANDLING: AtomicUsize = AtomicUsize::new(0);
+    static GATE: std::sync::RwLock<()> = std::sync::RwLock::new(());
+    let closed_gate = GATE.write().unwrap();
+    let server = Server::new(TcpListener::bind("127.0.0.1:0").unwrap(), LIMIT).unwrap();
+    let address = server.address();
+    std::thread::spawn(|| {
+        server.serve(|request| {
+            HANDLING.fetch_add(1, SeqCst);
+            drop(GATE.read());
+            request.respond(Response::text(StatusCode::OK, "ok"))
+        })
+    });
+    let ask = || {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        stream
+    };
+
+    let mut streams = Vec::new();
+    while streams.len() < 2 * LIMIT {
+        streams.push(ask());
+        while HANDLING.load(SeqCst) < streams.len() {
+            std::thread::yield_now();
+        }
+    }
+    let mut last = ask();
+    last.set_read_timeout(Some(std::time::Duration::from_millis(500))).unwrap();
+    assert!(last.read(&mut [0]).is_err());
+    assert_eq!(HANDLING.load(SeqCst), 2 * LIMIT);
+    drop(closed_gate);
+    last.set_read_timeout(None).unwrap();
+    assert!(std::io::read_to_string(last).unwrap().ends_with("ok"));
 }
