@@ -100,12 +100,17 @@ impl Cluster {
         is_due
     }
 
-    /// Zero until the epoch.
-    pub fn sky_time(&self, at: Instant) -> SkyTime {
-        self.shared.clock.time(at).duration_since(self.file.epoch).unwrap_or_default()
+    /// This machine's clock as it was at the start, unless others have shown that to be wrong.
+    pub fn time(&self, at: Instant) -> SystemTime {
+        self.shared.clock.time(at)
     }
 
-    /// Corrects [`sky_time`](Self::sky_time) if the first time that clocks agree on shows this machine's to be wrong.
+    /// Zero until the epoch.
+    pub fn sky_time(&self, at: Instant) -> SkyTime {
+        self.time(at).duration_since(self.file.epoch).unwrap_or_default()
+    }
+
+    /// Corrects [`sky_time`](Self::sky_time) if it is not the time that clocks agree on.
     /// Returns whether this call did so.
     pub fn check_clock(&self, net: &statite_net::Shared) -> bool {
         self.shared.clock.check(net)

@@ -1,37 +1,32 @@
 //! The time by which a process follows the sky's schedule.
 //!
 //! The machine's clock is read once and carried forward on the monotonic clock, so a later jump does not move the sky.
-//! That reading may be wrong too. So it is compared, once, with the first time on which two machines' clocks agree.
+//! That reading may be wrong too. So it gives way to the time on which machines' clocks agree, whenever the two differ.
 
-use std::sync::OnceLock;
 use std::time::{Instant, SystemTime};
 
+use parking_lot::Mutex;
 use statite_net::Shared;
 
+/// A time, and when it was read.
 #[derive(Debug)]
-pub(crate) struct WallClock {
-    at_start: (Instant, SystemTime),
-    checked: OnceLock<(Instant, SystemTime)>,
-}
+pub(crate) struct WallClock(Mutex<(SystemTime, Instant)>);
 
 impl WallClock {
     pub fn starting_at(time: SystemTime) -> Self {
-        Self { at_start: (Instant::now(), time), checked: OnceLock::new() }
+        Self(Mutex::new((time, Instant::now())))
     }
 
     pub fn time(&self, at: Instant) -> SystemTime {
-        let &(read_at, time) = self.checked.get().unwrap_or(&self.at_start);
+        let (time, read_at) = *self.0.lock();
         time + at.saturating_duration_since(read_at)
     }
 
     /// Returns whether this call corrected it.
     pub fn check(&self, net: &Shared) -> bool {
-        let Some(agreed) = self.checked.get().is_none().then(|| net.agreed_time()).flatten() else {
-            return false;
-        };
         // A clock that agrees is kept, since it is more exact than a reading that has crossed the network.
-        let now = Instant::now();
-        let is_wrong = !statite_net::clocks_agree(self.time(now), agreed);
-        self.checked.set(if is_wrong { (now, agreed) } else { self.at_start }).is_ok() && is_wrong
+        let (agreed, now) = (net.agreed_time(), Instant::now());
+        let correction = agreed.filter(|&agreed| !statite_net::clocks_agree(self.time(now), agreed));
+        correction.inspect(|&agreed| *self.0.lock() = (agreed, now)).is_some()
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Any one wall clock may be wrong, by any amount and in either direction. So a time is trusted only when two
 //! clocks agree on it. Each reading is carried forward on the monotonic clock.
+//!
+//! Clocks with a common source can also be wrong together, for a while. When they come to agree on another time,
+//! nothing says which of the two is true. So the new one is taken once it has stood for as long as the old one had.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
@@ -13,6 +16,10 @@ use crate::certificate::Certificate;
 /// Clocks this close agree. It covers the longest round trip over which a reading is accepted.
 pub(crate) const TOLERANCE: Duration = Duration::from_secs(2);
 const MOST_READINGS: usize = 8;
+/// Only readings this recent can overturn the agreed time, since a clock may have been set after it was read.
+const FRESH_FOR: Duration = Duration::from_secs(3);
+/// Another time is taken after this long, however long the agreed one had stood.
+const LONGEST_DISPUTE: Duration = Duration::from_secs(600);
 
 /// What a clock said at some instant.
 #[derive(Clone, Copy, Debug)]
@@ -37,18 +44,50 @@ pub(crate) struct Report {
     pub agreed: Option<Reading>,
 }
 
+/// A time on which clocks agree, and since when they have.
+#[derive(Clone, Copy, Debug)]
+struct Standing {
+    reading: Reading,
+    since: Instant,
+}
+
+impl Standing {
+    /// `earlier` as of a new reading, if that is of the same time.
+    fn carried(earlier: Option<Self>, reading: Reading) -> Option<Self> {
+        earlier.filter(|it| agree(it.reading.at(reading.at), reading.time)).map(|it| Self { reading, ..it })
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Clocks {
     /// Each host's latest report, newest first.
     reports: VecDeque<Report>,
-    agreed: Option<Reading>,
+    agreed: Option<Standing>,
+    /// Another time, on which clocks have agreed since.
+    rival: Option<Standing>,
+    /// When a host last asked the time because its clock does not show the agreed one.
+    disputed_at: Option<Instant>,
     /// A time that was agreed before this process started.
     floor: Option<Reading>,
 }
 
 impl Clocks {
     pub fn agreed(&self, now: Instant) -> Option<SystemTime> {
-        self.agreed.map(|reading| reading.at(now))
+        self.agreed.map(|it| it.reading.at(now))
+    }
+
+    /// Whether some clock no longer shows the agreed time, so that others should be asked again.
+    pub fn is_in_doubt(&self, own: Reading) -> bool {
+        self.agreed(own.at).is_some_and(|agreed| !agree(agreed, own.time))
+            || self.rival.is_some()
+            || self.disputed_at.is_some_and(|at| own.at < at + FRESH_FOR)
+    }
+
+    /// A host whose clock says `theirs` has asked the time.
+    pub fn on_question(&mut self, theirs: Reading) {
+        if self.agreed(theirs.at).is_some_and(|agreed| !agree(agreed, theirs.time)) {
+            self.disputed_at = Some(theirs.at);
+        }
     }
 
     /// Without agreement this is the latest that any clock claims, since refusing a good credential costs
@@ -68,18 +107,40 @@ impl Clocks {
         self.reports.truncate(MOST_READINGS - 1);
         self.reports.push_front(report);
 
-        // A host with an expired credential could report an early time to make that credential valid, so its
-        // report is ignored at first. But if our own clock is far ahead, every credential looks expired. So
-        // such reports are the last resort.
         let now = own.at;
-        let so_far = self.agreed(now).unwrap_or(own.time);
-        let valid = || self.reports.iter().filter(|report| !report.certificate.has_expired(so_far));
-        let clock = |report: &Report| report.clock.at(now);
-        let time = consensus([own.time].into_iter().chain(valid().map(clock)))
-            .or_else(|| self.agreed(now))
-            .or_else(|| valid().find_map(|report| Some(report.agreed?.at(now))))
-            .or_else(|| consensus(self.reports.iter().map(clock)));
-        self.agreed = time.map(|time| Reading { time, at: now });
+        let Some(agreed) = self.agreed else {
+            self.agreed =
+                self.first_time(own).map(|time| Standing { reading: Reading { time, at: now }, since: now });
+            return;
+        };
+        // The agreed time may be the wrong one, so it alone does not make a host count as expired.
+        let earliest = own.time.min(agreed.reading.at(now));
+        let counts = |it: &&Report| now < it.clock.at + FRESH_FOR && !it.certificate.has_expired(earliest);
+        let clocks =
+            [own.time].into_iter().chain(self.reports.iter().filter(counts).map(|it| it.clock.at(now)));
+        let (time, rival) = (consensus(clocks), self.rival.take());
+        let Some(reading) = time.map(|time| Reading { time, at: now }) else { return };
+        if let Some(same) = Standing::carried(Some(agreed), reading) {
+            self.agreed = Some(same);
+            return;
+        }
+        let rival = Standing::carried(rival, reading).unwrap_or(Standing { reading, since: now });
+        if now - rival.since >= (rival.since - agreed.since).min(LONGEST_DISPUTE) {
+            self.agreed = Some(Standing { since: now, ..rival });
+        } else {
+            self.rival = Some(rival);
+        }
+    }
+
+    /// A host with an expired credential could report an early time to make that credential valid, so its report is
+    /// ignored at first. But if our own clock is far ahead, every credential looks expired. So such reports are the
+    /// last resort.
+    fn first_time(&self, own: Reading) -> Option<SystemTime> {
+        let valid = || self.reports.iter().filter(|report| !report.certificate.has_expired(own.time));
+        let clock = |report: &Report| report.clock.at(own.at);
+        consensus([own.time].into_iter().chain(valid().map(clock)))
+            .or_else(|| valid().find_map(|report| Some(report.agreed?.at(own.at))))
+            .or_else(|| consensus(self.reports.iter().map(clock)))
     }
 }
 
@@ -143,6 +204,37 @@ mod tests {
     fn a_host_that_has_found_agreement_passes_it_on() {
         assert_eq!(after(TRUE + 60, &[(1, TRUE + YEAR, TRUE, Some(TRUE))]).0, Some(time(TRUE)));
         assert_eq!(after(TRUE, &[(1, TRUE + YEAR, 0, Some(TRUE))]).0, Some(time(TRUE)));
+    }
+
+    /// The agreed time's error after each second, while three clocks are wrong together by `error(second)`.
+    fn errors_while(seconds: u64, error: impl Fn(u64) -> u64) -> Vec<u64> {
+        let (key, start, mut clocks) = (ClusterKey::generate(), Instant::now(), Clocks::default());
+        let certificate = key.issue(Identity::Host(HostId(1).into()), Some(time(TRUE + YEAR))).certificate;
+        let after = |second| {
+            let clock = Reading {
+                time: time(TRUE + second + error(second)),
+                at: start + Duration::from_secs(second),
+            };
+            for host in [1, 2].map(HostId) {
+                clocks
+                    .on_report(clock, Report { host, certificate: certificate.clone(), clock, agreed: None });
+            }
+            clocks.estimate(clock).duration_since(time(TRUE + second)).unwrap().as_secs()
+        };
+        (0..seconds).map(after).collect()
+    }
+
+    #[test]
+    fn a_time_on_which_wrong_clocks_agreed_is_dropped_once_they_have_been_right_for_as_long() {
+        for error in [3600, 2 * YEAR] {
+            let errors = errors_while(11, |second| if second < 5 { error } else { 0 });
+            assert_eq!((errors[4], errors[10]), (error, 0));
+        }
+    }
+
+    #[test]
+    fn clocks_that_are_wrong_together_for_a_short_while_change_nothing() {
+        assert_eq!(errors_while(40, |second| if (20..30).contains(&second) { 2 * YEAR } else { 0 }), [0; 40]);
     }
 
     #[test]

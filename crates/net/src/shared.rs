@@ -67,6 +67,16 @@ impl Shared {
         self.0.state.lock().clocks.agreed(Instant::now())
     }
 
+    /// Whether some clock no longer shows the agreed time. Endpoints then ask the hosts that are connected again.
+    pub fn doubts_time(&self) -> bool {
+        let own = self.own_clock();
+        self.0.state.lock().clocks.is_in_doubt(own)
+    }
+
+    pub(crate) fn on_time_question(&self, time: SystemTime) {
+        self.0.state.lock().clocks.on_question(Reading { time, at: Instant::now() });
+    }
+
     /// The time by which credentials are judged.
     pub fn time(&self) -> SystemTime {
         let own = self.own_clock();

@@ -2,6 +2,7 @@
 
 mod cells;
 mod commands;
+mod clocks;
 mod configuration;
 mod credentials;
 mod endings;

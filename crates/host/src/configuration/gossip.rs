@@ -21,6 +21,7 @@ use crate::threads::{Spawner, Worker};
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(100);
 const SHORTEST_BACKOFF: Duration = Duration::from_secs(2);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
+const CHECK_TIME_EVERY: Duration = Duration::from_secs(1);
 const STORE_TIME_EVERY: Duration = Duration::from_secs(3600);
 const NEEDS_FILE: &str = "this host's credential is from a key that its configuration lacks, so it serves nobody until a \
                           peer has sent that; if none does, give it the current cluster file and send SIGHUP";
@@ -51,6 +52,7 @@ pub(crate) struct Gossip {
     dial_at: Instant,
     backoff: Duration,
     store_time_at: Instant,
+    check_time_at: Instant,
 }
 
 struct Claim {
@@ -83,6 +85,7 @@ impl Gossip {
             dial_at: now,
             backoff: SHORTEST_BACKOFF,
             store_time_at: now + SHORTEST_BACKOFF,
+            check_time_at: now,
         }
     }
 
@@ -235,7 +238,7 @@ impl Gossip {
     }
 
     pub fn poll(&mut self, now: Instant, endpoint: &mut Endpoint) {
-        self.configurator.check_clock();
+        self.follow_time(now, endpoint);
         for (&peer, claim) in &mut self.ahead {
             if claim.ask_at.take_if(|at| *at <= now).is_some() {
                 let _ = endpoint.send(peer, LANE, Message::Want.encode());
@@ -247,6 +250,21 @@ impl Gossip {
             // Sending a datagram, even an empty one, dials a host that is not connected.
             self.to_notify.iter().for_each(|&it| _ = endpoint.send_datagram(endpoint.peer_for(it), &[]));
             (self.dial_at, self.backoff) = (now + self.backoff, (2 * self.backoff).min(LONGEST_BACKOFF));
+        }
+    }
+
+    fn follow_time(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        if self.configurator.check_clock() {
+            self.store_time_at = now;
+        }
+        if self.check_time_at <= now {
+            self.check_time_at = now + CHECK_TIME_EVERY;
+            // A host without sessions has nobody to ask. Nor has one that takes everybody for expired.
+            if self.stamp().is_versioned() && self.configurator.doubts_time() {
+                for neighbour in neighbours(&self.cluster.file, self.own) {
+                    let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
+                }
+            }
         }
         if self.stamp().is_versioned() && self.store_time_at <= now {
             let is_agreed = self.configurator.agreed_time().is_some();
@@ -276,7 +294,7 @@ impl Gossip {
     pub fn deadline(&self) -> Option<Instant> {
         let ask = self.ahead.values().filter_map(|claim| claim.ask_at).min();
         let dial = (!self.to_notify.is_empty()).then_some(self.dial_at);
-        let store = self.stamp().is_versioned().then_some(self.store_time_at);
+        let store = self.stamp().is_versioned().then_some(self.store_time_at.min(self.check_time_at));
         [ask, dial, store, self.admission.deadline()].into_iter().flatten().min()
     }
 

@@ -128,12 +128,17 @@ impl Configurator {
         Ok(())
     }
 
-    pub fn check_clock(&self) {
-        if self.cluster.check_clock(&self.net) {
-            tracing::warn!(
-                "this machine's wall clock is wrong, so the host uses the time that others agree on"
-            );
+    /// Returns whether the host's time has been corrected.
+    pub fn check_clock(&self) -> bool {
+        let is_corrected = self.cluster.check_clock(&self.net);
+        if is_corrected {
+            tracing::warn!("this host's time was wrong, so it now uses the time that clocks agree on");
         }
+        is_corrected
+    }
+
+    pub fn doubts_time(&self) -> bool {
+        self.net.doubts_time()
     }
 
     /// Does nothing until clocks agree.

@@ -1,22 +1,29 @@
 //! Control messages between endpoints, for comparing clocks and renewing credentials. They are datagrams, so a
 //! request is repeated until it is answered.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant, SystemTime};
 
 use quinn_proto::ConnectionHandle;
 use serde::{Deserialize, Serialize};
 
 use super::Endpoint;
-use super::timing::{LEAST_RENEWAL_INTERVAL, LONGEST_ROUND_TRIP};
+use super::timing::{LEAST_RENEWAL_INTERVAL, LONGEST_ROUND_TRIP, RECHECK_TIME_EVERY};
 use crate::certificate::Certificate;
 use crate::clocks::{Reading, Report};
 use crate::identity::Identity;
+use crate::link::PeerInfo;
 use crate::tls;
+
+const CLOCKS_RECHECKED: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Control {
-    /// With the asker's uptime, which is sent back.
-    WhatTime(Duration),
+    WhatTime {
+        /// The asker's uptime, which is sent back.
+        asked: Duration,
+        clock: SystemTime,
+    },
     Time {
         asked: Duration,
         clock: SystemTime,
@@ -33,7 +40,25 @@ enum Control {
 
 impl Endpoint {
     pub(super) fn ask_time(&mut self, handle: ConnectionHandle, now: Instant) {
-        self.send_control(handle, &Control::WhatTime(now - self.bound_at));
+        // A clock that is set before 1970 cannot be encoded, and its machine is the one that needs an answer.
+        let clock = self.config.shared.own_clock().time.max(SystemTime::UNIX_EPOCH);
+        self.send_control(handle, &Control::WhatTime { asked: now - self.bound_at, clock });
+    }
+
+    /// While the time is in doubt, asks the hosts that connected last. Asking all would keep idle connections open.
+    pub(super) fn recheck_time(&mut self, now: Instant) {
+        if now < self.recheck_time_at {
+            return;
+        }
+        self.recheck_time_at = now + RECHECK_TIME_EVERY;
+        if self.config.shared.doubts_time() {
+            let mut handles = self.links.handles();
+            let is_other_host = |it: &PeerInfo| self.other_clock(&it.certificate).is_some();
+            handles.retain(|&handle| self.links.get(handle).peer_info.as_ref().is_some_and(is_other_host));
+            handles.sort_by_key(|&handle| Reverse(self.links.get(handle).since));
+            handles.into_iter().take(CLOCKS_RECHECKED).for_each(|handle| self.ask_time(handle, now));
+            self.review_by(self.recheck_time_at);
+        }
     }
 
     pub(super) fn present_renewal(&mut self, handle: ConnectionHandle) {
@@ -47,7 +72,11 @@ impl Endpoint {
     pub(super) fn handle_control(&mut self, handle: ConnectionHandle, now: Instant) {
         for bytes in std::mem::take(&mut self.links.get_mut(handle).control) {
             match postcard::from_bytes(&bytes) {
-                Ok(Control::WhatTime(asked)) => {
+                Ok(Control::WhatTime { asked, clock }) => {
+                    let peer_info = self.links.get(handle).peer_info.as_ref();
+                    if peer_info.is_some_and(|it| self.other_clock(&it.certificate).is_some()) {
+                        self.config.shared.on_time_question(clock);
+                    }
                     let (clock, agreed) =
                         (self.config.shared.own_clock().time, self.config.shared.agreed_time());
                     self.send_control(handle, &Control::Time { asked, clock, agreed });

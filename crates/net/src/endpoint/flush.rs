@@ -13,6 +13,7 @@ impl Endpoint {
     pub fn flush(&mut self) {
         let now = Instant::now();
         self.review_if_due(now);
+        self.recheck_time(now);
         self.links.touch_due(now);
         self.flush_links(now);
         // Handshakes are slow, so they come after whatever is waiting to leave.

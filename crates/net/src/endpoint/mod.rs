@@ -78,6 +78,7 @@ pub struct Endpoint {
     bound_at: Instant,
     /// When connections must next be checked against the time and the trust.
     review_at: Option<Instant>,
+    recheck_time_at: Instant,
     changes_seen: u64,
     authority_removed_at: Instant,
     operators: u64,
@@ -124,6 +125,7 @@ impl Endpoint {
             pending_dials: PendingDials::default(),
             bound_at,
             review_at: None,
+            recheck_time_at: bound_at,
             changes_seen: 0,
             authority_removed_at: bound_at,
             operators: 0,

@@ -93,22 +93,25 @@ impl Endpoint {
             return Err(invalid(Invalid::Revoked));
         }
         let Some(end) = certificate.expires else { return Ok(Verdict::Admit) };
-        let may_wait = shared.agreed_time().is_none() && !matches!(link.stage, Stage::Open(_));
+        let (is_new, is_unsure) = (!matches!(link.stage, Stage::Open(_)), shared.agreed_time().is_none());
+        // A host that seems to have expired is asked the time first, or a wrong time could never be put right.
+        let may_wait = is_new && (is_unsure || self.other_clock(certificate).is_some());
         let is_starting_host = self.acceptor.is_some() && now < self.bound_at + AGREEMENT_TIMEOUT;
         match certificate.has_expired(shared.time()) {
             true if may_wait && now < link.since + AGREEMENT_TIMEOUT => Ok(Verdict::Wait),
             true => Err(invalid(Invalid::Expired(end))),
-            false if may_wait && is_starting_host => Ok(Verdict::Wait),
+            false if is_new && is_unsure && is_starting_host => Ok(Verdict::Wait),
             false => Ok(Verdict::Admit),
         }
     }
 
-    /// A host asks every host once, so that it knows the time before it has to check a token's expiry.
+    /// A host asks every host once, so that it knows the time before it has to check a token's expiry. Others ask
+    /// those whose credentials expire.
     fn wants_time_from(&self, peer_info: &PeerInfo) -> bool {
         let (is_host, expires) = (self.acceptor.is_some(), peer_info.certificate.expires.is_some());
         let is_unsure = || self.config.shared.agreed_time().is_none();
         self.other_clock(&peer_info.certificate).is_some()
-            && ((is_host && self.config.plane == Plane::Live && !peer_info.has_told_time)
+            && ((!peer_info.has_told_time && (expires || (is_host && self.config.plane == Plane::Live)))
                 || (expires && is_unsure()))
     }
 

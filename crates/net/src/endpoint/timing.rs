@@ -20,6 +20,8 @@ pub(super) const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(1);
 
 /// How often an unanswered request for the time, or an unconfirmed renewal, is repeated.
 pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// How often this machine's clock is compared with the agreed time, and others are asked while that is in doubt.
+pub(super) const RECHECK_TIME_EVERY: Duration = Duration::from_secs(1);
 /// How long admission waits for clocks to agree. After that a host assumes that it is alone, and uses its own estimate.
 pub(super) const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reading of the time that took longer may have waited in a frozen process, and says too little about the time.
