@@ -44,7 +44,7 @@ impl Session {
     /// Returns at once, and inputs can be sent at once. Opening never creates a session: one that does
     /// not exist, like one that cannot be reached, shows as [`ClientEvent::Refused`] within two seconds.
     ///
-    /// Only if `cluster` lacks the token's site does it wait, for up to 1.5 s, to get a newer version from a host.
+    /// Only if `cluster` lacks the token's site or cell does it wait, for up to 1.5 s, to get a newer version from a host.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
         let (transport, client) = Transport::open(cluster, token, options)?;
         let state = Mutex::new(State { client, rejection: None, closing: false });

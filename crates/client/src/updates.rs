@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rand::seq::{IndexedRandom, SliceRandom};
 use statite_cluster::gossip::Message;
 use statite_cluster::{Cluster, Signed, Stamp};
-use statite_net::{Credential, Endpoint, Event, HostId, Peer};
+use statite_net::{Authority, CellId, Config, Credential, Endpoint, Event, HostId, Trust};
 
 /// A client that has reached no host for this long may be looking for them by old orbits, old addresses or a wrong clock.
 const SEARCH_AFTER: Duration = Duration::from_secs(2);
@@ -71,23 +71,43 @@ impl Updates {
     }
 }
 
-/// Asks some hosts for a newer configuration and waits for it, for a token that names something that `cluster` lacks.
-pub(crate) fn catch_up(cluster: &Cluster, token: &Credential, bind: Option<SocketAddr>) {
-    let Ok(mut endpoint) = Endpoint::bind(cluster.caller(bind, token.clone())) else { return };
+/// What a client trusts. Its token may be from a key that its configuration lacks, and then so may the hosts'
+/// credentials be. That key does not sign the configuration here until one that is trusted has added it.
+pub(crate) fn trust_for(cluster: &Cluster, token: &Credential) -> Trust {
+    let mut trust = cluster.file.trust();
+    let is_unknown =
+        |it: &&Authority| !trust.authorities.contains(it) && !trust.retired.contains(&it.fingerprint());
+    let issuer = token.issuer().filter(is_unknown).cloned();
+    trust.authorities.extend(issuer);
+    trust
+}
+
+/// Asks some hosts for a newer configuration and waits up to 1.5 s for it, for a token that names a site, a cell or a
+/// key that `cluster` lacks. Every host has a process in the first cell.
+pub fn catch_up(cluster: &Cluster, token: &Credential, bind: Option<SocketAddr>) {
+    let config = Config { trust: trust_for(cluster, token).into(), ..cluster.caller(bind, token.clone()) };
+    let Ok(mut endpoint) = Endpoint::bind(config) else { return };
     let (sky, began) = (&cluster.sky, Instant::now());
     let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, cluster.sky_time(began))).collect();
     let mut hosts = cluster.file.book.host_ids();
     hosts.shuffle(&mut rand::rng());
     hosts.sort_by_cached_key(|&host| !overhead.iter().any(|window| window.host == host));
-    hosts.into_iter().take(CATCH_UP_HOSTS).for_each(|host| _ = endpoint.connect(host));
+    let own_cell = token.identity().cell().filter(|cell| cell.0 < cluster.file.book.cells());
+    let cell = own_cell.unwrap_or(CellId::FIRST);
+    let mut awaited: Vec<_> = hosts.into_iter().take(CATCH_UP_HOSTS).map(|it| it.in_cell(cell)).collect();
+    // Sending a datagram, even an empty one, dials a host.
+    awaited.iter().for_each(|&it| _ = endpoint.send_datagram(endpoint.peer_for(it), &[]));
 
     let mut events = Vec::new();
-    while began.elapsed() < CATCH_UP_TIMEOUT {
+    while began.elapsed() < CATCH_UP_TIMEOUT && !awaited.is_empty() {
         endpoint.flush();
         endpoint.wait(Some(began + CATCH_UP_TIMEOUT));
         endpoint.receive(&mut events);
         for event in events.drain(..) {
-            let Event::Message { from: from @ Peer::Host(_), bytes, .. } = event else { continue };
+            if let Event::Rejected { host, .. } = event {
+                awaited.retain(|&it| it != host);
+            }
+            let Event::Message { from, bytes, .. } = event else { continue };
             match Message::decode(&bytes) {
                 Some(Message::Have(stamp)) if cluster.configuration.stamp.may_lack(&stamp) => {
                     let _ = endpoint.send_datagram(from, &Message::Want.encode());

@@ -33,17 +33,17 @@ pub enum Rejection {
 }
 
 impl Rejection {
-    /// The rejection that ended a connection, if one did. Anybody on the path can end a handshake, so only a peer
-    /// that `is_known` is believed about our credential.
-    pub(crate) fn from_error(error: &ConnectionError, ours: Versions, is_known: bool) -> Option<Self> {
+    /// The rejection that ended a connection, if one did. It `can_be_final` only if the peer is known, since
+    /// anybody on the path can end a handshake, and if it has seen the credential that we have now.
+    pub(crate) fn from_error(error: &ConnectionError, ours: Versions, can_be_final: bool) -> Option<Self> {
         let (code, is_ours) = match error {
             ConnectionError::TransportError(error) => (error.code, true),
             ConnectionError::ConnectionClosed(close) => (close.error_code, false),
             ConnectionError::ApplicationClosed(close) => {
                 let text = String::from_utf8_lossy(&close.reason).replace(char::is_control, " ");
                 return match close.error_code {
-                    BAD_CREDENTIAL => Some(Self::OwnCredential(text)),
-                    REVOKED_CREDENTIAL => Some(Self::OwnCredentialRevoked(text)),
+                    REVOKED_CREDENTIAL if can_be_final => Some(Self::OwnCredentialRevoked(text)),
+                    BAD_CREDENTIAL | REVOKED_CREDENTIAL => Some(Self::OwnCredential(text)),
                     NO_COMMON_VERSION => Some(Self::Version { theirs: text, ours }),
                     _ => None,
                 };
@@ -55,7 +55,9 @@ impl Rejection {
             NO_APPLICATION_PROTOCOL => Some(Self::Version { theirs: "1".into(), ours }),
             UNKNOWN_CA if is_ours => Some(Self::PeerCredential(Invalid::UnknownAuthority)),
             CERTIFICATE_REVOKED if is_ours => Some(Self::PeerCredential(Invalid::Retired)),
-            CERTIFICATE_REVOKED if is_known => Some(Self::OwnCredentialRevoked(Invalid::Retired.to_string())),
+            CERTIFICATE_REVOKED if can_be_final => {
+                Some(Self::OwnCredentialRevoked(Invalid::Retired.to_string()))
+            }
             code => TLS_ALERTS.contains(&code).then(|| Self::Handshake(error.to_string())),
         }
     }

@@ -11,6 +11,7 @@ use statite_client::{
     ClientEvent, ClientSettings, Credential, Driver, OfferError, OpenError, Options, Seq, Start,
 };
 use statite_http::Slot;
+use statite_net::Invalid;
 use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
 use tungstenite::{Message, WebSocket};
 
@@ -112,6 +113,8 @@ impl<'a> Bridge<'a> {
         let mut driver =
             Driver::open(&shared.cluster, token.clone(), options).map_err(|error| match error {
                 OpenError::Bind(statite_client::BindError::Socket { .. }) => Code::Unavailable.because(error),
+                // No host may have answered, or the operator may be about to add it.
+                OpenError::NoSuchCell(_) | OpenError::NoSuchSite(_) => Code::Unavailable.because(error),
                 _ => Code::BadToken.because(error),
             })?;
 
@@ -274,7 +277,15 @@ impl<'a> Bridge<'a> {
 /// connections.
 fn check_token(text: &str, shared: &Shared) -> Result<Credential, Fault> {
     let token = text.parse().map_err(|error| Code::BadToken.because(error))?;
-    let checked = shared.cluster.newest().file.trust().check(&token);
+    let check = || shared.cluster.newest().file.trust().check(&token);
+    let mut checked = check();
+    // The cluster may have a key that this terminal has not heard of. Anybody can cause this, so it is done one at a time.
+    if checked == Err(Invalid::UnknownAuthority) && token.grant().is_some() {
+        let busy = || Code::Unavailable.because("the terminal is asking hosts for the cluster's keys");
+        let _turn = shared.catching_up.try_lock().ok_or_else(busy)?;
+        statite_client::catch_up(&shared.cluster.newest(), &token, shared.settings.bind);
+        checked = check();
+    }
     checked.map(|()| token).map_err(|invalid| Code::BadToken.because(format!("the token {invalid}")))
 }
 

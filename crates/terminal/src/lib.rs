@@ -55,6 +55,7 @@ struct Shared {
     cluster: Cluster,
     settings: Settings,
     registry: Registry,
+    catching_up: parking_lot::Mutex<()>,
 }
 
 impl Terminal {
@@ -62,7 +63,10 @@ impl Terminal {
         let address = settings.listen;
         let server = TcpListener::bind(address).and_then(|listener| Server::new(listener, MAX_WITHOUT_TOKEN));
         let server = server.map_err(|cause| ListenError { address, cause })?;
-        Ok(Self { server, shared: Shared { cluster, settings, registry: Registry::default() } })
+        Ok(Self {
+            server,
+            shared: Shared { cluster, settings, registry: Registry::default(), catching_up: <_>::default() },
+        })
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -57,6 +57,15 @@ impl Connection {
         }
     }
 
+    #[allow(dead_code, reason = "only the operator's tests use it")]
+    pub fn next_control(&mut self) -> Value {
+        loop {
+            if let Message::Text(text) = self.0.read().unwrap() {
+                return serde_json::from_str(&text).unwrap();
+            }
+        }
+    }
+
     /// The last control message before the terminal hangs up.
     pub fn last_message(&mut self) -> Value {
         let (give_up, mut last) = (Instant::now() + TIMEOUT, Value::Null);

@@ -41,7 +41,7 @@ impl Fleet {
     }
 
     /// Renews every credential under `new.key`, and waits until `running` have taken theirs.
-    fn renew_under_new_key(&self, running: impl IntoIterator<Item = u32>) {
+    pub fn renew_under_new_key(&self, running: impl IntoIterator<Item = u32>) {
         let of_hosts =
             (0..self.hosts.len()).map(|at| format!("host-{}", ProcessId::at_index(at, HOSTS).number()));
         let files: Vec<_> = of_hosts.chain(["operator".into()]).map(|it| it + ".credential").collect();

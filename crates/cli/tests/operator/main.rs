@@ -1,8 +1,8 @@
 //! docs/operating.md, followed step by step against hosts that run as processes with no emulation.
 
 mod cells;
-mod commands;
 mod clocks;
+mod commands;
 mod configuration;
 mod credentials;
 mod endings;

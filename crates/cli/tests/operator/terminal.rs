@@ -12,9 +12,11 @@ use std::process::Stdio;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
+use statite_client::{ClientEvent, Cluster, Driver};
 
 use self::headset::Connection;
-use crate::fleet::{Fleet, Process, eventually};
+use crate::clocks::FastClock;
+use crate::fleet::{Fleet, HOSTS, Process, eventually};
 use crate::service::Service;
 
 impl Fleet {
@@ -30,17 +32,23 @@ impl Fleet {
 #[test]
 fn an_idle_terminal_takes_a_new_key_on_sighup_and_its_headsets_renew_expire_and_are_revoked() {
     let (fleet, service) = (Fleet::start(), Service::start());
-    fleet.create_probe("job", &service);
     let (terminal, address) = fleet.terminal("cluster.toml");
     let token = |arguments| fleet.text(&format!("token job --key new.key {arguments}")).trim().to_owned();
     let open = |arguments| Connection::open(address, &token(arguments), Value::Null);
 
     fleet.json("cluster authority add new.key");
-    assert_eq!(open("--client 0").expect("error")["code"], "bad_token");
+    // With no host to ask, it has only its file.
+    (0..HOSTS).for_each(|host| fleet.signal(host, Signal::SIGSTOP));
+    let of_new_key = fleet.token(&format!("{:032} --key new.key", 1)).to_string();
+    assert_eq!(Connection::open(address, &of_new_key, Value::Null).expect("error")["code"], "bad_token");
     kill(Pid::from_raw(terminal.0.id() as i32), Signal::SIGHUP).unwrap();
     eventually("it has reloaded", || {
         fs::read_to_string(fleet.path("terminal.log")).unwrap().contains("reloaded")
     });
+
+    Connection::open(address, &of_new_key, Value::Null).expect("opened");
+    (0..HOSTS).for_each(|host| fleet.signal(host, Signal::SIGCONT));
+    fleet.create_probe("job", &service);
 
     let mut renewed = open("--client 0 --expires 7s");
     renewed.expect("moved");
@@ -93,4 +101,68 @@ fn a_close_waits_until_outputs_have_reached_the_headset_and_not_just_its_termina
     assert_eq!(headset.output()[..8], 1u64.to_le_bytes());
     while headset.expect("refused")["reason"] != "closed" {}
     fleet.json(&format!("session close {id}"));
+}
+
+/// Opens as a headset does, which tries again while the terminal is `unavailable`.
+#[track_caller]
+fn open_until_served(terminal: SocketAddr, token: &str) -> Connection {
+    let mut served = None;
+    eventually("the token is served", || {
+        let mut connection = Connection::open(terminal, token, Value::Null);
+        let first = connection.next_control();
+        assert_ne!(first["code"], "bad_token", "{first}");
+        served = (first["type"] == "opened").then_some(connection);
+        served.is_some()
+    });
+    let mut connection = served.unwrap();
+    connection.expect("moved");
+    connection
+}
+
+#[test]
+fn an_idle_terminal_whose_file_lacks_a_tokens_cell_gets_a_newer_one() {
+    let (fleet, service) = (Fleet::with_cells(2), Service::start());
+    fleet.create_probe("job --cell 1", &service);
+    fleet.edit_cluster("old.toml", |file| file.book.hosts.retain(|it| it.cell.is_first()));
+    fleet.json(&format!("cluster revoke credential {:032}", 1));
+    let (_terminal, address) = fleet.terminal("old.toml");
+    open_until_served(address, &fleet.token("job").to_string());
+}
+
+#[test]
+fn a_headset_hears_that_its_key_is_retired_and_a_terminal_with_the_first_file_serves_the_new_key() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    let ((_first, busy), (_second, idle)) =
+        (fleet.terminal("installed.toml"), fleet.terminal("installed.toml"));
+    let old = fleet.token("job").to_string();
+    fleet.json("cluster authority add new.key");
+    let mut headset = open_until_served(busy, &old);
+    // A token of the new key is served only once the terminal knows that key.
+    open_until_served(busy, &fleet.token("job --client 2 --key new.key").to_string());
+    let ending = std::thread::spawn(move || headset.expect("error"));
+    fleet.renew_under_new_key(0..HOSTS);
+    fleet.json("cluster authority retire --force --key new.key");
+    assert_eq!(ending.join().unwrap()["code"], "bad_token");
+
+    open_until_served(idle, &fleet.token("job --client 1 --key new.key").to_string());
+    assert_eq!(Connection::open(idle, &old, Value::Null).expect("error")["code"], "bad_token");
+}
+
+#[test]
+fn one_host_with_a_fast_clock_does_not_end_a_good_token() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    (0..HOSTS).for_each(|host| fleet.kill(host));
+    let _host = fleet.start_with_clock(0, &FastClock { days: 40.into() }.into());
+    let cluster = Cluster::load(&fleet.path("cluster.toml")).unwrap();
+    let mut driver = Driver::open(&cluster, fleet.token(&id), <_>::default()).unwrap();
+    let mut is_refused = false;
+    eventually("the host has called it expired", || {
+        driver.receive();
+        driver.flush();
+        is_refused |= matches!(driver.next_event(), Some(ClientEvent::Refused(_)));
+        is_refused && driver.rejection().is_some_and(|it| it.contains("expired at"))
+    });
+    assert!(!driver.needs_new_token());
 }

@@ -32,7 +32,7 @@ const NEEDS_CREDENTIAL: &str = "other hosts use a key that this one lacks, or ha
 pub(crate) struct Gossip {
     /// The version that the live thread uses.
     pub cluster: Cluster,
-    own: ProcessId,
+    pub own: ProcessId,
     configurator: Arc<Configurator>,
     mailbox: Mailbox,
     worker: Worker,

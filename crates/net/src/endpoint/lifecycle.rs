@@ -171,6 +171,12 @@ impl Endpoint {
         let is_live = self.config.plane == Plane::Live;
         match (self.config.credential.identity(), identity) {
             (Identity::Operator, _) | (_, Identity::Operator) => true,
+            // A client whose cluster file lacks its cell gets a newer one from the first cell.
+            (Identity::Host(host), Identity::Client(_)) | (Identity::Client(_), Identity::Host(host))
+                if host.cell.is_first() =>
+            {
+                is_live
+            }
             (own, Identity::Client(_) | Identity::Forwarder { .. }) => {
                 is_live && own.cell() == identity.cell()
             }

@@ -151,6 +151,11 @@ impl Endpoint {
         Ok(())
     }
 
+    /// The certificate that this endpoint presents, as of the last flush.
+    pub fn certificate(&self) -> &Certificate {
+        self.config.credential.certificate()
+    }
+
     pub fn waker(&self) -> Waker {
         self.waker.clone()
     }
