@@ -55,6 +55,19 @@ pub struct Credential {
 pub(crate) struct Seed(pub(crate) [u8; 32]);
 
 impl Seed {
+    /// The half that renewals keep, for a secret that has to outlast them.
+    pub(crate) fn lasting_half(&self) -> &[u8] {
+        &self.0[..16]
+    }
+
+    /// Ed25519 hashes its seed into a key whose strength is 128 bits. So a new half makes a key that is as hard to find
+    /// for the holder of the old one as for anybody.
+    fn renewed(&self) -> Self {
+        let mut seed = self.0;
+        seed[16..].copy_from_slice(&rand::random::<[u8; 16]>());
+        Self(seed)
+    }
+
     /// The encoding of RFC 8410, section 7.
     pub(crate) fn pkcs8(&self) -> PrivatePkcs8KeyDer<'static> {
         const HEADER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -100,13 +113,13 @@ impl ClusterKey {
     }
 
     pub fn issue(&self, identity: Identity, expires: Option<SystemTime>) -> Credential {
-        self.certify(identity, None, expires)
+        self.certify(Seed(rand::random()), identity, None, expires)
     }
 
     /// Whatever revokes the old credential revokes this one too. It has a new key, because a host shows its
     /// certificate to any caller, and with the same key that would renew every copy of the old credential.
     pub fn renew(&self, old: &Credential, expires: Option<SystemTime>) -> Credential {
-        self.certify(old.identity(), Some(old.certificate.fingerprint), expires)
+        self.certify(old.seed.renewed(), old.identity(), Some(old.certificate.fingerprint), expires)
     }
 
     /// [`Authority::has_signed`] checks it.
@@ -116,11 +129,12 @@ impl ClusterKey {
 
     fn certify(
         &self,
+        seed: Seed,
         identity: Identity,
         first_key: Option<Fingerprint>,
         expires: Option<SystemTime>,
     ) -> Credential {
-        let (seed, authority) = (Seed(rand::random()), self.authority());
+        let authority = self.authority();
         let mut names = vec![identity.dns_name(), format!("{}{ISSUER_SUFFIX}", authority.fingerprint())];
         names.extend(first_key.map(|key| format!("{key}{FIRST_KEY_SUFFIX}")));
         let mut params = CertificateParams::new(names).expect("the names are ASCII");
@@ -322,7 +336,7 @@ mod tests {
         for key in [old_key, new_key] {
             let (trust, new) = (crate::Trust::from(key.authority()), key.renew(&old, None));
             assert_eq!(key.renew(&new, None).certificate.fingerprint, old.certificate.fingerprint);
-            assert!(trust.check(&new).is_ok());
+            assert!(trust.check(&new).is_ok() && new.seed.lasting_half() == old.seed.lasting_half());
             assert!(trust.check(&Credential { seed: old.seed.clone(), ..new }).is_err());
         }
     }
