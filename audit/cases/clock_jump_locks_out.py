@@ -5,7 +5,7 @@ Their common source of time is wrong for 5 s, by 400 days, and host 2 restarts m
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 
 def check(wrong_by_days):
@@ -32,7 +32,6 @@ def check(wrong_by_days):
 
 
 @case("H12", seconds=65)
-@expected_to_fail("after the clocks were put right")
 def for_five_seconds():
     check(wrong_by_days=400)
 

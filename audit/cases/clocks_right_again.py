@@ -2,13 +2,12 @@
 
 import time
 
-from harness import Witness, case, demand, expected_to_fail, mixed_cluster, moving_sky
+from harness import Witness, case, demand, mixed_cluster, moving_sky
 
 WATCH_S = 84
 
 
 @case("H12", seconds=65)
-@expected_to_fail("the session serves nobody")
 def ahead():
     """The followers' clocks jump two years ahead for 5 s, and each restarts meanwhile. The source's is right throughout."""
     cluster = mixed_cluster(steppable_clocks=True)
@@ -64,7 +63,6 @@ def check_boot(slow_by_s):
 
 
 @case("H12", seconds=105)
-@expected_to_fail("there was no service for")
 def boot():
     """Every host restarts with its clock an hour slow, as after a power cut, and the clocks are set right 4 s later."""
     # The sky repeats every 42 s, and this is half a period out.

@@ -10,7 +10,7 @@ import socket
 import struct
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 ATTACK_S = 30
 
@@ -28,7 +28,6 @@ def attack(address):
 
 
 @case("S8", seconds=35, cores=6)
-@expected_to_fail("descriptors open")
 def of_every_host():
     cluster = Cluster(start=False)
     cluster.wrappers = dict.fromkeys(cluster.hosts, ["prlimit", "--nofile=1024:"])

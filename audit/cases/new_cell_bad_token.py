@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail
+from harness import Cluster, apps, case, changes, demand
 
 
 def with_a_new_cell():
@@ -15,7 +15,6 @@ def with_a_new_cell():
 
 
 @case("O17")
-@expected_to_fail("got bad_token")
 def at_an_idle_terminal():
     cluster, new, _ = with_a_new_cell()
     client = cluster.client(new)
@@ -25,7 +24,6 @@ def at_an_idle_terminal():
 
 
 @case("O17")
-@expected_to_fail("got bad_token")
 def after_the_terminal_restarts():
     cluster, new, old = with_a_new_cell()
     # A client of the old cell makes the terminal learn the new version.

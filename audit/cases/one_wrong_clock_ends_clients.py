@@ -5,7 +5,7 @@ All three hosts restart with their disks. One is up 5 s before the others, and i
 
 import time
 
-from harness import Witness, case, demand, expected_to_fail, mixed_cluster
+from harness import Witness, case, demand, mixed_cluster
 
 
 def check(fast_by_days):
@@ -24,7 +24,6 @@ def check(fast_by_days):
 
 
 @case("O17")
-@expected_to_fail("were ended with ['bad_token'")
 def first_host_up_is_fast():
     check(fast_by_days=40)
 

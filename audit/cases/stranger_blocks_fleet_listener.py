@@ -8,7 +8,7 @@ import contextlib
 import socket
 import time
 
-from harness import case, demand, expected_to_fail, machine, need, wait, wait_for
+from harness import case, demand, machine, need, wait, wait_for
 
 
 def start_lab(home, ip, number, duration):
@@ -50,7 +50,6 @@ def check(connections):
 
 
 @case("S10", seconds=50, cores=1)
-@expected_to_fail("was not heard")
 def with_256_slow_connections():
     check(256)
 

@@ -11,7 +11,7 @@ import socket
 import struct
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, quic, sky_of, sleep_until
+from harness import Cluster, apps, case, demand, need, quic, sky_of, sleep_until
 
 WINDOWS = [(-10, 25), (-10, 24), (15, 9000), (15, 8000), (15, 7000)]
 ATTACK_S, SOCKETS, TICKS_A_SECOND, UDP_SEGMENT = 45, 16, 160, 103
@@ -80,7 +80,6 @@ def check(targets):
 
 
 @case("S7", seconds=50, cores=3)
-@expected_to_fail("the client was refused")
 def at_rising_hosts():
     check(targets=[2, 3, 4])
 
