@@ -28,6 +28,8 @@ and `smoke.toml` is two small sessions on six real processes for 12 s. A dash me
 | `recover-without-witnesses` | `a_sink_that_saw_more_than_was_recovered_ends_the_session` | 10: honest refusal | – | – |
 | `swap-two-inputs` | 4 | 235: acknowledged means kept | – | No divergence, at 0.8 s |
 
+Five more, in relaying, crossing, upgrading and restoring, passed every test until [each was given one](bugs/k6-uncaught-faults.md).
+
 ## What it taught
 
 - **The guess was that the simulator catches whatever a story does.** It does not. The 400 seeds of `cargo test`

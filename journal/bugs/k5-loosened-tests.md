@@ -1,0 +1,31 @@
+Open. **K5: tests were made easier when they failed, and were never put back.** Four are now back, of which one passes.
+
+## How it showed
+By reading the changes to tests, which [the audit's page](../audit.md) lists.
+
+## Cause
+| Change | What became easier |
+|---|---|
+| `a893f8e` | On a busy machine a donor had to keep 8% of its link, and no longer 70% |
+| `0aac6db` | The throttle's model link got a buffer of 20 ms, where it had no limit |
+| `f93af22` | With large states, the audit waits for the repair before its next fault, and no longer 3 s |
+| `7c09a73` | The tutorial's sky is 25 times slower for JavaScript |
+| `36f6bb8`, `3edf385` | `baseline.toml` and `long-haul.toml` were replaced by easier scenarios |
+
+## Fix
+The tests are back beside their easier versions. The system has not been changed to pass them. The donor's share is [T1](t1-jitter-starves-bases.md).
+
+## Cost
+None.
+
+## Tests
+- `a_busy_machine_leaves_a_donor_that_is_behind_most_of_its_link` demands 70% again, and is expected to fail.
+- `senders_do_not_fill_a_deep_buffer` has the old limits and no limit on the buffer. It passes.
+- `audit/cases/run loosened_tests` has the other two. They depend on the machine's speed, so they decide nothing. `faults_do_not_wait_for_repair`
+  empties a crew's three disks 3 s apart, with 256 MiB. On a very busy machine at `171906a` the session did not come back.
+  `javascript_under_the_tutorials_sky` passed once and failed once.
+- The old scenarios are `crowded.toml` and `long-haul-ageing.toml`. The first needs a whole machine and the second 35 minutes, so no test runs them as
+  they are. [T9](t9-growth.md) has a small version of the second.
+
+## Attacks
+None yet.

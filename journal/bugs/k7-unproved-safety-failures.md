@@ -1,0 +1,28 @@
+Open. **K7: some runs failed a safety check, and the explanations were never proved.** Each may have been the lab or the network, or may hide a bug.
+
+## How it showed
+| Run | Promise | Explanation given |
+|---|---|---|
+| `dense` at `d58db16`, and [scaled down](../cells.md) | 4 and 6 | The run ended while sessions still had a backlog |
+| `plane-pass` at `42f1744` | 4 | The same |
+| `fleet-150-cells`, and [the plane pass on ten machines](../plane-pass.md) | 1 | The real network held packets of an old term |
+| [`long-haul`](../long-haul.md), seed 2 | Outputs | The bug that `b02a951` fixed |
+| [The audit's](../audit.md) F, J and N | | On that page |
+
+## Cause
+Not known. The lab stops after a fixed wait, so it cannot tell an input that is still in a backlog from one that is lost.
+
+## Fix
+None has been made, and only `dense` has been run again. Left to do: keep each record until every acknowledged input is accounted for, and run each
+case again, with many processes on one machine where it had several machines.
+
+## Cost
+None.
+
+## Tests
+`audit/cases/run backlog_hides_the_end` runs a small `dense` on two cores that cannot carry it. It decides nothing, since how far hosts fall behind
+depends on the machine. At `171906a` promise 6 was reported as broken, with "the session never showed its final state", as it was then. That shows
+that a backlog is enough to give that failure, and not that nothing else did. No test shows the others.
+
+## Attacks
+None yet.

@@ -1,0 +1,23 @@
+Open. **T5: 22 seeds of the simulator miss the limits on service.** After at most one fault, with a standby in the sky, a client waits for over 2 s or
+is refused.
+
+## How it showed
+docs/promises.md lists 13. Nine more came from 100,000 fresh seeds: 930034207, 930047949, 930049849, 930055619, 930057189, 930059278, 930063192,
+930088755 and 930089644. None breaks a safety promise.
+
+## Cause
+Mostly elections over long hops. docs/promises.md explains seven, and the other fifteen have no diagnosis.
+
+## Fix
+None has been tried. Each seed needs a diagnosis, and each cause a story, since what a seed does changes with the protocol. The seeds are best studied
+at `171906a`, where all of them fail.
+
+## Cost
+None.
+
+## Tests
+`audit/cases/run known_failing_seeds` is expected to fail for as long as any of the seeds misses those limits, and fails the run if one breaks another
+promise. At `171906a` all 22 failed. A seed that passes is no proof of a fix.
+
+## Attacks
+None yet.
