@@ -8,11 +8,11 @@ from harness import Cluster, advisory, apps, case, demand, expected_to_fail, nee
 @case("T7", seconds=20, cores=4)
 @expected_to_fail("one failed turn left the client refused")
 def first_failed_turn():
-    """No other host is in range, or fast enough to be hot. The failure costs the source its copy, and 4 s of replay."""
+    """No other host is in range, or fast enough to be hot. The failure costs the source its copy, and 8 s of replay."""
     cluster = Cluster(sky=sky_of([(-10, 100_000), (-100, -10), (-100, -10)]), engines=["cranelift", "pulley", "pulley"])
     _, client = cluster.serve("spin", apps.spinner())
     speed = apps.steps_a_second(client)
-    for _ in range(80):
+    for _ in range(160):
         client.must_be_served(apps.steps(speed / 20))
     began = time.time()
     client.must_be_served(b"", apps.steps(1))

@@ -6,7 +6,7 @@ The first is admitted in docs/promises.md. The others are the audit's seeds 8503
 
 ## Cause
 - The first failed turn costs the source its copy. If no other member is hot, it replays from its base, and nothing bounds that to 1.8 s.
-- An upgrade of 256 MiB takes most of 1.8 s, so a single fault during one runs over.
+- An upgrade of 256 MiB can take over 1.8 s, and more with a fault during it.
 - A terminal with a wrong clock looks for hosts in the wrong part of the sky, until it finds one by chance and learns the time.
 
 ## Fix

@@ -1,0 +1,37 @@
+Open. **H14: six hangs, each seen once or twice or found by reading.** Two are partly fixed, and none is known to lose data.
+
+## How it showed
+1. `--wait` overruns on `session close` and `session move`.
+2. A restore that was cut short cannot be repeated under its name.
+3. At 10% loss, one input of 64 KiB made no progress and caused 16 handovers.
+4. A drain never ends if the only spare host is too slow.
+5. One EIO at start ends the host.
+6. By reading, a slow member holds up trimming without bound.
+
+## Cause
+1. Each call to a silent host has a timeout of its own, whatever is left of the wait.
+2. The earlier attempt's session has the name, and counts as one that can emit.
+
+The others have not been traced.
+
+## Fix
+1. Calls inside a wait now end 2 s after it. The survey that comes before the wait is still not counted.
+2. A repeat now takes ownership and deletes the earlier attempt. It is still refused if that attempt was killed while its session was loading, and
+says which session to close.
+
+Nothing has been tried for the others.
+
+## Cost
+None.
+
+## Tests
+1. `a_wait_is_not_prolonged_by_a_host_that_does_not_answer` passes. `audit/cases/run commands_overrun_their_wait` is expected to fail: with two hosts
+frozen, a wait of 1 s took 3 s for a close and 6 s for a move.
+2. `a_restore_that_was_cut_short_can_be_repeated_under_its_name` passes. `audit/cases/run restore_cut_short` kills the command just after the
+founding. That is a race, so it decides nothing.
+3. `audit/cases/run large_input_under_loss` depends on chance, and decides nothing. At `171906a` the input took 14.5 s and 43 handovers.
+
+No test shows the last three, which have not been reproduced.
+
+## Attacks
+None yet.
