@@ -57,11 +57,12 @@ fn so_does_a_set_with_every_kind_of_incident() {
     }
 }
 
+/// Some of these sessions wait for good, so this asks only that nothing is lost or wrong, and that no host aborts.
 #[test]
-fn harsh_seeds_abort_no_host() {
+fn harsh_seeds_keep_every_promise_of_safety() {
     let sweep = sweep_plans(Plan::harsh, 0..400, 4, |_| {});
     let is_unsafe =
-        |report: &&Report| report.violation.as_ref().is_some_and(|it| it.promise >= Promise::Contract);
+        |report: &&Report| report.violation.as_ref().is_some_and(|it| it.promise != Promise::Progress);
     let failures: Vec<_> = sweep.failures.iter().filter(is_unsafe).map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 

@@ -70,6 +70,12 @@ impl World {
         self.sky.hosts().filter(is_former).collect()
     }
 
+    /// Tombstones are all that is left of a closed session, so their loss can bring back an older state of it.
+    pub(super) fn note_damaged_former_member(&mut self) {
+        self.tally.count("harsh faults: former member returns old or empty");
+        self.sessions.iter_mut().for_each(|it| it.oracle.may_lose |= it.oracle.requests.closed);
+    }
+
     /// Counts one more damaged disk, unless the run has had as many as it may.
     pub(super) fn may_damage_a_disk(&mut self) -> bool {
         if self.plan.intensity == Intensity::Storm && self.faults.damaged_disks > 0 {
