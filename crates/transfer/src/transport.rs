@@ -45,5 +45,7 @@ pub trait Worker {
     fn held(&self) -> u64;
     /// The part of that which is not packed yet.
     fn remaining(&self) -> u64;
+    /// Its work no longer gives way to apps'.
+    fn mark_repair(&self) {}
     fn next_piece(&mut self) -> Result<Packed, TryRecvError>;
 }
