@@ -139,16 +139,15 @@ fn a_save_joins_one_hosts_base_and_log_to_the_longer_log_of_a_newcomer() {
     let (mut fleet, service) = (Fleet::start(), Service::start());
     let client = fleet.client(&fleet.create_probe("job", &service), 0);
     client.ask("...");
-    let founders = fleet.crew("job");
+    let founders @ [_, founder, leaving] = fleet.crew("job");
     let newcomer = (0..HOSTS).find(|host| !founders.contains(host)).unwrap();
-    fleet.json(&format!("session move job --to {newcomer}"));
-    let founder = fleet.crew("job").into_iter().find(|&host| host != newcomer).unwrap();
+    fleet.json(&format!("host drain {leaving}"));
+    fleet.crew("job");
     eventually("the logs are level", || {
         let shown = fleet.show("job");
         shown["holders"].as_array().is_some_and(|all| all.iter().all(|it| it["log_end"] == all[0]["log_end"]))
     });
-    let left = (0..HOSTS).filter(|host| !fleet.crew("job").contains(host));
-    left.collect::<Vec<_>>().into_iter().chain([founder]).for_each(|host| fleet.kill(host));
+    [leaving, founder].into_iter().for_each(|host| fleet.kill(host));
     // The newcomer is one of the two that are left, so it has these on its disk.
     client.ask("..");
     (0..HOSTS).for_each(|host| fleet.kill(host));
@@ -194,7 +193,7 @@ fn a_restored_app_is_given_the_answers_that_came_during_the_close() {
     fleet.json("session save job --out early");
     service.fail_with(Some(503));
     fleet.client(&original, 0).ask("EEE");
-    fleet.failure(1, "session close job");
+    fleet.failure(1, "session close job --wait 60s");
     fleet.await_state("job", "unsaved");
     service.fail_with(None);
     eventually("the answers are logged", || {

@@ -98,9 +98,12 @@ fn a_close_waits_until_outputs_have_reached_the_headset_and_not_just_its_termina
     assert_eq!(close.0.wait().unwrap().code(), Some(1));
 
     // It need not confirm them.
+    let mut again = Process(
+        fleet.command(&format!("session close {id} --wait 60s")).stdout(Stdio::null()).spawn().unwrap(),
+    );
     assert_eq!(headset.output()[..8], 1u64.to_le_bytes());
     while headset.expect("refused")["reason"] != "closed" {}
-    fleet.json(&format!("session close {id}"));
+    assert!(again.0.wait().unwrap().success());
 }
 
 /// Opens as a headset does, which tries again while the terminal is `unavailable`.

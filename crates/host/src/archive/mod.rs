@@ -54,6 +54,8 @@ pub enum ArchiveError {
     Changed(HostId),
     #[error("no host that answers holds a base and the log after it; try again when more of them do")]
     NoHolder,
+    #[error("no source confirms that a save would lack nothing, so the session is kept; try again")]
+    Unconfirmed,
 }
 
 /// What was saved.

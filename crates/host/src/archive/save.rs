@@ -24,8 +24,22 @@ impl Archive {
     /// Saves into a directory that is new or empty, or has a save that was cut short. It is durable when this succeeds,
     /// and empty if not.
     pub fn save(&self, operator: &mut Operator, session: &SessionSurvey) -> Result<Saved, ArchiveError> {
+        self.save_if(operator, session, |_| true)
+    }
+
+    /// The same for a session that has stopped for good. Fails unless a source confirms that the save lacks nothing.
+    pub fn save_last(&self, operator: &mut Operator, session: &SessionSurvey) -> Result<Saved, ArchiveError> {
+        self.save_if(operator, session, |end| end.is_last)
+    }
+
+    fn save_if(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        will_do: fn(End) -> bool,
+    ) -> Result<Saved, ArchiveError> {
         let lock = self.prepare_directory()?;
-        let saved = self.try_plans(operator, session.clone());
+        let saved = self.try_plans(operator, session.clone(), will_do);
         fs::remove_file(self.directory.join(UNFINISHED)).map_err(self.failed(UNFINISHED))?;
         self.sync(".")?;
         drop(lock);
@@ -44,14 +58,22 @@ impl Archive {
         fs::remove_file(self.directory.join(UNFINISHED)).map_err(self.failed(UNFINISHED))
     }
 
-    fn try_plans(&self, operator: &mut Operator, mut session: SessionSurvey) -> Result<Saved, ArchiveError> {
+    fn try_plans(
+        &self,
+        operator: &mut Operator,
+        mut session: SessionSurvey,
+        will_do: fn(End) -> bool,
+    ) -> Result<Saved, ArchiveError> {
         operator.set_cell(session.cell);
         let mut outcome = Err(ArchiveError::NoHolder);
         for _ in 0..ATTEMPTS {
             let end = newest_end(operator, &mut session);
             session = operator.resurvey(&session).unwrap_or(session);
             let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
-            for plan in plans(&session, end) {
+            if !will_do(end) {
+                outcome = Err(ArchiveError::Unconfirmed);
+            }
+            for plan in plans(&session, end).into_iter().filter(|plan| will_do(plan.end)) {
                 outcome = self.copy(operator, &plan, &holders).inspect_err(|_| self.remove_files());
                 if matches!(outcome, Ok(_) | Err(ArchiveError::File { .. })) {
                     return outcome;

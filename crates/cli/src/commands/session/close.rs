@@ -112,12 +112,7 @@ fn stop_and_save(
     if !through_source(operator, session, false, wait) && session.state() != Some(&State::Unsaved) {
         return Ok(None);
     }
-    let saved = archive.save(operator, session).into_diagnostic()?;
-    ensure!(
-        saved.is_last,
-        "no source confirmed the save, so the session is kept; try again with another directory"
-    );
-    Ok(Some(saved))
+    archive.save_last(operator, session).map(Some).into_diagnostic()
 }
 
 fn why_open(name: &str, session: &SessionSurvey) -> String {
