@@ -11,6 +11,7 @@ use statite_host::archive::{Archive, Saved};
 use statite_protocol::{Index, Saving};
 
 use super::find;
+use crate::exit;
 use crate::operator_args::OperatorArgs;
 
 /// How long a session is given to log that it has been saved, if it was just seen to commit and if not.
@@ -53,12 +54,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             (Saving::Through(Index(0)), if session.source().is_some() { BRIEFLY } else { Duration::ZERO })
         }
     };
-    if !operator.log_saving(&mut session, saving, time) {
+    let is_logged = operator.log_saving(&mut session, saving, time);
+    if !is_logged {
         text += "\nThe session has not logged this save. If it runs again, close it only with `session close --save`.";
     }
     out.print(
         json!({ "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed }),
         &text,
     );
-    Ok(ExitCode::SUCCESS)
+    Ok(exit::verdict(is_logged || !confirmed))
 }

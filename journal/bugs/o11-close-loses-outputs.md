@@ -1,0 +1,29 @@
+Fixed. **O11: a close told a connected headset `closed` with half of its outputs undelivered,** and deleted them.
+
+## How it showed
+
+A headset on a link of 1 Mbit/s was downloading 3 MB. The case is `audit/cases/close_loses_outputs.py`.
+
+## Cause
+
+The close waited until the client had its outputs, and behind a terminal the client is the terminal. It also waited only for clients that this source had heard in the last 600 ms.
+
+## Fix
+
+Each of the terminal's pings carries the last output written before it, so a pong shows what has arrived. Until every output has arrived or been confirmed, the terminal's hello says
+that it is still forwarding, and the close waits. Waiting for confirmations alone would have stalled the close on any client that confirms late or never.
+
+A client that is owed outputs and falls silent, or that a new source has not heard yet, is waited for until it would count as away (`source/collectors.rs`).
+
+## Cost
+
+One field in a hello. A close takes up to 600 ms longer if a headset does not confirm, and 2 s longer if a client has just left with outputs unconfirmed.
+
+## Tests
+
+`a_close_waits_until_outputs_have_reached_the_headset_and_not_just_its_terminal`, in `crates/cli/tests/operator/terminal.rs`, saw the close exit with 0 without the fix. The story
+`a_close_waits_for_a_client_that_is_silent_for_a_moment` found the session closed already. In the first case, the headset now has 301 of 301 outputs.
+
+## Attacks
+
+None yet.
