@@ -16,8 +16,7 @@ The others have not been traced.
 
 ## Fix
 1. Calls inside a wait now end 2 s after it. The survey that comes before the wait is still not counted.
-2. A repeat now takes ownership and deletes the earlier attempt. It is still refused if that attempt was killed while its session was loading, and
-says which session to close.
+2. A repeat now takes ownership and deletes the earlier attempt. If that attempt's session is still loading, the repeat waits for it.
 
 Nothing has been tried for the others.
 

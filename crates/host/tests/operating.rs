@@ -127,7 +127,16 @@ fn a_replay_names_the_turn_that_was_tampered_with() {
         entry.data = wire::encode(&recording);
     }
     let part = wire::encode(&entries);
-    fs::write(directory.join("turns.log"), [&(part.len() as u64).to_le_bytes(), &part[..]].concat()).unwrap();
+    let forged = [&(part.len() as u64).to_le_bytes(), &part[..]].concat();
+    fs::write(directory.join("turns.log"), &forged).unwrap();
+    assert!(archive.replay(Engine::Winch).unwrap_err().to_string().contains("turns.log is damaged"));
+
+    // With hashes to match, as if the host's own log had been wrong.
+    let mut summary = fs::read(directory.join("session.summary")).unwrap().split_off(32);
+    let at = summary.windows(32).position(|it| it == blake3::hash(&log).as_bytes()).unwrap();
+    summary[at..][..32].copy_from_slice(blake3::hash(&forged).as_bytes());
+    fs::write(directory.join("session.summary"), [blake3::hash(&summary).as_bytes(), &summary[..]].concat())
+        .unwrap();
 
     let (divergence, (position, turn)) =
         (archive.replay(Engine::Winch).unwrap().divergence.unwrap(), tampered.unwrap());

@@ -131,7 +131,6 @@ fn a_restore_that_was_cut_short_can_be_repeated_under_its_name() {
     fleet.json("session close job --save saved --wait 60s");
     let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
     state.restore(&mut fleet.operator(), "job", SiteId(0)).unwrap();
-    fleet.await_state("job", "restoring");
 
     let restored = fleet.json("session restore job --from saved");
     eventually("the name means the second", || fleet.show("job")["id"] == restored["id"]);

@@ -62,7 +62,7 @@ pub struct Args {
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
     let mut state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
-    let survey = operator.survey().into_diagnostic()?;
+    let survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
     let original = &state.saved.spec;
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
@@ -122,6 +122,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     });
     out.print(json, &text);
     Ok(exit::verdict(durable))
+}
+
+/// An earlier attempt that was cut short may still be loading, and until it has, nobody can tell that it runs nothing.
+fn survey_once_settled(operator: &mut Operator, args: &Args) -> Result<Survey> {
+    let survey = operator.survey().into_diagnostic()?;
+    let is_unsettled = |it: &SessionSurvey| it.state().is_none() && !it.status().restored_from.is_empty();
+    let Some(attempt) = survey.find(&args.name).ok().filter(is_unsettled) else { return Ok(survey) };
+    operator.within(args.wait, |operator| operator.follow(&attempt).filter(|it| !is_unsettled(it)));
+    operator.survey().into_diagnostic()
 }
 
 /// Returns whether the new session owns the state and has started. If another restore won the race, the new session is
