@@ -83,7 +83,9 @@ fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Resul
     if let Some(last) = last.filter(|&last| shared.damage.reaches(last)) {
         carry(shared, last, Payload::Nothing)?;
     }
-    let numbers: Vec<_> = shared.catalog.lock().segments.iter().map(|s| s.header.number).collect();
+    let size = shared.settings.segment_bytes;
+    let describe = |it: &Segment| (it.header.number, spares::reusable(it.header.allocated.max(it.end), size));
+    let (numbers, reusable): (Vec<_>, Vec<_>) = shared.catalog.lock().segments.iter().map(describe).unzip();
     let Some((_head, sealed)) = numbers.split_last() else {
         return Ok(());
     };
@@ -93,8 +95,8 @@ fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Resul
         state.pins().for_each(|(at, bytes)| pinned.entry(at).or_default().bytes += bytes);
         state.extents.iter().for_each(|extent| pinned.entry(extent.span.segment).or_default().extents += 1);
     });
-    let pins: Vec<_> = sealed.iter().map(|number| pinned.get(number).copied().unwrap_or_default()).collect();
-    let size = shared.settings.segment_bytes;
+    let pins_of = |(number, reusable)| Pins { reusable, ..pinned.get(number).copied().unwrap_or_default() };
+    let pins: Vec<_> = sealed.iter().zip(reusable).map(pins_of).collect();
     let count = if is_full {
         compaction::without_room(&pins, size)
     } else {

@@ -7,6 +7,9 @@ use crate::disk::ALIGNMENT;
 pub(super) struct Pins {
     pub bytes: u64,
     pub extents: u64,
+    /// How much of the segment's file the log could use again. It is less than a segment if the file grew as it was
+    /// written, and was left early.
+    pub reusable: u64,
 }
 
 /// On a full disk, entries are carried in frames of at most this share of a segment, so that few bytes are wasted at its end.
@@ -27,10 +30,11 @@ pub(super) fn without_room(sealed: &[Pins], size: u64) -> usize {
     for (&pins, count) in sealed.iter().zip(1..) {
         // On average, half a frame is left unused at the end of each segment that is filled.
         let waste = pins.bytes.min(size) / (2 * CARRIES_PER_SEGMENT);
-        gain += size as i64 - (cost(pins, size) + waste) as i64;
+        gain += pins.reusable as i64 - (cost(pins, size) + waste) as i64;
         best = best.max((gain, count));
     }
-    if best.0 >= size as i64 / 2 { best.1 } else { 0 }
+    let empty = sealed.iter().take_while(|pins| pins.bytes == 0).count();
+    if best.0 >= size as i64 / 2 { best.1.max(empty) } else { empty }
 }
 
 /// Whether the pins can be carried into `available` empty segments. At most half of that space may be used,
@@ -41,7 +45,7 @@ pub(super) fn is_affordable(pins: Pins, available: usize, size: u64) -> bool {
 
 /// A little more than the pins will take once carried, in padded frames. It is capped at one segment, since
 /// they came from one.
-fn cost(Pins { bytes, extents }: Pins, size: u64) -> u64 {
+fn cost(Pins { bytes, extents, .. }: Pins, size: u64) -> u64 {
     let frame = size / CARRIES_PER_SEGMENT;
     size.min(bytes + (extents + bytes.div_ceil(frame)) * frame.min(ALIGNMENT as u64))
 }
@@ -51,8 +55,8 @@ mod tests {
     use super::*;
 
     const SIZE: u64 = 4 << 20;
-    const LIVE: Pins = Pins { bytes: SIZE - (64 << 10), extents: 8 };
-    const EMPTY: Pins = Pins { bytes: 0, extents: 0 };
+    const LIVE: Pins = Pins { bytes: SIZE - (64 << 10), extents: 8, reusable: SIZE };
+    const EMPTY: Pins = Pins { bytes: 0, extents: 0, reusable: SIZE };
 
     #[test]
     fn a_full_disk_carries_live_segments_only_to_reach_garbage() {
@@ -62,5 +66,13 @@ mod tests {
         assert!(
             is_affordable(LIVE, 2, SIZE) && !is_affordable(LIVE, 1, SIZE) && is_affordable(EMPTY, 0, SIZE)
         );
+    }
+
+    /// Carrying them would move their entries into the reserve, and give it nothing back.
+    #[test]
+    fn short_files_are_not_counted_as_whole_segments_gained() {
+        let short = Pins { bytes: SIZE / 4, extents: 1, reusable: 0 };
+        assert_eq!(without_room(&[short; 30], SIZE), 0);
+        assert_eq!(without_room(&[Pins { bytes: 0, extents: 0, ..short }, short], SIZE), 1);
     }
 }

@@ -61,6 +61,11 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
         .inspect_err(|_| drop(shared.disk.remove(&path)))
 }
 
+/// How much of a file of this length can serve as a segment of `size` again.
+pub(super) fn reusable(length: u64, size: u64) -> u64 {
+    if (size / 2..=size).contains(&length) { length } else { 0 }
+}
+
 /// Durably takes a file out of the chain of segments, and keeps it for the reserve or as a spare if it is of use.
 pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
     let keep = || {
@@ -68,7 +73,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
         let has = file.size()?;
         if has == size && shared.reserve.missing() > 0 {
             blank(&*file).map(|()| shared.reserve.put(path))?;
-        } else if shared.spares.len() < MOST && (size / 2..=size).contains(&has) {
+        } else if shared.spares.len() < MOST && reusable(has, size) > 0 {
             blank(&*file).map(|()| shared.spares.put(path.to_owned()))?;
         } else {
             return Ok(false);
