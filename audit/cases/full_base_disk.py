@@ -5,7 +5,7 @@ That host is the one which placement likes best. A follower is killed, and anoth
 
 import time
 
-from harness import Witness, case, demand, disks, expected_to_fail, machine, mixed_cluster, sky_of, wait
+from harness import Witness, case, demand, disks, machine, mixed_cluster, sky_of, wait
 
 
 def check(is_full):
@@ -29,7 +29,6 @@ def check(is_full):
 
 
 @case("H9", seconds=75)
-@expected_to_fail("after 60 s only hosts")
 def of_the_best_spare():
     check(is_full=True)
 

@@ -5,7 +5,7 @@ Their disks for logs have room. The healthy host is idle, and in range from well
 
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine, need, sky_of
+from harness import Cluster, apps, case, demand, disks, machine, need, sky_of
 
 WINDOWS = [(-80, 40), (-80, 30), (-80, 25), (5, 400), (5, 300), (15, 250)]
 
@@ -40,7 +40,6 @@ def check(full):
 
 
 @case("H9", seconds=75)
-@expected_to_fail("nothing was served")
 def of_the_next_two_hosts():
     check(full="bases")
 

@@ -10,6 +10,7 @@
 //! | the transfer manager's, and two for `transfers` | Move bases, pages and bundles over the bulk socket; save and delete bases |
 //! | the `admin_handler`'s | Serves those calls of operators that need the disk |
 //! | one for each session's `service` | Makes its effects, in order |
+//! | `base_disk` | Notices when the bases' disk is full or failing |
 //! | `planner` | Asks the sky where sessions should be |
 //! | `configuration` | Checks, applies and stores new versions of the cluster's configuration |
 //! | `core_affinity` | Finds the live thread a core of its own |
@@ -18,6 +19,7 @@
 
 mod admin_handler;
 pub mod archive;
+mod base_disk;
 mod bundles;
 mod clock;
 pub mod config;

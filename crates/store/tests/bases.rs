@@ -183,6 +183,29 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
 }
 
 #[test]
+fn a_disk_that_refused_a_base_is_unfit_until_it_could_take_it() {
+    let (disk, (preamble, mut memory)) = (MemoryDisk::default(), state(1, 1000));
+    rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut memory);
+    let (store, _) = open(disk.clone(), Path::new("d"));
+    disk.limit_to(3 << 20);
+    assert!(store.bases.unfitness(false).is_none());
+    assert!(store.bases.save(&preamble, &memory).is_err());
+    eventually(|| disk.used_bytes() < 100 << 10);
+    assert!(store.bases.unfitness(false).is_some(), "most of the disk is free, but that is too little");
+    disk.limit_to(20 << 20);
+    assert!(store.bases.unfitness(true).is_none());
+
+    disk.fail_after(0);
+    assert!(store.bundles.put(b"a bundle").is_err());
+    assert!(store.bases.unfitness(false).is_some(), "it has room, and takes no writes");
+    disk.heal();
+    assert!(store.bases.unfitness(true).is_none());
+
+    disk.claim_room(1 << 20);
+    assert!(store.bases.unfitness(false).is_some(), "it is nearly full, although no write has failed yet");
+}
+
+#[test]
 fn a_new_base_overwrites_one_that_was_deleted_and_keeps_nothing_of_it() {
     let (disk, store) = with_pooled_files(300);
     let (preamble, memory) = state(2, 300);

@@ -43,6 +43,7 @@ struct Row<'a> {
     source_of: usize,
     follower_of: usize,
     state_bytes: u64,
+    disk_failing: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -73,6 +74,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         text += &format!("; --all lists the {} idle ones", rows.len() - shown.len());
     }
     text += &format!("\n{} of {} open sessions are serving", open.len() - unserved.len(), open.len());
+    for row in rows.iter().filter(|row| row.disk_failing) {
+        text += &format!(
+            "\n{} has a disk that is full or failing; make room, or replace it",
+            row.host.in_cell(row.cell)
+        );
+    }
     text += &describe::waiting(&open);
     text = format!("{}\n{}", text.trim_end(), versions.summary());
 
@@ -120,6 +127,7 @@ impl<'a> Row<'a> {
                 .filter(|held| held.lag.is_some())
                 .map(|held| held.needs.state_bytes)
                 .sum(),
+            disk_failing: status.as_ref().is_ok_and(|status| status.disk_failing),
             error: status.as_ref().err().map(ToString::to_string),
         }
     }

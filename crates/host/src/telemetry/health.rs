@@ -10,7 +10,9 @@ use statite_store::Damage;
 /// What only the live thread knows.
 pub(crate) struct LiveStats {
     pub status: HostStatus,
+    /// Either disk.
     pub disk_failing: bool,
+    pub base_disk_failing: bool,
     pub damage: Damage,
     pub connections: usize,
     /// The version of the cluster's configuration.
@@ -27,6 +29,7 @@ pub(crate) struct LiveStats {
 pub(crate) fn health_problem(live_stats: Option<&LiveStats>) -> Option<String> {
     match live_stats {
         None => Some("the live thread does not answer".into()),
+        Some(live_stats) if live_stats.base_disk_failing => Some("the bases' disk is full or failing".into()),
         Some(live_stats) if live_stats.disk_failing => Some("the log's disk is full or failing".into()),
         Some(live_stats) if !live_stats.damage.is_healed() => {
             Some("the log is damaged, and has not healed yet".into())

@@ -46,6 +46,7 @@ pub struct Driver {
 struct DiskState {
     failing: bool,
     cramped: bool,
+    refuses_bases: bool,
 }
 
 impl Driver {
@@ -188,8 +189,18 @@ impl Driver {
         self.node.set_disk_failing(self.is_disk_unfit());
     }
 
+    /// The disk that holds bases has become full or begun to fail, or is well again.
+    pub fn set_base_disk_unfit(&mut self, unfit: bool) {
+        self.disk.refuses_bases = unfit;
+        self.node.set_disk_failing(self.is_disk_unfit());
+    }
+
+    pub fn is_base_disk_unfit(&self) -> bool {
+        self.disk.refuses_bases
+    }
+
     pub fn is_disk_unfit(&self) -> bool {
-        self.disk.failing || self.disk.cramped
+        self.disk.failing || self.disk.cramped || self.disk.refuses_bases
     }
 
     /// Hands over every session, and has the host stop when that is done or `time` is up. With zero time, it stops

@@ -142,6 +142,11 @@ impl Node {
                 .iter()
                 .map(|(&session, recovered)| recovered.status(&self.host.at(now, session))),
         );
-        HostStatus { host: self.host.id, draining: self.host.draining, sessions }
+        HostStatus {
+            host: self.host.id,
+            draining: self.host.draining,
+            disk_failing: self.disk_failing,
+            sessions,
+        }
     }
 }

@@ -19,6 +19,15 @@ pub use real::RealDisk;
 pub(crate) use stream::{Draft, PIECE, WritePacer, with_backoff};
 pub use stream::{FileReader, Urgency};
 
+/// With less room than this, or than an eighth of a small disk, a host is warned. It is ten seconds of a busy host's log.
+const LEAST_ROOM: u64 = 256 << 20;
+
+/// A warning ends only at twice the threshold, so that it does not flap.
+pub(crate) fn wanted_room(disk: &dyn Disk, directory: &Path, is_warned: bool) -> u64 {
+    let least = disk.capacity(directory).map_or(LEAST_ROOM, |all| LEAST_ROOM.min(all / 8));
+    if is_warned { 2 * least } else { least }
+}
+
 pub(crate) fn random_name(extension: &str) -> String {
     format!("{:016x}.{extension}", rand::random::<u64>())
 }

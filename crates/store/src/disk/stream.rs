@@ -43,6 +43,8 @@ pub(crate) fn with_backoff<T>(work: impl FnOnce() -> T) -> T {
 pub(crate) struct WritePacer {
     per_piece: Duration,
     turns: Arc<Mutex<Turns>>,
+    /// If files could not be written, how far the longest of them got.
+    failed_at: Arc<Mutex<Option<u64>>>,
 }
 
 struct Turns {
@@ -69,7 +71,23 @@ impl WritePacer {
         Self {
             per_piece: Duration::from_secs_f64(PIECE as f64 / bytes_per_second.max(1) as f64),
             turns: Arc::new(turns.into()),
+            failed_at: Arc::default(),
         }
+    }
+
+    pub fn failed_at(&self) -> Option<u64> {
+        *self.failed_at.lock()
+    }
+
+    pub fn forget_failure(&self) {
+        *self.failed_at.lock() = None;
+    }
+
+    fn note<T>(&self, written: u64, outcome: io::Result<T>) -> io::Result<T> {
+        outcome.inspect_err(|_| {
+            let mut failed_at = self.failed_at.lock();
+            *failed_at = (*failed_at).max(Some(written));
+        })
     }
 
     fn in_turn<T>(&self, urgency: &Urgency, bytes: usize, piece: impl FnOnce() -> T) -> T {
@@ -136,7 +154,8 @@ impl Draft {
         urgency: Urgency,
     ) -> io::Result<Self> {
         let path = directory.join(Self::fresh_name());
-        Ok(Self::over(lock_draft(disk, &path, disk.create(&path)?)?, path, pacer, urgency))
+        let file = pacer.note(0, disk.create(&path))?;
+        Ok(Self::over(lock_draft(disk, &path, file)?, path, pacer, urgency))
     }
 
     /// Overwrites a file that has a draft's name.
@@ -159,14 +178,15 @@ impl Draft {
         self.write_piece()?;
         // Anything beyond this is left over from the file's previous use. A copy may be waiting, so there is no
         // backoff.
-        shorten(&*self.file, self.written, drop)?;
-        self.file.sync()?;
-        disk.rename(&self.path, path)?;
-        disk.sync_directory(path.parent().unwrap_or(path))
+        let published = shorten(&*self.file, self.written, drop)
+            .and_then(|()| self.file.sync())
+            .and_then(|()| disk.rename(&self.path, path))
+            .and_then(|()| disk.sync_directory(path.parent().unwrap_or(path)));
+        self.pacer.note(self.written, published)
     }
 
     fn write_piece(&mut self) -> io::Result<()> {
-        self.pacer.in_turn(&self.urgency, self.piece.len(), || {
+        let outcome = self.pacer.in_turn(&self.urgency, self.piece.len(), || {
             self.file.write_at(self.written, &self.piece)?;
             self.unsynced += 1;
             let sync_is_slow =
@@ -178,7 +198,8 @@ impl Draft {
                 self.unsynced = 0;
             }
             io::Result::Ok(())
-        })?;
+        });
+        self.pacer.note(self.written, outcome)?;
         self.written += self.piece.len() as u64;
         self.piece.resize(0);
         Ok(())

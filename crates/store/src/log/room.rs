@@ -7,9 +7,7 @@
 use parking_lot::Mutex;
 
 use super::{LogEvent, Shared};
-
-/// The host is warned while this much is left, or an eighth of a small disk. It is ten seconds of a busy host's log.
-const LEAST_ROOM: u64 = 256 << 20;
+use crate::disk::wanted_room;
 
 /// What the host was last told. It is locked while the host is told, so that reports stay in order.
 #[derive(Default)]
@@ -38,11 +36,10 @@ fn report(shared: &Shared, warned: &mut bool, short: bool) {
     }
 }
 
-/// Spares count as room. A warning ends only at twice the threshold, so that it does not flap.
+/// Spares count as room.
 fn is_short(shared: &Shared, warned: bool) -> bool {
-    let least = shared.disk.capacity(&shared.directory).map_or(LEAST_ROOM, |all| LEAST_ROOM.min(all / 8));
     let spare = shared.spares.len() as u64 * shared.settings.segment_bytes;
-    let wanted = if warned { 2 * least } else { least };
+    let wanted = wanted_room(&*shared.disk, &shared.directory, warned);
     // A quota shows only in that the log has had to take from its reserve.
     shared.reserve.is_in_use()
         || shared.disk.room(&shared.directory).is_some_and(|room| room.saturating_add(spare) < wanted)
