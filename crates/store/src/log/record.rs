@@ -104,3 +104,35 @@ pub(super) fn decode(mut body: &[u8]) -> Option<Vec<(SessionId, Record<'_>)>> {
     }
     Some(records)
 }
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::Term;
+
+    use super::*;
+
+    #[test]
+    fn records_change_only_with_the_version() {
+        let first = Position { term: Term(2), index: Index(3) };
+        let run = || Run { first, entries: vec![(EntryKind::Crew, serde_bytes::Bytes::new(b"e"))] };
+        let records = [
+            Record::Metadata(b"m"),
+            Record::Append(run()),
+            Record::Restart(first),
+            Record::Trim(first),
+            Record::Retire(b"t"),
+            Record::Carried(run()),
+            Record::Incomplete(b"m"),
+            Record::Unreadable { first, count: 4 },
+            Record::Nothing,
+            Record::Break(Index(5)),
+        ];
+        let mut frame = Aligned::default();
+        records.iter().for_each(|record| record.encode(SessionId([1; 16]), &mut frame));
+        assert_eq!(
+            (crate::LOG_VERSION, xxhash_rust::xxh3::xxh3_64(&frame)),
+            (2, 8_405_971_511_794_016_116),
+            "the log's records have changed: raise its version, update docs/formats.md, and put the left value here"
+        );
+    }
+}
