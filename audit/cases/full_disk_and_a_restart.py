@@ -5,7 +5,7 @@ Two more hosts, empty and healthy, come into reach. Every host is then running, 
 
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine, wait_for
+from harness import Cluster, apps, case, demand, disks, machine, wait_for
 
 
 def work(client, seconds, until=lambda: False):
@@ -19,7 +19,6 @@ def work(client, seconds, until=lambda: False):
 
 
 @case("H10", seconds=60)
-@expected_to_fail("nothing was served for 45 s")
 def with_spare_hosts():
     cluster = Cluster(5, start=False)
     machine.mount(cluster.data(0), 200)

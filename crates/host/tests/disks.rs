@@ -6,7 +6,7 @@ use common::{Fleet, eventually, metric, still_sky};
 use statite_admin::Call;
 use statite_protocol::wire::Request;
 use statite_protocol::{HostId, Index, Needs, Notice};
-use statite_store::MemoryDisk;
+use statite_store::{Disk, MemoryDisk};
 
 /// Restarts a host on a disk in memory.
 fn boot_on(fleet: &mut Fleet, host: HostId, disk: &MemoryDisk) {
@@ -92,4 +92,41 @@ fn logs_and_bases_are_limited_separately() {
     assert!(answers[0][3].contains("no disk to spare for logs"), "{answers:?}");
     assert!(reserve(1, 60).contains("no disk to spare for bases"));
     assert!(reserve(2, 60).contains("Reserved"));
+}
+
+#[test]
+fn a_base_that_rots_is_replaced_although_nothing_loads_it() {
+    let mut fleet = Fleet::start_with(still_sky(3), |config| config.protocol.least_log_mib = 0);
+    let (disk, host, directory) = (MemoryDisk::default(), HostId(1), fleet.configs[1].base_directory.clone());
+    boot_on(&mut fleet, host, &disk);
+    let mut technician = fleet.open_session_with(|settings| settings.state_mib = 1);
+    let bases = || {
+        let paths = disk.list(&directory.canonicalize().unwrap()).unwrap().into_iter();
+        paths.filter(|path| path.extension().is_some_and(|it| it == "base")).collect::<Vec<_>>()
+    };
+    technician.work_until("a base is saved", |_| !bases().is_empty());
+    technician.finish();
+    fleet.settled();
+
+    assert!(disk.corrupt_marker(b"STATBASE") > 0);
+    let is_sound = |path: &_| {
+        let mut start = [0; 8];
+        disk.open(path).and_then(|file| file.read_at(0, &mut start)).is_ok() && start == *b"STATBASE"
+    };
+    eventually("a sound base is there", || bases().iter().any(|path| is_sound(path.as_path())).then_some(()));
+}
+
+#[test]
+fn a_host_whose_base_disk_is_full_says_so_and_declines_sessions_until_there_is_room() {
+    let (mut fleet, disk, host) = (Fleet::start(still_sky(3)), MemoryDisk::default(), HostId(1));
+    boot_on(&mut fleet, host, &disk);
+    // The log is empty, so only the bases' watcher looks at the disk.
+    disk.crowd(true);
+    eventually("it says so", || fleet.get(host, "/health").contains("the bases' disk is full").then_some(()));
+    let reserve = Call::Node(Request::Reserve(Needs::default()));
+    assert!(format!("{:?}", fleet.operator.call(host, &reserve)).contains("its disk is failing or full"));
+
+    disk.crowd(false);
+    eventually("it has room", || is_healthy(&fleet, host).then_some(()));
+    assert!(format!("{:?}", fleet.operator.call(host, &reserve)).contains("Reserved"));
 }

@@ -139,6 +139,11 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Whether the log's disk is full or failing, and has stopped syncing. Its members can acknowledge nothing.
+    pub fn cannot_write(&self) -> bool {
+        self.host.draining && self.host.sync_times.is_stalled(self.now)
+    }
+
     pub fn act(&mut self, action: Action) {
         self.host.actions.push(action);
     }

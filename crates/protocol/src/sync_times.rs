@@ -9,6 +9,7 @@ use crate::{Ticket, Time};
 const SLOW: Duration = Duration::from_millis(150);
 /// Slow syncs with less than this between them belong to one slow period.
 const GAP: Duration = Duration::from_secs(1);
+const STALLED_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct SyncTimes {
@@ -34,6 +35,11 @@ impl SyncTimes {
     /// For how long syncs have been slow; zero if they are not.
     pub fn slow_for(&self, now: Time) -> Duration {
         self.slow_period_at(now).map_or(Duration::ZERO, |(first, last)| last.since(first))
+    }
+
+    /// Whether a write has waited for so long that the disk is probably taking none.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.pending.front().is_some_and(|&(_, began)| now.since(began) > STALLED_AFTER)
     }
 
     fn slow_period_at(&self, time: Time) -> Option<(Time, Time)> {

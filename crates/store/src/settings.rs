@@ -1,5 +1,7 @@
 //! The store's sizes and rates.
 
+use std::time::Duration;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// The size of the log's files, and so the unit in which its space is reclaimed.
@@ -10,6 +12,8 @@ pub struct Settings {
     pub shares_file_pool: bool,
     /// How much of them is kept to be overwritten, in each pool.
     pub file_pool_bytes: u64,
+    /// How often a segment of the log is read only to check it.
+    pub scrub_interval: Duration,
 }
 
 impl Default for Settings {
@@ -19,6 +23,7 @@ impl Default for Settings {
             base_bytes_per_second: 400 << 20,
             shares_file_pool: false,
             file_pool_bytes: 2 << 30,
+            scrub_interval: Duration::from_secs(10),
         }
     }
 }

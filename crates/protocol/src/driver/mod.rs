@@ -21,7 +21,9 @@ use self::transfers::Transfers;
 use crate::context::Need;
 use crate::node::Node;
 use crate::wire::{HostStatus, Request, Response};
-use crate::{Action, BundleHash, HostId, Input, Notice, SessionId, SessionSpec, Settings, Stored, Time};
+use crate::{
+    Action, BundleHash, HostId, Input, Notice, Position, SessionId, SessionSpec, Settings, Stored, Time,
+};
 
 /// How often connections to other members' hosts are checked, and so how soon one to a restarted host is made
 /// again.
@@ -193,6 +195,11 @@ impl Driver {
     pub fn set_base_disk_unfit(&mut self, unfit: bool) {
         self.disk.refuses_bases = unfit;
         self.node.set_disk_failing(self.is_disk_unfit());
+    }
+
+    /// A base on this host has been found damaged. Its member stops counting it, and gets another.
+    pub fn distrust_base(&mut self, session: SessionId, base: Position) {
+        self.node.distrust_base(session, base);
     }
 
     pub fn is_base_disk_unfit(&self) -> bool {

@@ -195,7 +195,8 @@ impl Recovery {
         let may_live = |member: MemberId| match self.answer(member.host()) {
             Some(Holding::Replica { member: joined, .. }) => *joined == member,
             Some(_) => false,
-            None => member.host() != ctx.host.id || member == self.member,
+            // An identity that cannot write helps to commit nothing, not even the replacement of a dead one.
+            None => member.host() != ctx.host.id || (member == self.member && !ctx.cannot_write()),
         };
         let all_answered =
             self.crew.electors().all(|m| m.host() == ctx.host.id || self.answer(m.host()).is_some());
@@ -227,14 +228,15 @@ impl Recovery {
 
         // A disk that is empty or has lost its end does not count towards the majority: it may have held a newer log.
         let is_whole = |member: MemberId| logs.get(&member.host()).is_some_and(|log| !log.is_incomplete);
-        let (&best, best_log) = logs.iter().max_by_key(|&(&host, log)| (log.end, log.has_base, host))?;
+        let (&best, best_log) =
+            logs.iter().max_by_key(|&(&host, log)| (log.end, !log.awaits_disk, log.has_base, host))?;
         let joins_on = |log: &HeldLog| log.has_base && log.end.index >= best_log.readable_after;
         if !self.crew.majority(is_whole) || !logs.values().any(joins_on) {
             // Clients give up for good on hearing this, so no host may be left that could know better.
             let knows_better = |(_, it): (_, &Evidence)| it.is_live || it.crew.since > self.crew.since;
             return (have_all_answered && !census.evidence().any(knows_better)).then_some(Finding::Lost);
         }
-        if best != me || !(have_all_answered || census.has_lasted(ctx, CENSUS_WITHIN)) {
+        if best != me || own.awaits_disk || !(have_all_answered || census.has_lasted(ctx, CENSUS_WITHIN)) {
             return None;
         }
 

@@ -1,4 +1,5 @@
-//! The cleaner's thread. It reclaims old segments, and keeps the reserve and a spare segment ready.
+//! The cleaner's thread. It reclaims old segments, keeps the reserve and a spare segment ready, and between
+//! those passes notes the log's bounds and checks its segments.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -13,6 +14,7 @@ use super::compaction::{self, CARRIES_PER_SEGMENT, Pins};
 use super::extract::extract;
 use super::queue::{Carry, Payload};
 use super::record::OVERHEAD;
+use super::scrub::Scrubber;
 use super::segment::{self, Segment, SegmentNumber};
 use super::{Shared, damage, reserve, room, spares};
 use crate::disk::{Aligned, with_backoff};
@@ -22,7 +24,7 @@ const RETRY: Duration = Duration::from_millis(200);
 const FACTS_AT_ONCE: usize = 64;
 
 pub(super) fn run(shared: &Shared, wake_ups: &Receiver<()>, mut bounds: BoundsFile) {
-    let (mut failing, mut follow_at) = (false, Instant::now());
+    let (mut failing, mut follow_at, mut scrubber) = (false, Instant::now(), Scrubber::new());
     while !shared.queue.is_closed() {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::KEEP_FOR);
         bounds.create_if_missing(shared);
@@ -41,6 +43,7 @@ pub(super) fn run(shared: &Shared, wake_ups: &Receiver<()>, mut bounds: BoundsFi
         loop {
             if Instant::now() >= follow_at {
                 bounds.follow(shared);
+                scrubber.step_if_due(shared);
                 follow_at = Instant::now() + bounds::INTERVAL;
             }
             if wake_ups.recv_deadline(next_pass.min(follow_at)).is_ok() || Instant::now() >= next_pass {

@@ -77,8 +77,7 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
     };
     let mut contents = Aligned::default();
     read_what_is_readable(&*shared.disk.open(&segment.path)?, end, &mut contents)?;
-    let frames = header.frames(header.sector, contents.get(header.sector as usize..).unwrap_or_default());
-    if frames.last().map_or(header.sector, |(span, _)| span.bytes.end) >= end {
+    if (Segment { end, ..segment.clone() }).verifies_in(&contents) {
         return Ok(contents);
     }
 
@@ -100,15 +99,22 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
     }
     let remains =
         shared.catalog.lock().sessions.values().any(|held| held.pins().any(|(at, _)| at == header.number));
-    if remains && shared.damage.newest.fetch_max(header.number, SeqCst) != header.number {
-        shared.damage.found.fetch_add(1, SeqCst);
-        let path = segment.path.display();
-        tracing::error!(%path, "a segment of the log is damaged; what can be read of it will be moved");
+    if remains {
+        condemn(shared, segment);
     }
     affected.dedup();
     affected.into_iter().for_each(|session| report(shared, session));
     shared.wake_cleaner();
     Ok(contents)
+}
+
+/// Has the cleaner clear a segment out.
+pub(super) fn condemn(shared: &Shared, Segment { header, path, .. }: &Segment) {
+    if shared.damage.newest.fetch_max(header.number, SeqCst) < header.number {
+        shared.damage.found.fetch_add(1, SeqCst);
+        tracing::error!(path = %path.display(), "a segment of the log is damaged; what can be read of it will be moved");
+    }
+    shared.wake_cleaner();
 }
 
 /// Reports the session's unreadable entries, if it has any.

@@ -37,6 +37,7 @@ mod recovery;
 mod releases;
 mod reserve;
 mod room;
+mod scrub;
 mod segment;
 mod spares;
 mod submitter;

@@ -69,6 +69,15 @@ pub(super) fn fresh_name() -> String {
     random_name(EXTENSION)
 }
 
+impl Segment {
+    /// Whether all of its frames verify in `file`.
+    pub fn verifies_in(&self, file: &[u8]) -> bool {
+        let sector = self.header.sector;
+        let frames = self.header.frames(sector, file.get(sector as usize..).unwrap_or_default());
+        frames.last().map_or(sector, |(span, _)| span.bytes.end) >= self.end
+    }
+}
+
 impl Header {
     /// Where `earlier` ends, if it is the segment before this one.
     pub fn end_of(&self, earlier: &Self) -> Option<u64> {

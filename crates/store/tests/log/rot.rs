@@ -1,7 +1,9 @@
 //! Frames that rot while the log is open.
 
+use std::time::Duration;
+
 use statite_protocol::{Entry, Index, Position, Stored, Write};
-use statite_store::{LogEvent, MemoryDisk};
+use statite_store::{LogEvent, MemoryDisk, Settings};
 
 use crate::{Host, LONG, SEGMENT, at, entry, eventually, session};
 
@@ -11,9 +13,12 @@ fn entries(indexes: impl IntoIterator<Item = u64>) -> Vec<Entry> {
     indexes.into_iter().map(|index| entry(at(1, index), 200)).collect()
 }
 
-/// Sessions 0 and 1 have five entries each, in frames that alternate. The third of session 0 has rotted.
 fn rotten_host() -> Host {
-    let mut host = Host::start(MemoryDisk::default());
+    rot(Host::start(MemoryDisk::default()))
+}
+
+/// Sessions 0 and 1 have five entries each, in frames that alternate. The third of session 0 has rotted.
+fn rot(mut host: Host) -> Host {
     (0..3).for_each(|number| host.write(session(number), Write::Metadata("header".into())));
     for entry in entries(1..=5) {
         let data = if entry.position == ROTTEN { "MARKER".into() } else { entry.data.clone() };
@@ -78,4 +83,13 @@ fn entries_that_are_sent_again_replace_unreadable_ones() {
     host.write(session(0), Write::Append(entries(3..=6)));
     eventually("healing", || host.store.log.damage().is_healed());
     assert_eq!(host.lose_power(0).entries(session(0), 1), entries(1..=6));
+}
+
+#[test]
+fn damage_is_found_although_nothing_reads_the_entries() {
+    let scrub_interval = Duration::from_millis(1);
+    let settings = Settings { segment_bytes: SEGMENT as u64, scrub_interval, ..Settings::default() };
+    let host = rot(Host::start_with(MemoryDisk::default(), settings));
+    eventually("the damage is found", || host.store.log.damage().sessions == 1);
+    expect_all_else_kept(&host);
 }

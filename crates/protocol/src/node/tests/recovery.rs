@@ -82,7 +82,13 @@ fn disk(host: u32, log: Position, has_base: bool) -> Option<Holding> {
 }
 
 fn held(end: Position, has_base: bool) -> HeldLog {
-    HeldLog { end, readable_after: end.index.min(Index(3)), has_base, is_incomplete: false }
+    HeldLog {
+        end,
+        readable_after: end.index.min(Index(3)),
+        has_base,
+        is_incomplete: false,
+        awaits_disk: false,
+    }
 }
 
 fn nothing(host: u32) -> Option<Holding> {

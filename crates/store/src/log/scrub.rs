@@ -1,0 +1,39 @@
+//! Reads the log only to check it, so that damage is found while other hosts can still make up for it.
+
+use std::time::Instant;
+
+use super::segment::SegmentNumber;
+use super::{Shared, damage};
+
+/// Goes round the segments, one at a time. It runs on the cleaner's thread, so none is reclaimed under it.
+pub(super) struct Scrubber {
+    last: SegmentNumber,
+    since: Instant,
+}
+
+impl Scrubber {
+    /// Reopening has just read everything.
+    pub fn new() -> Self {
+        Self { last: 0, since: Instant::now() }
+    }
+
+    pub fn step_if_due(&mut self, shared: &Shared) {
+        if self.since.elapsed() < shared.settings.scrub_interval {
+            return;
+        }
+        let catalog = shared.catalog.lock();
+        let next =
+            catalog.segments.iter().find(|it| it.header.number > self.last).or(catalog.segments.front());
+        let Some(segment) = next.cloned() else { return };
+        drop(catalog);
+        (self.last, self.since) = (segment.header.number, Instant::now());
+        match damage::assess(shared, &segment) {
+            Ok(contents) if segment.header.is_whole_in(&contents) && segment.verifies_in(&contents) => {}
+            // Even if it holds only garbage, reopening could not know that.
+            Ok(_) => damage::condemn(shared, &segment),
+            Err(error) => {
+                tracing::error!(path = %segment.path.display(), %error, "cannot read a segment of the log")
+            }
+        }
+    }
+}
