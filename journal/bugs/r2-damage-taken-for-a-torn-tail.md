@@ -1,0 +1,36 @@
+Fixed. **R2: one flipped bit in the log was taken for a torn tail.** A host dropped all that followed, for every session, and offered the short log as whole, so a session carried on without acknowledged inputs.
+
+## How it showed
+With one host down and the source lost, a session carried on with 0 of 200 acknowledged inputs. A flip in a deleted session's bytes on two hosts made a live session `lost`.
+
+## Cause
+Reopening stopped at the first frame that did not verify, and deleted the later segments. Nothing recorded where the log began or ended, so a missing first or last segment could not be seen either.
+
+## Fix
+Frames are synced one after another, so only the last write can be torn. Any other loss is damage. [formats.md](../../docs/formats.md#the-log-version-2) has the rules.
+
+- Each frame has 64 bytes of parity and its label twice, and each header is there twice. Reopening corrects a flipped bit, or any 13 consecutive bytes of records, in the last frame too. A checksum alone cannot tell that frame from a torn one.
+- Reopening reads on past a larger loss. Headers record the file's size, and `statite.bounds` the oldest segment and a recent end, so missing and shortened segments show.
+- A session that the later records do not settle is *incomplete*. Its disk does not count towards a recovery's majority. The mark is in the log, and lasts until the host joins again.
+- Entries from either side of a loss are joined only if their terms prove that they were one log. What cannot be joined is kept, and so are entries whose metadata is gone.
+
+Marking every session on any damage would have been simpler, and would have refused a live session for a flip in another's garbage.
+
+What is left:
+- More than 13 bytes lost from the last frames, within about 500 ms of their being written, leave the same bytes as a torn write. The disk then counts as a slightly old one (R19). Closing that takes a second sync before every acknowledgement.
+- A loss that parity cannot correct makes every session that the host then held incomplete, whosever the frame was. On two hosts of a crew that also restart together, the session is refused and must be saved and restored.
+- A segment that has lost both copies of its header counts as missing. If the header is all zeros, the file is reused as a spare.
+
+## Cost
+The log's version is 2. A frame has 76 more bytes, and one more pass over its records. A busy log syncs one more sector four times a second, off the path of any acknowledgement, and once more for each run of segments that it reclaims.
+A host with a log wakes four times a second. After damage, all of the log is written again. None of this was benchmarked.
+
+## Tests
+`crates/store/tests/log/damaged.rs`, among them `a_flipped_bit_anywhere_costs_nothing_even_in_the_last_frame`, `a_segment_that_is_missing_or_cut_short_is_noticed_wherever_it_was`, `two_histories_are_not_joined_across_a_lost_frame`
+and the random `no_damage_makes_up_a_history_or_passes_for_a_whole_log`. Most also restart at many points of the clean-up. The random tests of power cuts now demand that no session is called incomplete.
+`rot_leaves_part_of_an_earlier_state_and_a_log_that_works` allowed the bug, and has become `a_flipped_bit_leaves_the_last_state_and_a_log_that_works`.
+
+The cases `rot_taken_for_a_torn_tail` and `rot_in_another_sessions_garbage`, on two hosts and on three, failed before and pass now.
+
+## Attacks
+None yet.

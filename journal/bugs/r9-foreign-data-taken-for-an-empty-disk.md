@@ -1,0 +1,25 @@
+Fixed. **R9: a host started on an earlier build's data as if the disk were empty.** It later deleted the session's bundle. Another host's directory was treated in the same way.
+
+## How it showed
+A host started on a directory that `9228d0c` wrote, and showed no session.
+
+## Cause
+`1bb5199` added a field to the metadata under the same version, and metadata that did not decode, or was another host's, counted as absent.
+
+## Fix
+The host reads the log, checks every session's metadata and tombstone, and only then changes anything. It exits on one that does not decode or is another host's.
+Each directory has a mark with its purpose, host, cell, cluster and partner, which [formats.md](../../docs/formats.md#whose-a-directory-is) describes. A mark is a file's name, so damage to files' contents cannot stop a host.
+
+`stored_types_change_only_with_the_version` and `records_change_only_with_the_version` fail when stored bytes change, and say which versions to raise. The first does not notice two fields of one type changing places.
+
+A step of starting that the disk fails is now tried five times, and a segment with bad blocks is read around them. So one EIO no longer ends the host (H14).
+
+## Cost
+The log and bases are at version 2, and stored records and messages at 3. This build reads no earlier build's directories or saves. `cell-<number>` files are no longer written.
+
+## Tests
+`a_host_refuses_directories_that_are_missing_swapped_or_somebody_elses`, `a_host_refuses_a_record_that_it_cannot_read`, `a_log_of_an_earlier_version_is_refused_and_not_changed`, and
+`no_single_failed_call_stops_a_start_or_loses_anything`. The case `data_of_an_earlier_build` failed before, and now the host exits with "is in version 1 of the log format".
+
+## Attacks
+None yet.
