@@ -15,6 +15,9 @@ Both now happen in a child process (`membrane/src/load/compiler.rs`), and the ho
 - `check`, `deploy`, and `session create`, `upgrade` and `restore` compile on all three engines first, and refuse with the reason. Hosts have wider limits, so that a slow one does not refuse what was admitted.
 - A host that fails all the same writes the reason beside its bases, and waits 10 minutes, even across restarts. If the child was killed, or had no memory, it waits 1 s. Each failure doubles the wait, so nothing is refused for good.
 
+The largest example, `apps/solver`, took 47 s of processor time for all three engines together and 253 MiB, in a debug build on a busy machine. Each engine is allowed 140 s for it.
+`statite check` was also run under `qemu-x86_64`, and from a deleted file. It has not been run on ARM64.
+
 A plain `fork` was not used: another thread may hold a lock that the compiler needs, and every app's memory would become copy-on-write.
 
 ## Cost

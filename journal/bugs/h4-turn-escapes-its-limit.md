@@ -21,7 +21,7 @@ A call after each of those instructions. It has not been measured.
 
 ## Tests
 `host_calls_and_bulk_instructions_do_not_escape_the_time_limit` and `replay_ends_at_the_limit_that_its_host_chooses`, in `membrane/tests/containment.rs`, and `a_call_that_lasts_for_many_ticks_is_charged_in_full`.
-The script now prints that the turn failed at its time limit.
+`a_turn_of_long_instructions_fails_at_its_time_limit`, in `host/tests/containment.rs`, serves another session too. The script now prints that the turn failed at its time limit.
 
 ## Attacks
 None yet.

@@ -186,3 +186,17 @@ fn a_host_that_cannot_afford_what_its_source_could_gives_up_its_copy() {
     neighbour.served_by(|_| true);
     neighbour.finish();
 }
+
+/// The turn has neither a loop nor a call, and would take many seconds.
+#[test]
+fn a_turn_of_long_instructions_fails_at_its_time_limit() {
+    let mut fleet = Fleet::start(still_sky(3));
+    let mut neighbour = fleet.open_session();
+    let fill = "(memory.fill (i32.const 0) (i32.const 1) (i32.const 0x4000000))";
+    let on_input = format!("(drop (memory.grow (i32.const 1023))) {}", fill.repeat(2000));
+    let session = open_session_with(&mut fleet, "fills", "limits.turn_time = '100ms'", &on_input);
+    let why = failure_of_an_input(&session).expect("the turn ran to its end");
+    assert!(why.contains("ran for over 100ms"), "{why}");
+    neighbour.served_by(|_| true);
+    neighbour.finish();
+}

@@ -49,7 +49,7 @@ impl Budget {
 
     /// What a module must keep to on every engine, to be given to hosts.
     pub fn to_admit(bundle: &Bundle) -> Self {
-        let seconds = 30 + 20 * bundle.module().len() as u64 / (1 << 20);
+        let seconds = 30 + 60 * bundle.module().len() as u64 / (1 << 20);
         Self { memory_mib: 1024, time: Duration::from_secs(seconds.min(600)) }
     }
 
