@@ -4,7 +4,7 @@ Fixed. **H4: host calls escaped a turn's time limit**, and the turn outlived its
 `turn_escapes_its_limit.py`: 200 calls of `asset_read` in a row, each with a name of 48 MiB, ran for seconds under a limit of 250 ms. A longer turn still used a core after its session was closed.
 
 ## Cause
-Engines look at the limit, and at whether the copy has been discarded, only on entering a function or a loop. A function can hold a million host calls, or `memory.fill`s, with neither between them.
+Engines look at the limit, and at whether the copy has been discarded, only on entering a function or a loop. A function can hold a million host calls with neither between them.
 A long call was also charged at most 100 ms. Replay had no limit at all.
 
 ## Fix
@@ -14,14 +14,14 @@ a host call. A check is charged for all the ticks since the last. An empty loop 
 On hosts, replay may take 30 times a turn's limit, or 1,000 times on the interpreter. The copy then counts as diverged and is rebuilt. The host may only have been slow, so each divergence doubles its allowance, and a
 legal turn is always replayed in the end. `statite replay` and `session restore` still have no limit.
 
-One call is not interrupted. The longest scans 4 GiB.
+Only host calls were shown to escape: a test with `memory.fill` alone passed without the fix. One call is not interrupted. The longest scans 4 GiB.
 
 ## Cost
 A call after each of those instructions. It has not been measured.
 
 ## Tests
 `host_calls_and_bulk_instructions_do_not_escape_the_time_limit` and `replay_ends_at_the_limit_that_its_host_chooses`, in `membrane/tests/containment.rs`, and `a_call_that_lasts_for_many_ticks_is_charged_in_full`.
-`a_turn_of_long_instructions_fails_at_its_time_limit`, in `host/tests/containment.rs`, serves another session too. The script now prints that the turn failed at its time limit.
+`a_turn_of_long_host_calls_fails_at_its_time_limit`, in `host/tests/containment.rs`, serves another session too. The script now prints that the turn failed at its time limit.
 
 ## Attacks
 None yet.

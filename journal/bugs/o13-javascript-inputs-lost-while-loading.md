@@ -14,7 +14,7 @@ The hold ends if a turn fails, or if no timer or answer is pending, since the wa
 
 Two other fixes were considered. Refusing a top-level `await` would break working apps. Reporting a failure after the acknowledgement would leave no moment at which a client knew that its input had been handled.
 
-An `async` handler that throws in a later turn is as before: its handler was called, the later turn fails, and the session is suspended with the reason, which every client is told.
+An app that waits inside its own handler has [a bug of the same kind](o19-javascript-handler-fails-after-waiting.md).
 
 ## Cost
 Clients see no service while the module loads. The header of an image has one more field, and is now version 2. A JavaScript app must be built again to get the fix.

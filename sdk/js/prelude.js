@@ -15,6 +15,7 @@
   const effects = new Map();
   const unhandled = new Map();
   let lastTimer = 0;
+  let turns = 0;
   let app;
   // The exports of main.js, once it has loaded.
   let loaded;
@@ -112,7 +113,16 @@
 
   async function input(client, payload) {
     if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
-    return loaded.input(client, payload);
+    const ownTurn = turns;
+    try {
+      await loaded.input(client, payload);
+    } catch (error) {
+      if (turns === ownTurn || isUpgrading || !host.timer_set) throw error;
+      // Failing this turn would drop its event, which other inputs may be waiting for. So a timer fails in its place.
+      schedule(++lastTimer, 0, () => {
+        throw `an input from client ${client} failed after waiting: ${show(error)}`;
+      });
+    }
   }
 
   async function upgrade(step) {
@@ -134,6 +144,7 @@
     rejected: (promise, reason) => unhandled.set(promise, reason),
     handled: (promise) => unhandled.delete(promise),
     finish() {
+      turns++;
       if (unhandled.size > 0) throw show(unhandled.values().next().value);
       if (isUpgrading) throw "`exportData` and `importData` cannot wait for a later turn";
     },

@@ -12,7 +12,8 @@ use statite_protocol::wire::Reason;
 use statite_protocol::{ClientEvent, HostId, Notice, Position, Seq, SiteId};
 
 fn manifest(limits: &str) -> Manifest {
-    Manifest::parse(&format!("name = 'bad'\nmodule = 'bad.wasm'\n{limits}")).unwrap()
+    Manifest::parse(&format!("name = 'bad'\nmodule = 'bad.wasm'\ncapabilities.assets = 'assets'\n{limits}"))
+        .unwrap()
 }
 
 fn open_session_that_runs(fleet: &mut Fleet, name: &str, on_input: &str) -> Session {
@@ -21,7 +22,8 @@ fn open_session_that_runs(fleet: &mut Fleet, name: &str, on_input: &str) -> Sess
 
 fn open_session_with(fleet: &mut Fleet, name: &str, limits: &str, on_input: &str) -> Session {
     let module = format!(
-        r#"(module (memory 1) (func $deep (call $deep)) (func (export "statite_input") (param i32 i32) {on_input}))"#
+        r#"(module (import "statite_v1" "asset_read" (func $read (param i32 i32 i32 i32 i32) (result i32)))
+            (memory 1) (func $deep (call $deep)) (func (export "statite_input") (param i32 i32) {on_input}))"#
     );
     let (manifest, module) = (manifest(limits), wat::parse_str(module).unwrap());
     let bundle = Bundle::new(&manifest, &module, &Assets::new()).unwrap();
@@ -187,14 +189,15 @@ fn a_host_that_cannot_afford_what_its_source_could_gives_up_its_copy() {
     neighbour.finish();
 }
 
-/// The turn has neither a loop nor a call, and would take many seconds.
+/// The turn has neither a loop nor a call of its own, and would take many seconds.
 #[test]
-fn a_turn_of_long_instructions_fails_at_its_time_limit() {
+fn a_turn_of_long_host_calls_fails_at_its_time_limit() {
     let mut fleet = Fleet::start(still_sky(3));
     let mut neighbour = fleet.open_session();
-    let fill = "(memory.fill (i32.const 0) (i32.const 1) (i32.const 0x4000000))";
-    let on_input = format!("(drop (memory.grow (i32.const 1023))) {}", fill.repeat(2000));
-    let session = open_session_with(&mut fleet, "fills", "limits.turn_time = '100ms'", &on_input);
+    let read =
+        "(drop (call $read (i32.const 0) (i32.const 0x4000000) (i32.const 0) (i32.const 0) (i32.const 0)))";
+    let on_input = format!("(drop (memory.grow (i32.const 1023))) {}", read.repeat(2000));
+    let session = open_session_with(&mut fleet, "reads", "limits.turn_time = '100ms'", &on_input);
     let why = failure_of_an_input(&session).expect("the turn ran to its end");
     assert!(why.contains("ran for over 100ms"), "{why}");
     neighbour.served_by(|_| true);

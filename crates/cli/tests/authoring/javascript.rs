@@ -1,6 +1,6 @@
 //! Everything that `docs/javascript.md` promises, on one build of QuickJS.
 
-use std::{fs, path::Path, process::Command, time::Duration};
+use std::{fs, path::Path, process::Command, sync::LazyLock, time::Duration};
 
 use statite_membrane::{Assets, Bindings, Bundle, Engine, LogLevel, Program, Wasm};
 use statite_protocol::{App, BundleHash, ClientId, Emission, Event, Seq};
@@ -76,6 +76,8 @@ impl Moving {
     }
 }
 
+static BUILT: LazyLock<Bundle> = LazyLock::new(|| build(tempfile::tempdir().unwrap().path()));
+
 fn build(root: &Path) -> Bundle {
     let statite = |args: &[&str]| {
         let output =
@@ -99,8 +101,7 @@ fn build(root: &Path) -> Bundle {
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_javascript_moves_between_engines_after_every_turn() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut app = Moving::start(build(directory.path()));
+    let mut app = Moving::start(BUILT.clone());
     app.turn(Event::Joined { client: ClientId(2) }).unwrap();
     globals_work(&mut app);
     awaiting_spans_turns(&mut app);
@@ -222,4 +223,34 @@ fn no_input_vanishes_at_the_memory_limit(built: &Bundle) {
         }";
     let outcome = Moving::start(with_main(built, 4, main)).run("");
     assert!(outcome.as_ref().is_err_and(|why| why.contains("out of memory")), "{outcome:?}");
+}
+
+/// Every input waits for the same timer.
+const WAITS_IN_ITS_HANDLER: &str = "const ready = new Promise((wake) => setTimeout(wake, 10));
+    export async function input(client, payload) {
+        await ready;
+        statite.send(client, `${eval(statite.text(payload))}`);
+    }";
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_handler_that_throws_after_waiting_takes_no_other_input_with_it() {
+    let mut app = Moving::start(with_main(&BUILT, 16, WAITS_IN_ITS_HANDLER));
+    ["1", "null.x", "3"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
+    assert_eq!(app.fire(1), "1, 3");
+    let why = app.turn(Event::Timer { id: 2 }).unwrap_err();
+    assert!(why.contains("an input from client 2 failed after waiting: TypeError"), "{why}");
+    assert_eq!(app.run("4").unwrap(), "4");
+}
+
+/// Known issue O19: the timer's turn fails and is dropped, and the app is never told that it will not come.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+#[should_panic(expected = "neither handled nor failed")]
+fn wasm_toolchain_a_handler_that_runs_out_of_memory_after_waiting_takes_no_other_input_with_it() {
+    let mut app = Moving::start(with_main(&BUILT, 16, WAITS_IN_ITS_HANDLER));
+    app.run("new Uint8Array(1 << 30)").unwrap();
+    assert!(app.turn(Event::Timer { id: 1 }).unwrap_err().contains("out of memory"));
+    app.unmoved.discard(&Event::Timer { id: 1 });
+    assert_ne!(app.run("2").as_deref(), Ok(""), "the input was neither handled nor failed");
 }
