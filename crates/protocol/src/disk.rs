@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+#[cfg(feature = "host")]
 use crate::member::ReplicaMetadata;
 use crate::wire::Tombstone;
-use crate::{HostId, Index, Position, SessionId, wire};
+use crate::{Index, Position, SessionId, wire};
 
 /// One entry of a session's log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,7 +69,8 @@ impl Stored {
 
     /// Says why this host cannot use the record, if it cannot. It must not start then, or it would take the session
     /// for one that its disk has lost.
-    pub fn check(&self, host: HostId) -> Result<(), String> {
+    #[cfg(feature = "host")]
+    pub fn check(&self, host: crate::HostId) -> Result<(), String> {
         let unreadable = |problem: wire::Malformed| format!("that this build cannot read ({problem})");
         match self {
             Self::Retired { tombstone, .. } => {
