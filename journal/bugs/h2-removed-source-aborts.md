@@ -11,11 +11,17 @@ The simulator polled after almost every input, so no report ever came between th
 ## Fix
 `Replica::on_synced` drops the `Source` too.
 
+The protocol's other assertions were read for the same mistake. Those on leading, in `propose` and in the fence, are reached only from a poll or from a `Source`, and
+every input that moves Raft on is now followed by that check. In `statite sim --harsh`, hosts take all that arrives in up to 4 ms between two polls, and their disks differ in speed.
+No host aborted in 12,000 such seeds.
+
 ## Cost
 None.
 
 ## Tests
 `a_source_whose_own_sync_commits_its_removal_survives_the_report_of_its_last_batch`, a story, is the first case. It panics without the fix, and passes with it.
+
+The simulator does not find this bug by itself. With the fix taken out, 3,000 harsh seeds aborted no host, although some of them lose the source in the middle of a swap. Only the story guards it.
 
 ## Attacks
 None yet.
