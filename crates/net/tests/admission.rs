@@ -239,6 +239,8 @@ fn one_address_that_holds_every_handshake_gives_way_to_another() {
         if is_full {
             let _ = honest.endpoint.send_datagram(B, b"honest");
             honest.endpoint.flush();
+            // Before the host's next flush can time a handshake out.
+            host.endpoint.receive(&mut host.events);
         }
         honest.endpoint.receive(&mut honest.events);
         assert!(host.endpoint.connections() <= 9);
