@@ -29,6 +29,7 @@ struct Inner {
 struct State {
     updates: Updates,
     clocks: Clocks,
+    holds_bulk: bool,
     wakers: Vec<Waker>,
 }
 
@@ -60,6 +61,16 @@ impl Shared {
     pub fn set_credential(&self, credential: Credential) {
         self.0.state.lock().updates.credential = Some(credential);
         self.announce();
+    }
+
+    /// While it is held, the bulk port closes its connections, and admits no new one.
+    pub fn hold_bulk(&self, is_held: bool) {
+        self.0.state.lock().holds_bulk = is_held;
+        self.announce();
+    }
+
+    pub(crate) fn holds_bulk(&self) -> bool {
+        self.0.state.lock().holds_bulk
     }
 
     /// The time, if two machines' clocks have been found to agree on it.

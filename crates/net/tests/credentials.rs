@@ -164,3 +164,24 @@ fn only_a_revocation_or_a_retired_key_is_reported_as_permanent() {
         assert_eq!(caller.events.iter().any(says_so), is_permanent, "{:?}", caller.events);
     }
 }
+
+#[test]
+fn a_bulk_port_that_is_held_admits_nobody_and_closes_its_connections() {
+    let mut pair = Pair::new(Identity::Host(A.into()), Duration::ZERO, |config| config.plane = Plane::Bulk);
+    let shared = pair.host_config.shared.clone();
+    shared.hold_bulk(true);
+    let send = |caller: &mut Party| _ = caller.endpoint.send(B, Lane(0), numbered(0, 10));
+    run(pair.both(), |[caller, host]| {
+        send(caller);
+        host.endpoint.certificates().next().is_some()
+    });
+    assert_eq!(pair.host.events, []);
+
+    shared.hold_bulk(false);
+    run(pair.both(), |[caller, host]| {
+        send(caller);
+        !host.messages(Lane(0)).is_empty()
+    });
+    shared.hold_bulk(true);
+    run(pair.both(), |[_, host]| !host.endpoint.is_connected(A));
+}

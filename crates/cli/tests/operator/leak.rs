@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use serde_json::Value;
 use statite_client::{ClusterKey, Credential, ProcessId};
 use statite_cluster::{ClusterFile, read_secret};
@@ -96,7 +97,8 @@ fn replace_a_leaked_key(disk: Disk) {
     let sessions = ["first", "second"];
     let loads = sessions.map(|name| Load::start(fleet.client(name, 0)));
     let tokens = sessions.map(|name| fleet.token(&format!("{name} --client 1")));
-    let (_terminal, terminal) = fleet.terminal("installed.toml");
+    let (_forgotten, forgotten) = fleet.terminal("installed.toml");
+    let (terminal, address) = fleet.terminal("cluster.toml");
     fleet.copy_keys("leaked");
     for process in (0..2 * HOSTS).filter(|_| disk == Disk::Old) {
         fleet.signal(process, Signal::SIGSTOP);
@@ -162,8 +164,16 @@ fn replace_a_leaked_key(disk: Disk) {
             assert!(fleet.refusal_of(process, Plane::Live, &credential).contains("retired"));
         }
     }
-    // The terminal has had the first cluster file all along, and no headset.
-    let mut headset = Connection::open(terminal, &tokens[0].to_string(), Value::Null);
+    nix::sys::signal::kill(Pid::from_raw(terminal.0.id() as i32), Signal::SIGHUP).unwrap();
+    eventually("it has reloaded", || {
+        fs::read_to_string(fleet.path("terminal.log")).unwrap().contains("reloaded")
+    });
+    for token in tokens.iter().cloned().chain(keys.iter().map(|key| key.token(tokens[0].grant().unwrap()))) {
+        let error = Connection::open(address, &token.to_string(), Value::Null).expect("error");
+        assert_eq!(error["code"], "bad_token");
+    }
+    // This terminal has had the first cluster file all along, and no headset.
+    let mut headset = Connection::open(forgotten, &tokens[0].to_string(), Value::Null);
     headset.input(1, b".");
     assert_eq!(headset.expect("refused")["reason"], "unreachable");
     loads.into_iter().for_each(|load| _ = load.finish());

@@ -39,6 +39,7 @@ pub(crate) struct Gossip {
     admission: Admission,
     /// What is wrong with this host's credential by its own configuration.
     credential_problem: Option<Invalid>,
+    holds_bulk: bool,
     /// What it last said that it needs.
     logged_need: Option<&'static str>,
     /// Hosts that may have a newer configuration.
@@ -72,6 +73,7 @@ impl Gossip {
         Self {
             admission: Admission::new(neighbours.clone(), now),
             credential_problem: configurator.own_credential_problem(),
+            holds_bulk: true,
             logged_need: None,
             to_notify: neighbours.unwrap_or_default(),
             cluster,
@@ -282,6 +284,10 @@ impl Gossip {
             if self.cluster.file.next_authority.is_some() {
                 self.notify_neighbours(endpoint);
             }
+        }
+        let holds_bulk = self.admission.is_starting() || !self.admits_hosts();
+        if std::mem::replace(&mut self.holds_bulk, holds_bulk) != holds_bulk {
+            self.configurator.hold_bulk(holds_bulk);
         }
         let need = self.need();
         match (std::mem::replace(&mut self.logged_need, need), need) {

@@ -84,6 +84,10 @@ impl Configurator {
         self.set_trust();
     }
 
+    pub fn hold_bulk(&self, is_held: bool) {
+        self.net.hold_bulk(is_held);
+    }
+
     fn set_trust(&self) {
         // The lock keeps an older trust from overtaking a newer one.
         let credential = self.credential.lock();

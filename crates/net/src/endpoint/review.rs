@@ -92,8 +92,12 @@ impl Endpoint {
         if self.config.trust.has_revoked(certificate) {
             return Err(invalid(Invalid::Revoked));
         }
+        let is_new = !matches!(link.stage, Stage::Open(_));
+        if self.config.plane == Plane::Bulk && shared.holds_bulk() {
+            return if is_new { Ok(Verdict::Wait) } else { Err(CloseReason::Lost) };
+        }
         let Some(end) = certificate.expires else { return Ok(Verdict::Admit) };
-        let (is_new, is_unsure) = (!matches!(link.stage, Stage::Open(_)), shared.agreed_time().is_none());
+        let is_unsure = shared.agreed_time().is_none();
         // A host that seems to have expired is asked the time first, or a wrong time could never be put right.
         let may_wait = is_new && (is_unsure || self.other_clock(certificate).is_some());
         let is_starting_host = self.acceptor.is_some() && now < self.bound_at + AGREEMENT_TIMEOUT;
