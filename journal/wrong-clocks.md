@@ -26,6 +26,7 @@ if either correction is switched off:
 | The source's | The client was not served in 60 s | No refusal |
 
 The sky's time is corrected once, at the first agreement. Following every later one would let two clocks that jump together move the sky under a running session, which a single reading at the start never did.
+That left hosts with a wrong time for good, and [has since changed](bugs/h12-wrong-time-outlasts-clocks.md).
 
 ## Left open
 
