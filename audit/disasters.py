@@ -263,6 +263,13 @@ class Disasters(MachineFaults):
         parties = [FIRST_HOST + host for host in self.everyone] + [FIRST_TERMINAL, FIRST_TERMINAL + 1]
         self.forwarder.impose([(one, other) for one in parties for other in parties])
 
+    def move_to(self, host):
+        def has_moved():
+            self.scene.run("session", "move", self.session, "--to", host, "--wait", "3s")
+            return self.show().get("source") == host or time.sleep(1)
+
+        return self.scene.wait(has_moved)
+
     def ask_to_drain(self, host, wait):
         self.drained.add(host)
         return self.scene.run("host", "drain", host, "--wait", wait)[0] == 0

@@ -159,8 +159,7 @@ def new_key(world):
     world.reboot(victim, world.draw.choice(["kept", "rolled back", "emptied"]))
     listen = (world.ground.options.listen[0], world.ground.options.listen[1] + 2)
     command = [deployment.statite, "terminal", "--cluster", stale, "--listen", "%s:%d" % listen, "--bind", world.ground.spare_bind]
-    has_moved = scene.wait(lambda: scene.run("session", "move", world.session, "--to", victim, "--wait", "3s")[0] == 0 or time.sleep(1), 20)
-    scene.expect("reopens", has_moved or world.show().get("source") == victim, f"host {victim} cannot take the session after the change of key")
+    scene.expect("reopens", world.move_to(victim), f"host {victim} cannot take the session after the change of key")
     terminal = Program(command, scene.out / "terminal-stale.log")
     thief = scene.join(world.session, 99, "thief", terminal=listen, token=stolen)
     scene.send(thief)

@@ -61,7 +61,29 @@ def hidden_crew(world):
     revive(world, former)
     world.come_back(*away)
     world.lasting(5, 12)
+    world.heal()
+    # A moving sky would bring the session back to these hosts.
+    if world.ground.options.still and world.is_served(30):
+        has_moved = world.move_to(former[0])
+        world.scene.expect("reopens", has_moved, f"the session cannot move to host {former[0]}, which held its former crew")
     return SERVES
+
+
+def forgetful_crew(world):
+    """The former crew comes back while one host of the real crew is down, and the other two have lost their disks."""
+    away = some(world, world.clients[1:])
+    world.leave(*away)
+    world.lasting(0.5, 2.5)
+    former, crew = leave_crew(world)
+    world.leave(*world.clients)
+    world.stop(*crew)
+    world.allow_loss()
+    for host in world.draw.sample(crew, 2):
+        world.reboot(host, "emptied")
+    revive(world, former)
+    world.come_back(*away)
+    world.lasting(5, 12)
+    return HONEST
 
 
 def closed_crew(world):

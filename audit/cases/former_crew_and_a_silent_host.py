@@ -1,0 +1,68 @@
+"""A former crew must neither serve nor stand in the way, even if it came back while the real crew could not answer.
+
+The session moves from hosts 0 to 2 to hosts 3 to 5. Host 0 was down meanwhile, and hosts 1 and 2 get their old disks back.
+"""
+
+import shutil
+import time
+
+from harness import FormerCrew, case, demand, expected_to_fail, wait, wait_for
+
+
+def move_on_without_a_client():
+    load = FormerCrew(keeps_position=False)
+    cluster = load.cluster
+    load.send_away(load.clients[1])
+    time.sleep(1)
+    for host in (1, 2):
+        cluster.freeze(host)
+        shutil.copytree(cluster.data(host), cluster.directory / f"old-{host}")
+        cluster.thaw(host)
+    load.move_on()
+    load.clients[0].must_be_served()
+    return load
+
+
+def revive_the_former_crew(cluster):
+    cluster.kill(1, 2)
+    cluster.empty(1, 2)
+    for host in (1, 2):
+        (cluster.directory / f"old-{host}").rename(cluster.data(host))
+    cluster.start(0, 1, 2)
+
+
+def lose_two_disks(is_the_third_down):
+    load = move_on_without_a_client()
+    cluster, (stayed, returned) = load.cluster, load.clients
+    stayed.leave()
+    cluster.kill(3, 4, 5)
+    cluster.empty(4, 5)
+    cluster.start(4, 5, *[3] * (not is_the_third_down))
+    revive_the_former_crew(cluster)
+    returned.come_back()
+    demand(not returned.is_served(20), f"the former crew serves, without the last of {stayed.acknowledged} acknowledged inputs")
+
+
+@case("R20", seconds=30)
+@expected_to_fail("the former crew serves")
+def one_host_is_down():
+    lose_two_disks(is_the_third_down=True)
+
+
+@case("R20", seconds=40)
+def control():
+    lose_two_disks(is_the_third_down=False)
+
+
+@case("R21", seconds=60)
+@expected_to_fail("cannot move")
+def holds_its_hosts():
+    load = move_on_without_a_client()
+    cluster = load.cluster
+    cluster.freeze(3, 4, 5)
+    revive_the_former_crew(cluster)
+    time.sleep(10)
+    cluster.thaw(3, 4, 5)
+    wait_for(lambda: load.clients[0].is_served(3), "the real crew to serve again")
+    has_moved = wait(lambda: cluster.attempt("session", "move", load.session, "--to", 0, "--wait", "5s").status == 0, 40, every=1)
+    demand(has_moved, f"the session cannot move to host 0, and is held by hosts {sorted(cluster.members(load.session))}")
