@@ -1,0 +1,45 @@
+Fixed. **R4: repair waited for the app's turns.** During a long turn or an overload, two disks that were emptied 8 s apart lost the session, with spare hosts free.
+Repair under overload still takes over 13 s on a machine that is itself overloaded: see the times below.
+
+## How it showed
+One turn of 15 s, or six sessions with turns of 0.5 s on hosts of one core. Two followers in turn came back empty, and the session was `lost`.
+
+## Cause
+A batch's position in the log was chosen before it ran, so nothing else could be logged until it ended. Replacing a voter takes three entries, and each waited for a gap between turns.
+A base could also be cut only in such a gap.
+
+## Fix
+- A change of crew waits 60 ms for a batch, and is then logged ahead of it. The batch takes its index when it ends, from a counter that it shares with the source (`log_end.rs`).
+  Telling the copy by a message would not do: a base could be cut in between, and would carry the position of an entry that does not hold its turns.
+- Once a batch has taken over 1 s, a newcomer's log begins at the voters' stored bases, and a repair is sent one of those from a donor's disk, with no cut.
+  At first only a replacement's log began there. In a real run, a learner that had been invited just before the loss then replaced the voter, and waited 38 s for a cut.
+- The threads that move a repair no longer yield their core every 0.1 ms. Beside apps that never sleep, that left them about 40 MB a second.
+
+One wait is left. If a newcomer's log began before the first long turn was seen, and no copy is idle to be cut, its base comes when a turn ends. It votes meanwhile, and [R5](r5-only-the-source-has-a-base.md) keeps it from counting as a disk.
+
+## Cost
+For a minute after a long turn, a newcomer is sent the log since the oldest of the voters' bases. If the log was never trimmed, it starts from the first turn, and needs a delta sync or a long replay to be hot.
+A repair takes its full share of a core on both hosts. Directives have a new field, and transfers a new kind of request.
+
+## Tests
+Stories in `redundancy.rs`: `two_lost_disks_are_replaced_during_one_turn` waited in vain "until it votes again" without the fix. `a_replacement_gets_a_base_while_every_copy_is_in_a_long_turn` and
+`so_does_a_learner_that_was_invited_before_the_loss` waited in vain for a base. `a_base_on_the_donors_disk_is_sent_without_a_cut_if_it_is_recent_enough` is in `transfer`. No test covers the yielding.
+`statite sim --harsh` draws long turns during a repair. The first cases, `audit/cases/run R4`, pass.
+
+These are the times from killing and emptying a host until `session show` listed three live members with a base. All had real processes and 256 MiB of state. They come from
+a debug build on 32 cores that were shared with much other work, as the load averages show. In the last three rows each host had one core, and some sessions had a fourth copy or were not hit.
+
+| Case | Load average | The slowest session, in each loss |
+|---|---|---|
+| Three sessions at the reference load, under a moving sky with planned bases. Followers and sources were lost | 100 to 170 | 4.4, 4.0, 6.3 and 4.0 s |
+| The same earlier, at ordinary priority, when clients were also refused with no fault | 120 to 190 | 11.0, 17.5 and 1.8 s |
+| One session whose turns all take 15 s | 90 to 290 | 3.7, 8.7, 5.0 and 5.8 s |
+| Four sessions with turns of 0.5 s, while repairs still yielded | 75 to 160 | 28.8, 17.0 and 26.5 s |
+| The same without yielding | 70 to 90 | 10.9, 8.2, 5.9 and 14.2 s |
+| The same | 130 to 240 | From 6.6 to 40.3 s, and over 13 s in 10 of 13 |
+
+The slow runs that were watched had their votes and logs in time, and received their bases at 2 to 30 MB a second. That fits a throttle that takes late probes for a queue, which is T1, but was not proved.
+A higher floor for repairs is the next thing to try.
+
+## Attacks
+None yet.
