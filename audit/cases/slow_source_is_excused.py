@@ -6,7 +6,7 @@ a rate of which host 0 can run about half, and the others all.
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, wait, wait_for
+from harness import Cluster, apps, case, demand, machine, need, wait, wait_for
 
 RATE, LASTS_S = 100, 70
 
@@ -64,7 +64,6 @@ def check(rises_after_s):
 
 
 @case("T3", seconds=95, cores=3)
-@expected_to_fail("stayed on the slow host")
 def one_second_after_a_move():
     check(rises_after_s=1)
 

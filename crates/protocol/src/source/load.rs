@@ -13,7 +13,8 @@ const SPAN: Duration = Duration::from_millis(700);
 const RATES_SETTLE_AFTER: Duration = Duration::from_secs(1);
 /// After an outage, clients keep the queue full from their own backlog, so at first it cannot shrink.
 const INHERITED: Duration = Duration::from_secs(3);
-/// That may go on for this long, if the source is running turns faster than the session has been known to need them.
+/// That may go on for this long, if the source is running turns faster than the session has been known to need
+/// them, and until the clients' backlog grows.
 const LONGEST_INHERITED: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,6 +28,8 @@ pub(super) enum Load {
 pub(super) struct LoadMonitor {
     /// When the source began to serve, until it has been seen without a backlog.
     inherited_since: Option<Time>,
+    /// The fewest inputs that the clients have had waiting, since they have had time to report their backlog.
+    least_waiting: u64,
     /// When the present span began, and the longest that the queue has been in it.
     span: Option<(Time, usize)>,
     saturated: bool,
@@ -35,13 +38,24 @@ pub(super) struct LoadMonitor {
 
 impl LoadMonitor {
     pub fn new(now: Time) -> Self {
-        Self { inherited_since: Some(now), span: None, saturated: false, catching_up_until: Time::ZERO }
+        Self {
+            inherited_since: Some(now),
+            least_waiting: u64::MAX,
+            span: None,
+            saturated: false,
+            catching_up_until: Time::ZERO,
+        }
     }
 
     /// `backlog` is the length of the queue, if that is long and the copy is busy. `is_gaining` says that it runs
-    /// turns faster than the session's usual rate.
-    pub fn observe(&mut self, now: Time, backlog: Option<usize>, is_gaining: bool) -> Load {
-        let excused_for = if is_gaining { LONGEST_INHERITED } else { INHERITED };
+    /// turns faster than the session's usual rate. `waiting` is how many inputs the clients say await acknowledgement.
+    pub fn observe(&mut self, now: Time, backlog: Option<usize>, is_gaining: bool, waiting: u64) -> Load {
+        if backlog.is_some() && self.inherited_since.is_some_and(|since| now.since(since) > INHERITED - SPAN)
+        {
+            self.least_waiting = self.least_waiting.min(waiting);
+        }
+        let is_falling_behind = waiting - waiting / 10 > self.least_waiting;
+        let excused_for = if is_gaining && !is_falling_behind { LONGEST_INHERITED } else { INHERITED };
         self.inherited_since
             .take_if(|since| now.since(*since) > if backlog.is_some() { excused_for } else { INHERITED });
         match backlog {

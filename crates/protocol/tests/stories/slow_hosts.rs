@@ -183,6 +183,29 @@ fn a_queue_that_shrinks_gets_no_host_passed_over() {
     assert!((0..3).all(|host| !too_slow(&stage, host)));
 }
 
+/// It runs turns faster than the session used to need them, as a source does that works off an outage's backlog.
+/// Large inputs soon fill its queue, and then only the client sees that more and more are waiting.
+#[test]
+fn a_new_source_that_cannot_keep_up_with_a_rise_in_load_is_passed_over() {
+    for payload in ["input", "x".repeat(8000).leak()] {
+        let mut stage = Stage::serving();
+        (stage.client_idle, stage.payload) = (true, payload);
+        set_turn_micros(&mut stage, [0, 4000]);
+        let trickle = |stage: &mut Stage, seconds| {
+            for _ in 0..5 * seconds {
+                stage.offer();
+                stage.run(200);
+            }
+        };
+        trickle(&mut stage, 10);
+        stage.move_to(1);
+        trickle(&mut stage, 1);
+        stage.client_idle = false;
+        stage.run(4000);
+        assert!(too_slow(&stage, 1), "{} inputs of {} bytes wait", stage.backlog(), payload.len());
+    }
+}
+
 /// The crew cannot change while a batch runs, and a host that is kept waiting withdraws its offer.
 #[test]
 fn a_backlog_of_long_turns_does_not_hold_up_a_change_of_crew() {
