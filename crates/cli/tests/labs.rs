@@ -96,7 +96,9 @@ fn a_machine_that_lost_power_rejoins_with_its_hosts_and_their_data() {
 fn a_machine_whose_lab_was_killed_rejoins_with_empty_disks_and_runs_sessions_again() {
     let out = tempfile::tempdir().unwrap();
     // One host to a machine, so that no session loses two of its three disks.
-    let sets = ["--set=fleet.ground_machines=1", "--set=sky.train.hosts=5", "--duration=25s"];
+    let hosts = ["--set=fleet.ground_machines=1", "--set=sky.train.hosts=5"];
+    // With two in range a session leads on every second host. With one it needs each, once in 18 s.
+    let sets = [hosts, ["--set=sky.train.in_range=1", "--duration=35s"]].concat();
     let whole = lose_and_rejoin(7480, out.path(), &sets, drop);
     let outage = &whole["faults"]["list"][0];
     let evidence: Value =

@@ -107,11 +107,13 @@ fn far_handovers_go_through_a_forwarder_that_may_die_at_a_fence() {
 #[test]
 fn a_fault_hits_one_process_or_a_whole_host() {
     let smoke = Smoke::new();
+    // With three hosts, every session is on each of them.
+    let passes: String = (0..3).map(|host| format!("{{host={host}, rise_s=-9, set_s=999}},")).collect();
     let (status, printed) = smoke.run(&[
+        &format!("sky={{sites=['north'], passes=[{passes}]}}"),
         "hosts.cells=2",
         "sessions=[{count=18}]",
         "load={state_mib=2, video_rate=5, telemetry_rate=35}",
-        "sky.speedup=1",
         "duration=16s",
         "faults=[{kind='kill', disk='emptied', session='north-18', cell='session', at='1s', for='1s'}, \
                  {kind='kill', session='north-18', at='9s', for='1s'}]",
@@ -127,10 +129,10 @@ fn a_fault_hits_one_process_or_a_whole_host() {
     let starts = |name: String| {
         fs::read_to_string(smoke.0.path().join("hosts").join(name)).unwrap().matches("started host=").count()
     };
-    let restarts = |cell: &str| (0..6).map(|host| starts(format!("{host}{cell}.log")) - 1).sum::<usize>();
+    let restarts = |cell: &str| (0..3).map(|host| starts(format!("{host}{cell}.log")) - 1).sum::<usize>();
     assert_eq!((restarts(""), restarts(".1")), (1, 2));
     assert_eq!(report["faults"]["list"][0]["sessions"], json!([16, 17]));
-    assert!(report["faults"]["list"][1]["sessions"].as_array().unwrap().len() > 2);
+    assert_eq!(report["faults"]["list"][1]["sessions"].as_array().unwrap().len(), 18);
 }
 
 #[test]
