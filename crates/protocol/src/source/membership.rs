@@ -294,12 +294,14 @@ fn swap(
         let bases_without = |voter| {
             holders.iter().filter(|&&holder| holder != voter).count() + usize::from(seeded.has_base())
         };
+        let is_last_resort = seeded.is_too_slow(now) && !placement.is_excluded(learner.host());
         // Lower goes first. No two voters may share a host, so its own former self leads.
         let priority = |(voter, follower): (MemberId, &Follower)| match () {
             () if voter.host() == learner.host() => Some((0, voter)),
             () if bases_without(voter) < SAFE_BASES || !others_answer(voter) => None,
             () if follower.is_lost(now) => Some((1, voter)),
             () if wanted(voter) || !seeded.has_base() || !seeded.keeps_up(now) => None,
+            () if follower.is_draining(now) && is_last_resort => Some((1, voter)),
             () if !follower.has_base() => Some((2, voter)),
             // A base may be many seconds old when it arrives, and a slow host may never make that up.
             () if !follower.is_hot(now) => seeded.has_caught_up_once().then_some((2, voter)),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::Duty;
+use statite_protocol::wire::{Duty, Request};
 use statite_protocol::{Exclusion, HostId, Notice};
 
 use crate::stage::Stage;
@@ -203,6 +203,20 @@ fn a_new_source_that_cannot_keep_up_with_a_rise_in_load_is_passed_over() {
         stage.client_idle = false;
         stage.run(4000);
         assert!(too_slow(&stage, 1), "{} inputs of {} bytes wait", stage.backlog(), payload.len());
+    }
+}
+
+/// A slow voter still keeps the log, and the host that drains is about to be stopped in any case.
+#[test]
+fn a_drain_ends_on_a_host_that_is_too_slow_only_if_there_is_no_other() {
+    for (out_of_range, voters) in [(vec![4, 5], [0, 1, 3]), (vec![5], [0, 1, 4])] {
+        let mut stage = Stage::serving();
+        set_turn_micros(&mut stage, [0, 0, 0, 3000]);
+        stage.wanted = (0..6).filter(|host| !out_of_range.contains(host)).collect();
+        (stage.out_of_range, stage.hosts[3].transfer) = (out_of_range, 300);
+        stage.operate(2, Request::Drain(true));
+        stage.run_until("host 2 has retired", |stage| stage.hosts[2].disk.is_retired());
+        assert_eq!(stage.voters(0), Some(voters.to_vec()));
     }
 }
 
