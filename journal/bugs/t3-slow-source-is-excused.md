@@ -1,22 +1,26 @@
-Open. **T3: a source that is too slow counts as catching up for 60 s.** Inputs wait for over 30 s, with no handover and no refusal.
+Fixed. **T3: a source that was too slow counted as catching up for 60 s.** Inputs waited for over 30 s, with no handover and no refusal.
 
 ## How it showed
 A session is moved to a host that interprets, and a second later its inputs rise to twice what that host can run. Two faster hosts are in range
 throughout. It fits the waits of 17 s in `slow-sky.toml`.
 
 ## Cause
-A source whose load rises within 3 s of its taking over is taken to be working off a backlog, and is not judged for up to 60 s
-(`crates/protocol/src/source/review.rs` and `load.rs`).
+After an outage, clients keep a new source's queue full from their own backlog, so a queue that does not shrink proves nothing. A source whose load rose within 3 s of its taking
+over looked the same, and was not judged for up to 60 s (`source/load.rs`).
 
 ## Fix
-None has been tried. Left to try: end the excuse once the backlog is seen to grow.
+A hello says how many inputs its client has waiting. A backlog from an outage only shrinks, so the excuse ends once that number has grown by a tenth.
+The source's own queue would not do: with large inputs it is full within a second, and stays level however far the client falls behind.
+
+A headset's inputs beyond its terminal's window of 8 MiB are not counted. A source that inherits more than that, and is also too slow, is still excused for 60 s.
 
 ## Cost
-None.
+A field in `Hello`.
 
 ## Tests
-`audit/cases/run slow_source_is_excused`, expected to fail. At `171906a` the session stayed on the slow host for 61 s, and an input waited 40.6 s. Its
-control, in which the load rises 5 s after the move, passes.
+- The story `a_new_source_that_cannot_keep_up_with_a_rise_in_load_is_passed_over`, with small and large inputs. Without the fix: "1045 inputs of 5 bytes wait".
+- The first case, `audit/cases/run slow_source_is_excused`, passes. At `171906a` the session stayed on the slow host for 61 s, and an input waited 40.6 s.
+- `slow-sky.toml` has not been run again.
 
 ## Attacks
 None yet.

@@ -1,0 +1,40 @@
+Fixed. **K1: seven tests failed now and then.** Two of them were showing bugs of the product.
+
+## How it showed
+Two tests in `net/tests/forwarding.rs` failed on a busy machine. So did `a_disk_that_something_else_keeps_full…`, 3 times in 1,270. `a_fault_hits_one_process…` and `a_machine_whose_lab_was_killed…`
+assumed a placement. `far_handovers_go_through…` and `a_draining_host_stops…` failed when starved.
+
+## Cause
+| Test | Cause |
+|---|---|
+| Forwarding | `is_settled` is true whenever no packet is in flight, though QUIC may still hold bytes. Addresses were also drawn at random; no collision was seen here |
+| The full disk | [H8](h8-full-log-never-freed.md) |
+| `a_fault_hits_one_process…` | It demanded that the killed process was in both of a cell's crews, which among six hosts it need not be. Found by reading |
+| `a_machine_whose_lab_was_killed…` | It demanded that the returning host leads again. With two in range a session leads on every second host |
+| `far_handovers_go_through…` | **Background work starved itself.** It offers its core every 0.1 ms, and a thread that never sleeps keeps it for 3 ms each time. So copies replayed and bases moved at 4% of a core, and successors were not ready |
+| `a_draining_host_stops…` | The same. The only spare host then counted as too slow, and such a drain never ended ([H14](h14-waits-that-overrun.md)) |
+
+## Fix
+- The forwarding tests send a last message down the lane and wait for it. Each process has its own address, and each endpoint its own port.
+- The first test of placement has three hosts, so every session is on each, and now demands that the second fault hits all 18 sessions. The second has one host in range, so that each must lead, and runs for 35 s
+  instead of 25. Neither demands less than before.
+- After a long wait for its core, a background thread works for a quarter as long before it offers it again (`sys/src/scheduler.rs`). The two starved tests are unchanged.
+
+Tests with real processes still need processor time. One that demands no refusal fails on a machine that is slow enough.
+
+## Cost
+On a core that it shares with a thread that never sleeps, background work now holds on for up to 4 ms, and takes about a fifth. Waits of under 0.4 ms change nothing.
+
+## Tests
+`a_thread_that_gives_way_is_not_starved_by_one_that_never_does`: it gets 135 ms beside the other's 500, and 19 ms without the fix. The rest is shown by repeats on two cores, beside busy loops:
+
+| Test | Busy loops | Failed before | Failed after |
+|---|---|---|---|
+| `far_handovers_go_through…` | 2 | 5 of 5 | 0 of 5 |
+| `a_draining_host_stops…`, four at once | 8 | most of 44 | 0 of 24 |
+| `a_machine_whose_lab_was_killed…` | 2 | 1 of 6 | 0 of 5 |
+| `a_fault_hits_one_process…` | 2 | 0 of 8 | 0 of 8 |
+| Forwarding, 24 at once on eight cores | 8 | 1 of 1,500 | |
+
+## Attacks
+None yet.
