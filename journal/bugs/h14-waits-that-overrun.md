@@ -1,4 +1,4 @@
-Open. **H14: six hangs, each seen once or twice or found by reading.** Two are partly fixed, and none is known to lose data.
+Open. **H14: six hangs, each seen once or twice or found by reading.** Some are fixed, and none is known to lose data.
 
 ## How it showed
 1. `--wait` overruns on `session close` and `session move`.
@@ -11,12 +11,15 @@ Open. **H14: six hangs, each seen once or twice or found by reading.** Two are p
 ## Cause
 1. Each call to a silent host has a timeout of its own, whatever is left of the wait.
 2. The earlier attempt's session has the name, and counts as one that can emit.
+4. The spare was passed over as too slow, every 20 s, and a voter is swapped only for a learner that has caught up.
 
 The others have not been traced.
 
 ## Fix
 1. Calls inside a wait now end 2 s after it. The survey that comes before the wait is still not counted.
 2. A repeat now takes ownership and deletes the earlier attempt. If that attempt's session is still loading, the repeat waits for it.
+4. If no other host in range could take the place of a voter that drains, a learner that is too slow is kept, and votes once it has its base. The crew then has a voter that cannot take over.
+   A *source* that drains still waits for a successor that is hot.
 
 Nothing has been tried for the others.
 
@@ -29,8 +32,9 @@ frozen, a wait of 1 s took 3 s for a close and 6 s for a move.
 2. `a_restore_that_was_cut_short_can_be_repeated_under_its_name` passes. `audit/cases/run restore_cut_short` kills the command just after the
 founding. That is a race, so it decides nothing.
 3. `audit/cases/run large_input_under_loss` depends on chance, and decides nothing. At `171906a` the input took 14.5 s and 43 handovers.
+4. The story `a_drain_ends_on_a_host_that_is_too_slow_only_if_there_is_no_other` passes. Without the fix it "waited in vain until host 2 has retired".
 
-No test shows the last three, which have not been reproduced.
+No test shows the last two, which have not been reproduced.
 
 ## Attacks
 None yet.
