@@ -34,12 +34,19 @@ pub(crate) struct Directories {
 }
 
 impl Directories {
-    /// Puts nothing in them. A directory that is there and empty is taken for a disk that an operator has replaced.
+    /// Puts nothing in them.
     pub fn claim(config: &HostConfig) -> Result<Self, HostError> {
         let (given, process) = ([&config.log_directory, &config.base_directory], config.process());
         for (path, other) in [(given[0], given[1]), (given[1], given[0])] {
-            if matches!(path.try_exists(), Ok(false)) && other.exists() && !marks_in(other)?.is_empty() {
-                return Err(HostError::MissingDirectory { path: path.clone(), other: other.clone() });
+            // An empty directory may be a mount point. Starting on it would tell others that this host's data is gone.
+            if marks_in(path)?.is_empty()
+                && let Some(mark) = marks_in(other)?.first()
+                && holds_more_than_marks(other)?
+            {
+                return Err(HostError::MissingDirectory {
+                    path: path.clone(),
+                    mark: other.join(mark.to_string()),
+                });
             }
         }
         let make = |path: &Path| {
@@ -72,8 +79,7 @@ impl Directories {
         }
     }
 
-    /// Marks those that are new, before the store makes its first file. A new one joins its partner's pair, so the
-    /// disk that it stands in for may still come back.
+    /// Marks those that are new, before the store makes its first file. The host may have stopped between the two.
     pub fn mark(&self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random() };
@@ -106,8 +112,15 @@ fn own_mark(paths: &[PathBuf; 2], n: usize, process: ProcessId) -> Result<Option
 }
 
 fn marks_in(directory: &Path) -> Result<Vec<Mark>, StoreError> {
-    let paths = on_disk(directory, || RealDisk.list(directory))?;
-    Ok(paths.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
+    Ok(list(directory)?.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
+}
+
+fn holds_more_than_marks(directory: &Path) -> Result<bool, StoreError> {
+    Ok(list(directory)?.iter().filter(|path| path.is_file()).count() > marks_in(directory)?.len())
+}
+
+fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+    on_disk(directory, || if directory.try_exists()? { RealDisk.list(directory) } else { Ok(Vec::new()) })
 }
 
 fn lock(path: &Path) -> Result<fs::File, HostError> {

@@ -32,9 +32,9 @@ pub enum HostError {
     OtherCluster { path: PathBuf, mark: String },
     #[error("{} is given for the {wanted}, but was used for the {found}; correct `log_directory` and `base_directory`", path.display())]
     OtherUse { path: PathBuf, found: &'static str, wanted: &'static str },
-    #[error("{} is missing, although {} has been used with it; mount its disk or correct the path. If it is lost for good, make an empty directory there", path.display(), other.display())]
-    MissingDirectory { path: PathBuf, other: PathBuf },
-    #[error("{} and {} were not used together; bring back the directory that goes with one of them, or give an empty one in its place", log.display(), bases.display())]
+    #[error("{} is missing or new, although this host's other directory is in use; mount its disk or correct the path. If that disk is lost for good, delete {}", path.display(), mark.display())]
+    MissingDirectory { path: PathBuf, mark: PathBuf },
+    #[error("{} and {} were not used together; bring back the directory that goes with one of them", log.display(), bases.display())]
     UnpairedDirectories { log: PathBuf, bases: PathBuf },
     #[error("the sky has {count} hosts, numbered from 0, so there is no host {id}")]
     NotInSky { id: u32, count: u32 },

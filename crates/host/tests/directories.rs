@@ -84,18 +84,18 @@ fn a_host_refuses_a_record_that_it_cannot_read() {
 }
 
 #[test]
-fn an_empty_log_directory_costs_nothing_in_the_other_and_the_real_one_may_come_back() {
+fn one_empty_directory_is_refused_until_an_operator_removes_the_others_mark() {
     let mut fleet = stopped_fleet();
     let (config, aside) = (fleet.configs[0].clone(), fleet.directory.path().join("aside"));
-    let before = contents(&config);
     fs::rename(&config.log_directory, &aside).and_then(|()| fs::create_dir(&config.log_directory)).unwrap();
+    expect_refusal(&config, "is missing or new");
+
+    let (marks, bundles): (Vec<_>, Vec<_>) =
+        contents(&config).into_keys().partition(|it| it.extension().unwrap() == "owner");
+    fs::remove_file(&marks[0]).unwrap();
     fleet.boot(HOST);
     assert!(metric(&fleet.get(HOST, "/metrics"), "statite_unexplained_data") > 0.0);
+    assert!(bundles[0].exists());
     drop(fleet.take(HOST));
-
-    eventually("the stand-in is removed", || fs::remove_dir_all(&config.log_directory).ok());
-    fs::rename(&aside, &config.log_directory).unwrap();
-    fleet.boot(HOST);
-    assert_eq!(metric(&fleet.get(HOST, "/metrics"), "statite_unexplained_data"), 0.0);
-    assert_eq!(contents(&config), before);
+    expect_refusal(&with(&config, &aside, &config.base_directory), "were not used together");
 }
