@@ -83,7 +83,7 @@ sectors, and reopen. They passed at once, so I planted five bugs, one at a time:
 | One salt for every use of a file | All three log properties |
 | After a failed sync, repeat only the sync | `a_disk_that_fails_and_heals_loses_nothing` |
 | Carry entries that were cancelled meanwhile | All three log properties |
-| Ignore the chain between segments | `rot_leaves_part_of_an_earlier_state_and_a_log_that_works` |
+| Ignore the chain between segments | `rot_leaves_part_of_an_earlier_state_and_a_log_that_works`, since [replaced](bugs/r2-damage-taken-for-a-torn-tail.md) |
 | Publish a base without syncing it | `after_power_loss_a_base_is_whole_or_absent` |
 
 ## Leaving before the disk is full

@@ -35,6 +35,5 @@ included. The damage was logged once, and the host was healthy at the end.
 
 ## What is left
 
-- Nothing reads a log only to check it, so damage is found when a segment is carried, read or reopened.
-- Damage that is first found on reopening still ends the log there, for every session. The frame may have held a retirement or replaced entries, so what follows cannot be trusted.
+- Checking a log before it is needed, and damage that is first found on reopening, came later: see [H9](bugs/h9-full-base-disk-unnoticed.md) and [R2](bugs/r2-damage-taken-for-a-torn-tail.md).
 - The simulator does not draw this fault. Five stories cover the protocol's part.

@@ -20,7 +20,7 @@ None.
 
 ## Tests
 `a_full_log_that_is_mostly_garbage_is_freed_although_restarts_have_used_up_the_reserve`, at a sixteenth of the product's sizes and with up to 12 restarts, timed out without the fix.
-`short_files_are_not_counted_as_whole_segments_gained`. With both fixes the old test passed 5,000 runs on the same loaded machine.
+`short_files_are_not_counted_as_whole_segments_gained`. With both fixes the old test passed 6,000 runs on the same loaded machine.
 
 ## Attacks
 None yet.

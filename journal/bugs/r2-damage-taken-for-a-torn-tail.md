@@ -11,6 +11,7 @@ Frames are synced one after another, so only the last write can be torn. Any oth
 
 - Each frame has 64 bytes of parity and its label twice, and each header is there twice. Reopening corrects a flipped bit, or any 13 consecutive bytes of records, in the last frame too. A checksum alone cannot tell that frame from a torn one.
 - Reopening reads on past a larger loss. Headers record the file's size, and `statite.bounds` the oldest segment and a recent end, so missing and shortened segments show.
+- Each frame names the sessions in the one before, so the loss of one frame harms no other session.
 - A session that the later records do not settle is *incomplete*. Its disk does not count towards a recovery's majority. The mark is in the log, and lasts until the host joins again.
 - Entries from either side of a loss are joined only if their terms prove that they were one log. What cannot be joined is kept, and so are entries whose metadata is gone.
 
@@ -18,11 +19,11 @@ Marking every session on any damage would have been simpler, and would have refu
 
 What is left:
 - More than 13 bytes lost from the last frames, within about 500 ms of their being written, leave the same bytes as a torn write. The disk then counts as a slightly old one (R19). Closing that takes a second sync before every acknowledgement.
-- A loss that parity cannot correct makes every session that the host then held incomplete, whosever the frame was. On two hosts of a crew that also restart together, the session is refused and must be saved and restored.
+- The loss of several frames in a row, or of a segment's last, makes every session that the host then held incomplete, whosever they were. On two hosts of a crew that also restart together, the session is refused and must be saved and restored.
 - A segment that has lost both copies of its header counts as missing. If the header is all zeros, the file is reused as a spare.
 
 ## Cost
-The log's version is 2. A frame has 76 more bytes, and one more pass over its records. A busy log syncs one more sector four times a second, off the path of any acknowledgement, and once more for each run of segments that it reclaims.
+The log's version is 2. A frame has about 100 more bytes, 17 for each session in the one before, and one more pass over its records. A busy log syncs one more sector four times a second, off the path of any acknowledgement, and once more for each run of segments that it reclaims.
 A host with a log wakes four times a second. After damage, all of the log is written again. None of this was benchmarked.
 
 ## Tests

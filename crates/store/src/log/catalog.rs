@@ -41,7 +41,7 @@ pub(super) struct SessionState {
 impl Catalog {
     pub fn apply(&mut self, span: &Span, records: Vec<(SessionId, Record)>) {
         for (session, record) in records {
-            if !matches!(record, Record::Nothing) {
+            if !matches!(record, Record::Nothing | Record::Previous { .. }) {
                 let new = || SessionState { doubts: self.doubts, ..SessionState::default() };
                 self.sessions.entry(session).or_insert_with(new).apply(record, span);
             }
@@ -50,9 +50,23 @@ impl Catalog {
         segment.expect("frames belong to a segment").end = span.bytes.end;
     }
 
-    /// Applies a frame that this process has just written.
-    pub fn enter(&mut self, span: &Span, frame: &[u8]) {
-        self.apply(span, segment::body(frame).and_then(record::decode).expect("the frame was encoded here"));
+    /// Applies a frame that this process has just written, and returns the record by which the next describes it.
+    pub fn enter(&mut self, span: &Span, frame: &[u8]) -> Record<'static> {
+        let records = segment::body(frame).and_then(record::decode).expect("the frame was encoded here");
+        let mut sessions = BTreeMap::<SessionId, bool>::new();
+        for (session, record) in &records {
+            match record {
+                Record::Nothing | Record::Previous { .. } => {}
+                Record::Append(_) | Record::Carried(_) => _ = sessions.entry(*session).or_default(),
+                _ => _ = sessions.insert(*session, true),
+            }
+        }
+        self.apply(span, records);
+        Record::Previous {
+            segment: span.segment,
+            offset: span.bytes.start,
+            sessions: sessions.into_iter().collect(),
+        }
     }
 
     pub fn segment(&self, number: SegmentNumber) -> Option<&Segment> {
@@ -73,7 +87,14 @@ impl Catalog {
     /// Notes that frames are missing at this point.
     pub fn pass_gap(&mut self) {
         self.doubts.end = true;
-        self.sessions.values_mut().for_each(SessionState::pass_gap);
+        self.sessions.values_mut().for_each(|state| state.pass_gap(true));
+    }
+
+    /// The same for one frame, which is known to have held records of only these sessions.
+    pub fn pass_gap_of(&mut self, sessions: &[(SessionId, bool)]) {
+        for &(session, has_facts) in sessions {
+            self.sessions.entry(session).or_default().pass_gap(has_facts);
+        }
     }
 
     /// Ends reopening.
@@ -121,7 +142,7 @@ impl SessionState {
                 self.breaks.retain(|&index, _| index > position.index);
                 self.start_after(position, span);
             }
-            Record::Trim(_) | Record::Unreadable { .. } | Record::Nothing => {}
+            Record::Trim(_) | Record::Unreadable { .. } | Record::Nothing | Record::Previous { .. } => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! What is still known of a session when frames of the log are lost, and nothing says what they held.
+//! What is still known of a session when frames of the log are lost.
 //!
 //! A lost frame may have added to any session's log, replaced its end, or changed its metadata. Every record that
 //! can be read is still applied. What the later ones do not settle makes the session *incomplete*, which is written
@@ -20,9 +20,10 @@ pub(super) struct Doubts {
 }
 
 impl SessionState {
-    pub fn pass_gap(&mut self) {
-        self.doubts =
-            Doubts { metadata: true, end: true, gaps_since_start: self.doubts.gaps_since_start + 1 };
+    pub fn pass_gap(&mut self, may_have_held_facts: bool) {
+        self.doubts.metadata |= may_have_held_facts;
+        self.doubts.end = true;
+        self.doubts.gaps_since_start += 1;
         self.extents.change_gaps_since(|gaps| gaps + 1);
     }
 

@@ -53,13 +53,14 @@ use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
 use statite_protocol::{Entry, Index, Position, SessionId, Ticket, Write};
 
-use crate::disk::{ALIGNMENT, Disk, FilePool, PIECE};
+use crate::disk::{ALIGNMENT, Aligned, Disk, FilePool, PIECE};
 use crate::error::{At, with_retries};
 use crate::{Settings, StoreError};
 use bounds::BoundsFile;
 use catalog::Catalog;
 pub use damage::Damage;
 use queue::Queue;
+use record::Record;
 pub(crate) use recovery::Recovered;
 use reserve::Reserve;
 pub use segment::VERSION as LOG_VERSION;
@@ -124,6 +125,8 @@ struct Shared {
     queue: Queue,
     /// Never held across a call to the disk.
     catalog: Mutex<Catalog>,
+    /// Describes the last frame, for the next. Only the holder of the head uses it.
+    previous: Mutex<Record<'static>>,
     spares: Spares,
     reserve: Reserve,
     warning: room::Warning,
@@ -137,6 +140,11 @@ impl Shared {
     /// How much is gathered into a frame, unless a single batch is larger.
     fn frame_bytes(&self) -> usize {
         (4 * PIECE).min(self.settings.segment_bytes as usize / 4)
+    }
+
+    /// Adds the last record of a frame.
+    fn end_frame(&self, frame: &mut Aligned) {
+        self.previous.lock().encode(SessionId([0; 16]), frame);
     }
 
     fn wake_cleaner(&self) {
@@ -169,6 +177,7 @@ impl Log {
             settings,
             queue: Queue::default(),
             catalog: Mutex::new(catalog),
+            previous: Mutex::new(Record::Nothing),
             spares: Spares::default(),
             reserve: Reserve::new(reserve),
             warning: room::Warning::default(),

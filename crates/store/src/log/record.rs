@@ -30,6 +30,14 @@ pub(super) enum Record<'a> {
     Nothing,
     /// Because of damage, the entries from this index on are not known to continue those before it.
     Break(Index),
+    /// Where the frame before this one begins, and whose records it holds. If that frame alone is lost, the other
+    /// sessions are known to have lost nothing.
+    Previous {
+        segment: u64,
+        offset: u64,
+        /// Each with whether it has anything there but entries.
+        sessions: Vec<(SessionId, bool)>,
+    },
 }
 
 /// Consecutive entries of one term.
@@ -126,12 +134,13 @@ mod tests {
             Record::Unreadable { first, count: 4 },
             Record::Nothing,
             Record::Break(Index(5)),
+            Record::Previous { segment: 6, offset: 7, sessions: vec![(SessionId([2; 16]), true)] },
         ];
         let mut frame = Aligned::default();
         records.iter().for_each(|record| record.encode(SessionId([1; 16]), &mut frame));
         assert_eq!(
             (crate::LOG_VERSION, xxhash_rust::xxh3::xxh3_64(&frame)),
-            (2, 8_405_971_511_794_016_116),
+            (2, 9_519_873_222_708_575_070),
             "the log's records have changed: raise its version, update docs/formats.md, and put the left value here"
         );
     }

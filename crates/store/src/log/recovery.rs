@@ -14,8 +14,9 @@ use statite_protocol::Stored;
 use super::bounds::Bounds;
 use super::catalog::Catalog;
 use super::files::Files;
+use super::record::{self, Record};
 use super::segment::{self, Segment, Span};
-use super::{damage, record, reserve};
+use super::{damage, reserve};
 use crate::StoreError;
 use crate::disk::{ALIGNMENT, Aligned, Disk, File};
 use crate::error::At;
@@ -122,11 +123,19 @@ impl Recovered {
                 at += header.sector;
                 continue;
             };
-            if at != end {
-                self.lose(path, "frames in the middle of it cannot be read");
-            }
             self.damaged |= std::mem::replace(&mut may_be_torn, is_torn);
             let records = record::decode(body).ok_or_else(|| StoreError::Record { path: path.clone() })?;
+            match records.last() {
+                _ if at == end => {}
+                Some((_, Record::Previous { segment, offset, sessions }))
+                    if (*segment, *offset) == (header.number, end) =>
+                {
+                    tracing::error!(path = %path.display(), offset, "a frame of the log cannot be read; all else is kept");
+                    self.damaged = true;
+                    self.catalog.pass_gap_of(sessions);
+                }
+                _ => self.lose(path, "frames in the middle of it cannot be read"),
+            }
             self.catalog.apply(&Span { segment: header.number, bytes: at..at + len }, records);
             (at, end) = (at + len, at + len);
         }

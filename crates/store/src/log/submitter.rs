@@ -67,6 +67,7 @@ impl Submitter {
             return shared.queue.return_head(Returned::Idle(head));
         }
 
+        shared.end_frame(&mut frame);
         let started = match head.prepare(shared, &mut frame) {
             Some((file, offset)) => self.ring.start(file, offset, frame),
             None => Err(frame),
@@ -96,7 +97,7 @@ impl Submitter {
         let mut catalog = self.shared.catalog.try_lock()?;
         let InFlight { mut head, batches, written, .. } = self.in_flight.take()?;
         self.idle_frame = written?;
-        catalog.enter(&head.advance(self.idle_frame.len()), &self.idle_frame);
+        *self.shared.previous.lock() = catalog.enter(&head.advance(self.idle_frame.len()), &self.idle_frame);
         drop(catalog);
 
         if batches.iter().any(Batch::frees_space) {

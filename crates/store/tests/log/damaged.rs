@@ -52,7 +52,7 @@ fn wipe_sector_of(disk: &MemoryDisk, marker: &[u8]) {
 }
 
 fn note(position: Position) -> Entry {
-    Entry { data: format!("<{position}>{:350}", "").into(), ..entry(position, 1) }
+    Entry { data: format!("<{position}>{:330}", "").into(), ..entry(position, 1) }
 }
 
 fn marker(term: u64, index: u64) -> Vec<u8> {
@@ -127,7 +127,7 @@ fn a_flipped_bit_anywhere_costs_nothing_even_in_the_last_frame() {
     let disk = host_with(18).disk.after_power_loss(0);
     let (last, end) = find(&disk, &marker(1, 18));
     for path in segments(&disk) {
-        let len = if path == last { end + 350 } else { 4 * SECTOR };
+        let len = if path == last { end + 330 } else { 4 * SECTOR };
         for offset in (0..len).filter(|offset| offset % SECTOR < 120 || offset % 16 == 0) {
             let disk = disk.after_power_loss(0);
             change(&disk, &path, |bytes| bytes[offset] ^= 1 << (offset % 8));
@@ -141,18 +141,18 @@ fn a_flipped_bit_anywhere_costs_nothing_even_in_the_last_frame() {
 }
 
 #[test]
-fn entries_beyond_a_lost_frame_are_kept_and_the_log_is_incomplete_until_it_has_new_metadata() {
+fn entries_beyond_lost_frames_are_kept_and_the_log_is_incomplete_until_it_has_new_metadata() {
     let disk = host_with(40).disk.after_power_loss(0);
-    wipe_sector_of(&disk, &marker(1, 5));
+    [5, 6].into_iter().for_each(|index| wipe_sector_of(&disk, &marker(1, index)));
     let mut host = expect_for_good(disk, |host| {
         assert_eq!(state(host, 0), (40, true));
         assert_eq!(host.entries(session(0), 1), notes(1, 1..=4));
         assert!(host.store.log.read(session(0), Index(5), 1).is_err());
-        assert_eq!(host.entries(session(0), 6), notes(1, 6..=40));
+        assert_eq!(host.entries(session(0), 7), notes(1, 7..=40));
         assert!(!host.store.log.damage().is_healed());
     });
     host.write(session(0), Write::Metadata("joined again".into()));
-    host.write(session(0), Write::Trim(at(1, 5)));
+    host.write(session(0), Write::Trim(at(1, 6)));
     assert!(host.store.log.damage().is_healed());
     assert_eq!(state(&host.lose_power(0), 0), (40, false));
 }
@@ -163,8 +163,24 @@ fn a_session_that_began_after_the_damage_is_whole() {
     join(&mut host, 1);
     append(&mut host, 1, notes(2, 1..=30));
     let disk = host.disk.after_power_loss(0);
-    wipe_sector_of(&disk, &marker(1, 3));
-    expect_for_good(disk, |host| assert_eq!([state(host, 0), state(host, 1)], [(2, true), (30, false)]));
+    [2, 3].into_iter().for_each(|index| wipe_sector_of(&disk, &marker(1, index)));
+    expect_for_good(disk, |host| assert_eq!([state(host, 0), state(host, 1)], [(1, true), (30, false)]));
+}
+
+#[test]
+fn one_lost_frame_harms_only_the_sessions_that_had_records_in_it() {
+    let mut host = host_with(2);
+    join(&mut host, 1);
+    // A frame is described by the next in its segment, so the one to lose must not be the last of any.
+    append(&mut host, 1, notes(2, 1..=7));
+    let home = |index| find(&host.disk, &marker(2, index)).0;
+    let lost = (2..7).find(|&index| home(index) == home(index + 1)).unwrap();
+    let disk = host.disk.after_power_loss(0);
+    wipe_sector_of(&disk, &marker(2, lost));
+    expect_for_good(disk, |host| {
+        assert_eq!([state(host, 0), state(host, 1)], [(2, false), (7, false)]);
+        assert!(host.store.log.read(session(1), Index(lost), 1).is_err());
+    });
 }
 
 /// The lost frame replaced entry 3. The old entry 3 and the new entry 4 were never in one log.
