@@ -27,16 +27,16 @@ Stories in `redundancy.rs`: `two_lost_disks_are_replaced_during_one_turn` waited
 `statite sim --harsh` draws long turns during a repair. The first cases, `audit/cases/run R4`, pass.
 
 These are the times from killing and emptying a host until `session show` listed three live members with a base. All had real processes and 256 MiB of state. They come from
-a debug build on 32 cores that were shared with much other work, as the load averages show. In the last three rows each host had one core, and some sessions had a fourth copy or were not hit.
+a debug build on 32 cores that were shared with much other work, as the load averages show, and all but the second row ran under `nice -n -15`. In the last three rows each host had one core, and some sessions had a fourth copy or were not hit.
 
 | Case | Load average | The slowest session, in each loss |
 |---|---|---|
 | Three sessions at the reference load, under a moving sky with planned bases. Followers and sources were lost | 100 to 170 | 4.4, 4.0, 6.3 and 4.0 s |
 | The same earlier, at ordinary priority, when clients were also refused with no fault | 120 to 190 | 11.0, 17.5 and 1.8 s |
-| One session whose turns all take 15 s | 90 to 290 | 3.7, 8.7, 5.0 and 5.8 s |
+| One session whose turns all take 15 s, once every newcomer could use a stored base | 90 to 290 | 3.7, 8.7, 5.0 and 5.8 s |
 | Four sessions with turns of 0.5 s, while repairs still yielded | 75 to 160 | 28.8, 17.0 and 26.5 s |
 | The same without yielding | 70 to 90 | 10.9, 8.2, 5.9 and 14.2 s |
-| The same | 130 to 240 | From 6.6 to 40.3 s, and over 13 s in 10 of 13 |
+| The same | 130 to 240 | From 6.6 to 40.3 s, and over 13 s in 9 of 12 |
 
 The slow runs that were watched had their votes and logs in time, and received their bases at 2 to 30 MB a second. That fits a throttle that takes late probes for a queue, which is T1, but was not proved.
 A higher floor for repairs is the next thing to try.
