@@ -24,7 +24,7 @@ Those of earlier builds are still read. One that an earlier build renewed shares
 
 ## Tests
 
-`an_old_copy_of_a_credential_cannot_use_the_certificate_of_its_renewal` in `net`, and the case above, in which the thief had joined the crew. Now its host does not start, with `KeyMismatch`.
+`an_old_copy_of_a_credential_cannot_use_the_certificate_of_its_renewal` in `net` fails on its last assertion if a renewal keeps the seed. In the case above, the thief's host now does not start, with `KeyMismatch`.
 
 ## Attacks
 
