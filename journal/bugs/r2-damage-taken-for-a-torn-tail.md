@@ -31,6 +31,7 @@ A host with a log wakes four times a second. After damage, all of the log is wri
 and the random `no_damage_makes_up_a_history_or_passes_for_a_whole_log`. Most also restart at many points of the clean-up. The random tests of power cuts now demand that no session is called incomplete.
 `rot_leaves_part_of_an_earlier_state_and_a_log_that_works` allowed the bug, and has become `a_flipped_bit_leaves_the_last_state_and_a_log_that_works`.
 
+With the correction and the marking of gaps taken out, eight of them failed, these four included.
 The cases `rot_taken_for_a_torn_tail` and `rot_in_another_sessions_garbage`, on two hosts and on three, failed before and pass now.
 
 ## Attacks

@@ -104,6 +104,7 @@ fn a_base_that_rots_is_replaced_although_nothing_loads_it() {
         let paths = disk.list(&directory.canonicalize().unwrap()).unwrap().into_iter();
         paths.filter(|path| path.extension().is_some_and(|it| it == "base")).collect::<Vec<_>>()
     };
+    technician.work_until("an effect is applied", |me| !me.sink.applied.lock().is_empty());
     // A log that goes back to the first turn needs no base.
     technician.work_until("every log has been trimmed", |_| {
         let survey = fleet.operator.survey().unwrap();

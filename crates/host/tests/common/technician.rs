@@ -25,7 +25,7 @@ pub struct Technician {
     stop: Arc<AtomicBool>,
     sender: JoinHandle<()>,
     reference: Reference,
-    sink: Sink,
+    pub sink: Sink,
 }
 
 fn payload(number: Seq) -> Bytes {
