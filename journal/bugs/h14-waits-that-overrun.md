@@ -20,6 +20,7 @@ The others have not been traced.
 2. A repeat now takes ownership and deletes the earlier attempt. If that attempt's session is still loading, the repeat waits for it.
 4. If no other host in range could take the place of a voter that drains, a learner that is too slow is kept, and votes once it has its base. The crew then has a voter that cannot take over.
    A *source* that drains still waits for a successor that is hot.
+5. Each step of a start is tried five times, and a segment's bad blocks are read around.
 
 Nothing has been tried for the others.
 
@@ -33,8 +34,9 @@ frozen, a wait of 1 s took 3 s for a close and 6 s for a move.
 founding. That is a race, so it decides nothing.
 3. `audit/cases/run large_input_under_loss` depends on chance, and decides nothing. At `171906a` the input took 14.5 s and 43 handovers.
 4. The story `a_drain_ends_on_a_host_that_is_too_slow_only_if_there_is_no_other` passes. Without the fix it "waited in vain until host 2 has retired".
+5. `no_single_failed_call_stops_a_start_or_loses_anything` fails each of a start's calls to the disk in turn.
 
-No test shows the last two, which have not been reproduced.
+No test shows the last, which has not been reproduced.
 
 ## Attacks
 None yet.

@@ -29,5 +29,8 @@ None.
 `audit/cases/run drawn_skies_strand_sessions` has `refused_for_good` and `not_contained`. Each is expected to fail for as long as any of its draws
 does.
 
+After the changes to repair and recovery, draws 100 and 165 are worse, with 6 sessions refused for good in each, and 77 has none. Why has not been
+traced. Draws 0 to 47 are no worse than at `171906a`, and up to a load of 1 none of them has a refusal.
+
 ## Attacks
 None yet.
