@@ -6,7 +6,7 @@ The session moves from hosts 0 to 2 to hosts 3 to 5. Host 0 was down meanwhile, 
 import shutil
 import time
 
-from harness import FormerCrew, case, demand, expected_to_fail, wait, wait_for
+from harness import FormerCrew, case, demand, wait, wait_for
 
 
 def move_on_without_a_client():
@@ -44,7 +44,6 @@ def lose_two_disks(is_the_third_down):
 
 
 @case("R20", seconds=30)
-@expected_to_fail("the former crew serves")
 def one_host_is_down():
     lose_two_disks(is_the_third_down=True)
 
@@ -55,7 +54,6 @@ def control():
 
 
 @case("R21", seconds=60)
-@expected_to_fail("cannot move")
 def holds_its_hosts():
     load = move_on_without_a_client()
     cluster = load.cluster

@@ -6,7 +6,7 @@ disk, while effect 5 has been applied and its answer has not come. The service k
 
 import threading
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, Service, apps, case, demand, wait_for
 
 
 class BehindAGateway(Service):
@@ -39,7 +39,6 @@ def check(rejected):
 
 
 @case("R16")
-@expected_to_fail("the session is disputed")
 def after_a_500():
     check(rejected="2")
 

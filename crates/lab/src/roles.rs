@@ -27,7 +27,6 @@ impl Roles {
             gaps: Vec::new(),
             confirmed: Term(0),
             loss_accepted: Term(0),
-            lacked_disk: false,
         });
     }
 

@@ -63,9 +63,6 @@ pub struct Crew {
     /// The latest recovery for which an operator has accepted that something may have been lost.
     #[serde(default)]
     pub loss_accepted: Term,
-    /// A recovery that is not confirmed yet found a voter's disk empty or damaged.
-    #[serde(default)]
-    pub lacked_disk: bool,
 }
 
 impl Crew {
@@ -79,7 +76,6 @@ impl Crew {
             gaps: Vec::new(),
             confirmed: Term(0),
             loss_accepted: Term(0),
-            lacked_disk: false,
         }
     }
 

@@ -62,11 +62,13 @@ counter! {
 }
 
 impl Term {
+    pub(crate) const LEAST_JUMP: u64 = 1_000_000;
+
     /// A term far beyond this one. Terms are never written to disk, so after a recovery the next few terms may
-    /// already have been used.
+    /// already have been used. So may any other, if disks were put back, and only the draw makes that unlikely. Two
+    /// million jumps still leave a term that JSON can hold.
     pub(crate) fn jump(self, random: u64) -> Self {
-        const JUMP: u64 = 1_000_000;
-        self + (JUMP + random % JUMP)
+        self + (Self::LEAST_JUMP + random % (1 << 32))
     }
 }
 

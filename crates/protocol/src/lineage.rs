@@ -16,8 +16,8 @@ pub struct Evidence {
     pub crew: Crew,
     /// The newest position in that crew's log that it knows to be committed.
     pub committed: Position,
-    /// It is a member still, and can vote.
-    pub is_live: bool,
+    /// It has a base, and is a member of a crew that has a source.
+    pub is_running: bool,
 }
 
 impl Crew {
@@ -42,17 +42,22 @@ impl Crew {
         self.lacks(other, other.served_end().map_or(position, |end| end.min(position)))
     }
 
-    /// Whether a base may be of a history that this crew's recoveries left out, as when logs were put back and bases
-    /// were not. A base does not name its recoveries, so any from after `term` counts.
-    pub(crate) fn may_lack_base(&self, base: Position, term: Term) -> bool {
-        self.unaccepted_gaps().any(|(end, recovery)| end < base && !(recovery..=term).contains(&base.term))
+    /// Whether a position may be of a history that this crew's recoveries left out, as that of a base is when logs
+    /// were put back and bases were not. `term` is one that the crew has reached.
+    pub(crate) fn may_lack(&self, it: Position, term: Term) -> bool {
+        // A position does not name its recoveries. But terms rise by one between jumps, so this crew's own are all
+        // close to one that it knows.
+        let mut known = self.gaps.iter().flat_map(|&(end, recovery)| [end.term, recovery]).chain([term]);
+        let is_close = known.any(|known| known.0.abs_diff(it.term.0) < Term::LEAST_JUMP);
+        let follows = |recovery| is_close && (recovery..=term).contains(&it.term);
+        self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
     }
 
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
     /// another recovery of that log is under way.
-    pub fn is_contradicted_by(&self, Evidence { crew: other, committed, is_live }: &Evidence) -> bool {
+    pub fn is_contradicted_by(&self, Evidence { crew: other, committed, is_running }: &Evidence) -> bool {
         // What was there to be found before the last confirmation has been weighed already.
-        let is_settled = committed.term < self.confirmed && !is_live;
+        let is_settled = committed.term < self.confirmed && !is_running;
         let is_behind = !self.lacks_work_of(other, *committed)
             && self.served_end().is_some_and(|end| other.lacks(self, end));
         !is_settled && !is_behind && self.lacks(other, *committed)
@@ -111,7 +116,7 @@ mod tests {
     }
 
     fn contradicts(other: &Crew, committed: Position, crew: &Crew) -> bool {
-        crew.is_contradicted_by(&Evidence { crew: other.clone(), committed, is_live: false })
+        crew.is_contradicted_by(&Evidence { crew: other.clone(), committed, is_running: false })
     }
 
     #[test]
@@ -149,6 +154,15 @@ mod tests {
         let recovered = recovered_crew(at(2, 5), 9);
         assert!(recovered.lacks(&recovered_crew(at(2, 5), 11), at(12, 6)));
         assert!(recovered.lacks(&unrecovered(), at(12, 6)));
+    }
+
+    /// Harsh simulator seed 3235, in which a source jumped past the term of a lost history, and deleted its base.
+    #[test]
+    fn a_base_of_another_recovery_is_not_taken_for_the_crews_own_once_it_has_jumped_past_it() {
+        let (recovered, term) = (recovered_crew(at(1, 5), 5_000_000), Term(20_000_003));
+        let bases =
+            [at(1, 5), at(1, 6), at(5_000_002, 9), at(9_000_000, 9), at(20_000_001, 9), at(30_000_000, 9)];
+        assert_eq!(bases.map(|base| recovered.may_lack(base, term)), [false, true, false, true, false, true]);
     }
 
     #[test]

@@ -5,16 +5,17 @@ use crate::{Crew, Evidence, Position, SessionId};
 
 impl Node {
     pub(super) fn evidence(&self, session: SessionId) -> Option<Evidence> {
-        if let Some(consensus) = self.replicas.get(&session).map(|replica| &replica.member.consensus) {
-            let metadata = consensus.metadata();
+        if let Some(member) = self.replicas.get(&session).map(|replica| &replica.member) {
+            let (consensus, metadata) = (&member.consensus, member.consensus.metadata());
+            let is_running = consensus.hears_leader() && member.base().is_some();
             let committed = metadata.committed(&consensus.log().outline).max(consensus.committed_position());
-            Some(Evidence { crew: metadata.newest_crew, committed, is_live: true })
+            Some(Evidence { crew: metadata.newest_crew, committed, is_running })
         } else if let Some(recovered) = self.recovered_replicas.get(&session) {
             let committed = recovered.metadata.committed(&recovered.log);
-            Some(Evidence { crew: recovered.metadata.newest_crew.clone(), committed, is_live: false })
+            Some(Evidence { crew: recovered.metadata.newest_crew.clone(), committed, is_running: false })
         } else {
             let crew = self.tombstones.get(&session)?.crew.clone();
-            Some(Evidence { committed: crew.since, crew, is_live: false })
+            Some(Evidence { committed: crew.since, crew, is_running: false })
         }
     }
 
@@ -28,11 +29,21 @@ impl Node {
         end.into_iter().chain([committed]).any(|position| crew.lacks_work_of(&own, position))
     }
 
+    /// Whether this host's crew came back from old disks, and the real one is running with all that it holds. It would
+    /// otherwise follow the site for ever, and take the hosts that the real one needs.
+    pub(super) fn is_superseded_by(&self, later: &Evidence, session: SessionId) -> bool {
+        let own = self.identity(session).and_then(|_| self.evidence(session));
+        later.is_running
+            && later.crew.is_confirmed()
+            && own.is_some_and(|own| !own.crew.is_confirmed() && own.crew.is_contradicted_by(later))
+            && !self.holds_more_than(&later.crew, session)
+    }
+
     /// Whether deleting the session here could delete work that `crew` lacks.
     pub(super) fn holds_more_than(&self, crew: &Crew, session: SessionId) -> bool {
         let joined = self.replicas.get(&session).map(|replica| replica.member.stored_bases());
         let bases = joined.or(self.recovered_replicas.get(&session).map(|recovered| &recovered.bases[..]));
-        let is_beyond = |&base: &Position| crew.may_lack_base(base, crew.since.term);
+        let is_beyond = |&base: &Position| crew.may_lack(base, crew.since.term);
         self.has_more_log_than(crew, session) || bases.unwrap_or_default().iter().any(is_beyond)
     }
 }

@@ -76,7 +76,10 @@ impl Offers {
         });
     }
 
+    /// A host that re-forms a crew holds its data already, and offers a new identity with each answer to a probe.
     pub fn promised(&self, now: Time) -> impl Iterator<Item = Needs> {
-        self.0.values().filter(move |offer| now < offer.until).map(|offer| offer.needs)
+        let is_booked =
+            move |offer: &&Offer| now < offer.until && !matches!(offer.purpose, Purpose::Reforming(_));
+        self.0.values().filter(is_booked).map(|offer| offer.needs)
     }
 }

@@ -98,6 +98,25 @@ impl Recovery {
         Some(self.silent_hosts()).filter(|hosts| !hosts.is_empty()).or_else(outside).unwrap_or_default()
     }
 
+    /// Whether an election cannot bring the session back, as far as the answers show.
+    pub fn is_needed(&self, now: Time) -> bool {
+        let may_vote = |member: MemberId| match self.answer(member.host()) {
+            Some(Holding::Replica { member: joined, .. }) => *joined == member,
+            Some(_) => false,
+            None => member.host() != self.member.host() && now < self.since + CENSUS_AFTER,
+        };
+        !self.hears_of_leader() && !self.crew.majority(may_vote)
+    }
+
+    /// The members of a re-formed crew whose logs go on beyond its own. They keep those, and do not join it.
+    pub fn left_out_of(&self, crew: &Crew) -> Vec<MemberId> {
+        let is_left_out = |member: &MemberId| match self.answer(member.host()) {
+            Some(Holding::Recovered { log, .. }) => crew.may_lack(log.end, crew.since.term),
+            _ => false,
+        };
+        crew.electors().filter(is_left_out).collect()
+    }
+
     /// Whether the answers so far show the session going on without the asker.
     pub fn hears_of_leader(&self) -> bool {
         self.answers.values().any(|(holding, _)| matches!(holding, Holding::Replica { leader: Some(_), .. }))
@@ -226,16 +245,11 @@ impl Recovery {
         let census = self.census.as_ref()?;
         let have_all_answered = census.silent(ctx, &self.crew).is_some_and(|silent| silent.is_empty());
 
-        // A disk that is empty or has lost its end does not count towards the majority: it may have held a newer log.
-        let is_whole = |member: MemberId| logs.get(&member.host()).is_some_and(|log| !log.is_incomplete);
-        let (&best, best_log) =
-            logs.iter().max_by_key(|&(&host, log)| (log.end, !log.awaits_disk, log.has_base, host))?;
-        let joins_on = |log: &HeldLog| log.has_base && log.end.index >= best_log.readable_after;
-        if !self.crew.majority(is_whole) || !logs.values().any(joins_on) {
+        let Some(best) = best_log(&self.crew, &logs) else {
             // Clients give up for good on hearing this, so no host may be left that could know better.
-            let knows_better = |(_, it): (_, &Evidence)| it.is_live || it.crew.since > self.crew.since;
+            let knows_better = |(_, it): (_, &Evidence)| it.is_running || it.crew.since > self.crew.since;
             return (have_all_answered && !census.evidence().any(knows_better)).then_some(Finding::Lost);
-        }
+        };
         if best != me || own.awaits_disk || !(have_all_answered || census.has_lasted(ctx, CENSUS_WITHIN)) {
             return None;
         }
@@ -251,9 +265,42 @@ impl Recovery {
             learners: Vec::new(),
             reformed: term,
             gaps: self.crew.gaps_after_recovery(end, term),
-            lacked_disk: self.crew.lacked_disk || !self.crew.electors().all(is_whole),
             ..self.crew
         };
         crew.is_well_formed().then_some(Finding::Reform(crew))
     }
+}
+
+type Logs = BTreeMap<HostId, HeldLog>;
+
+/// The host whose log the crew carries on from, unless too little is left to be sure of any.
+///
+/// Every committed entry is on two disks. So if the most advanced log cannot be read to its end, and all of the others
+/// can, the best of those holds all that was committed.
+fn best_log(crew: &Crew, logs: &Logs) -> Option<HostId> {
+    let most_advanced = |logs: &Logs| {
+        let (&host, _) =
+            logs.iter().max_by_key(|&(&host, log)| (log.end, !log.awaits_disk, log.has_base, host))?;
+        Some(host).filter(|_| crew.majority(|member| is_whole(logs, member)))
+    };
+    let first = most_advanced(logs)?;
+    if can_carry_on(crew, logs, &logs[&first]) {
+        return Some(first);
+    }
+    let mut others = logs.clone();
+    others.remove(&first).filter(|log| log.is_damaged)?;
+    let are_all_whole = crew.electors().all(|member| member.host() == first || is_whole(&others, member));
+    most_advanced(&others).filter(|second| are_all_whole && can_carry_on(crew, &others, &others[second]))
+}
+
+/// A disk that is empty or has lost its end does not count towards a majority: it may have held a newer log.
+fn is_whole(logs: &Logs, member: MemberId) -> bool {
+    logs.get(&member.host()).is_some_and(|log| !log.is_incomplete)
+}
+
+/// Whether some base leads to the end of this log, and a majority can be sent what they lack of it.
+fn can_carry_on(crew: &Crew, logs: &Logs, best: &HeldLog) -> bool {
+    let joins_on = |log: &HeldLog| log.end.index >= best.readable_after;
+    logs.values().any(|log| log.has_base && joins_on(log))
+        && (!best.is_damaged || crew.majority(|member| logs.get(&member.host()).is_some_and(joins_on)))
 }

@@ -77,7 +77,7 @@ impl Confirmation {
                 host.0
             ));
         }
-        if let Some((applied, held)) = self.dispute.service {
+        if let Some((applied, held)) = self.unwaived_service(Some(&resume)) {
             return Err(format!(
                 "the service has applied {applied} effects, which are not the {held} that the recovered log holds. \
                  Carrying on would reuse their keys: save the session, close it by force, and restore it"
@@ -116,7 +116,7 @@ impl Confirmation {
             }
         }
         if let Some(seen) = effects.position.flatten()
-            && !ledger.effects.accounts_for(seen.effects, Some(seen.digest))
+            && !ledger.accounts_for(seen)
         {
             self.dispute.service = Some((seen.effects, ledger.effects.last()));
         }
@@ -142,7 +142,8 @@ impl Confirmation {
         let hosts_agree = !self.rivals.is_early && self.awaited_rivals().is_none();
         let asks_service =
             effects.position.is_none() && !self.waiver.as_ref().is_some_and(|resume| resume.without_service);
-        let others_agree = clients_agree && hosts_agree && self.dispute.service.is_none();
+        let others_agree =
+            clients_agree && hosts_agree && self.unwaived_service(self.waiver.as_ref()).is_none();
         if others_agree && asks_service {
             // Asking for the position also shuts earlier terms out of the service. It comes last, so that a crew
             // which hosts or clients would have contradicted cannot cut off the real one.
@@ -157,7 +158,6 @@ impl Confirmation {
         self.is_concluded.then(|| Crew {
             confirmed: self.reformed,
             loss_accepted,
-            lacked_disk: false,
             outgoing: Vec::new(),
             ..crew.clone()
         })
@@ -183,6 +183,13 @@ impl Confirmation {
         }
         self.vouched_at
             .is_some_and(|at| vouching == clients.iter().len() || ctx.is_due(at + OBJECTION_WINDOW))
+    }
+
+    /// A service that has applied more than the log holds has proof of a loss. One whose record only differs may have
+    /// missed some of the effects that failed, so an operator can do without it.
+    fn unwaived_service(&self, resume: Option<&Resume>) -> Option<(Seq, Seq)> {
+        let does_without = resume.is_some_and(|resume| resume.without_service);
+        self.dispute.service.filter(|(applied, held)| applied > held || !does_without)
     }
 
     fn unbarred_objector(&self, resume: &Resume) -> Option<ClientId> {

@@ -201,12 +201,19 @@ impl MembershipManager {
         let stored = tracker.bases(member).into_iter().map(|(_, base)| base).filter(|_| is_held_up);
         let start = stored.fold(start, Index::min);
         let start = outline.position(start).unwrap_or(outline.start);
+        let lacks_base = tracker.base_holders(member).is_empty();
         for (newcomer, _) in
             tracker.iter().filter(|(_, follower)| follower.report.is_none() && !follower.is_dead())
         {
             let (spec, crew) = (consensus.spec.clone(), consensus.crew().clone());
-            let welcome =
-                Welcome { member: newcomer, spec, crew, start, continues_from: outline.start.index };
+            let welcome = Welcome {
+                member: newcomer,
+                spec,
+                crew,
+                start,
+                continues_from: outline.start.index,
+                lacks_base,
+            };
             ctx.send(newcomer.host(), PeerBody::Welcome(Box::new(welcome)));
         }
     }

@@ -19,11 +19,14 @@ impl Source {
         self.barred.insert(client);
     }
 
+    /// Accepting a loss after the confirmation lets hosts delete what the recovery left out.
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
-        self.pipeline
-            .as_mut()
-            .ok_or("the source is still loading the session's state; try again")?
-            .resume(resume)
+        let pipeline =
+            self.pipeline.as_mut().ok_or("the source is still loading the session's state; try again")?;
+        let accepts_loss = resume.accept_loss;
+        pipeline.resume(resume)?;
+        self.accepts_loss |= accepts_loss;
+        Ok(())
     }
 
     /// Does nothing while the pipeline is not open, since the operator asks until the owner is committed.

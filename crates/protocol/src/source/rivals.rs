@@ -11,7 +11,7 @@ const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Rivals {
-    /// The hosts that have not answered, if a later crew could be among them.
+    /// The hosts that have not answered. Any one of them may hold the last disk of a later crew.
     pub silent: Vec<HostId>,
     /// The hosts that know of a commit which the recovered log lacks.
     pub ahead: Vec<HostId>,
@@ -23,17 +23,12 @@ pub(super) struct Rivals {
 
 impl Rivals {
     pub fn found_by(ctx: &mut Context, census: &Census, crew: &Crew) -> Self {
-        let Some(mut silent) = census.silent(ctx, crew) else {
+        let Some(silent) = census.silent(ctx, crew) else {
             return Self { is_early: true, ..Self::default() };
         };
-        // One host alone cannot have committed anything, nor can it be running the session. If it has done so with
-        // one of this crew's hosts, that host's disk was lost, and only an old disk can hide that.
-        if silent.len() == 1 && !crew.lacked_disk {
-            silent.clear();
-        }
         let ahead: Vec<_> = census.evidence().filter(|(_, it)| crew.is_contradicted_by(it)).collect();
         let running = ahead.iter().find(|(host, it)| {
-            it.is_live && it.crew.is_confirmed() && census.has_answered_lately(ctx.now, *host)
+            it.is_running && it.crew.is_confirmed() && census.has_answered_lately(ctx.now, *host)
         });
         Self {
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),

@@ -132,41 +132,59 @@ fn one_host_of_the_later_crew_is_enough_to_stop_a_former_one_even_if_it_then_fal
     [4, 5].into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
     story.return_and_send();
     story.stage.run(8000);
-    assert_eq!(story.founders_state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead: hosts(&[3]) }));
+    assert_eq!(story.founders_state(), Some(State::AwaitsHosts { silent: hosts(&[3]), ahead: hosts(&[3]) }));
     assert!(!story.stage.processes[story.away].is_saved());
 }
 
+/// It would otherwise follow the site for ever, and take the hosts that the real one needs.
 #[test]
-fn not_even_an_operator_can_resume_a_former_crew_beside_the_one_that_is_running() {
+fn a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_later_one_is_running() {
     let mut story = moved_on();
     story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
     story.bring_back_the_founders(Disk::default());
     story.stage.run(2000);
     assert!(story.founders_state().is_some_and(|state| state.is_unconfirmed()));
     story.stage.heal();
-    story.stage.run(600);
-    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
-    assert!(story.founders_state().is_none() || matches!(story.stage.resume(resume), Response::Refused(_)));
+    story.stage.run_until("it is gone", |stage| stage.disks().iter().all(Disk::is_retired));
     story.return_and_send();
-    story.stage.settle(story.away);
-    assert!(story.stage.emissions.iter().all(|&(.., term)| term < Term(1000)));
+    story.expect_one_history();
 }
 
-/// One host cannot have run the session alone, but it may have with a voter that has since lost its disk.
 #[test]
-fn a_recovery_does_without_one_silent_host_unless_a_voters_disk_is_gone() {
-    for (silent, is_disk_gone) in [(&[5][..], false), (&[5], true), (&[4, 5], false)] {
-        let mut stage = Stage::serving();
-        silent.iter().for_each(|&host| stage.kill(host));
-        let [zero, one, two] = stage.disks();
-        stage.restart_with_disks([zero, one, if is_disk_gone { Disk::default() } else { two }]);
-        if is_disk_gone || silent.len() > 1 {
-            stage.expect_no_service_for(3000);
-            assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: hosts(silent), ahead: Vec::new() }));
-            stage.start(5);
-        }
-        stage.expect_service();
-    }
+fn a_closed_session_is_not_brought_back_by_a_former_crew() {
+    let mut story = moved_on();
+    story.stage.close(true);
+    story.stage.run_until("it is deleted", |stage| REAL.iter().all(|&it| stage.hosts[it].disk.is_retired()));
+    story.bring_back_the_founders(Disk::default());
+    story.stage.run(1000);
+    story.return_and_send();
+    assert_eq!(story.stage.final_refusal(story.away).reason, Reason::Ended(Ending::Closed));
+    assert!(story.stage.is_deleted());
+}
+
+/// The hosts that answer have forgotten the session, and the one that is down has all that is left of it.
+#[test]
+fn a_former_crew_waits_even_for_a_single_silent_host() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    story.stage.kill(3);
+    [4, 5].into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
+    story.stage.wanted = vec![0, 1, 2];
+    story.bring_back_the_founders(story.old[2].clone());
+    story.return_and_send();
+    story.stage.run(5000);
+    assert_eq!(story.founders_state(), Some(State::AwaitsHosts { silent: hosts(&[3]), ahead: Vec::new() }));
+    assert!(!story.stage.processes[story.away].is_saved());
+}
+
+#[test]
+fn a_recovery_goes_on_by_itself_once_the_last_host_has_answered() {
+    let mut stage = Stage::serving();
+    stage.kill(5);
+    stage.cut_power();
+    stage.expect_no_service_for(3000);
+    stage.start(5);
+    stage.expect_service();
 }
 
 #[test]

@@ -77,6 +77,12 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
 }
 
 pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
+    if session.state().is_none() && session.source().is_none() {
+        return Some(
+            "if that takes more than seconds, start its crew's hosts; if two are gone for good, `session save`, \
+             `session close --force` and `session restore` start anew from what is left",
+        );
+    }
     Some(match session.state()? {
         State::Serving | State::OutOfRange | State::Overloaded | State::Closed => return None,
         State::Stalled => "`statite status` shows which hosts are silent, or drain because their disks fail",
@@ -85,6 +91,9 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         }
         State::Suspended { .. } => {
             "`session save` and `replay` show the failing turn, and `session resume` carries on"
+        }
+        State::Disputed(Dispute { service: Some((applied, held)), .. }) if applied <= held => {
+            "if the service only lacks effects that failed, `session resume` says what carrying on would risk"
         }
         State::Disputed(Dispute { service: None, .. }) | State::Unconfirmed { .. } => {
             "`session resume` says what carrying on would risk"

@@ -75,6 +75,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         );
     } else if session.state() != Some(&State::Serving) {
         bail!("{name} cannot be resumed: {}", describe(&session));
+    } else if let Some(source) = session.source().filter(|_| resume.accept_loss) {
+        // Hosts that hold something which a recovery left out keep it until this.
+        let request = Request::Resume { session: session.id(), resume: resume.clone() };
+        operator.call(source, &Call::Node(request)).into_diagnostic()?;
     }
     if needs.is_none() {
         if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
@@ -178,7 +182,7 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
 fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<String>> {
     let mut objectors = Vec::new();
     match session.state() {
-        Some(State::Disputed(Dispute { service: Some(_), .. })) => {
+        Some(State::Disputed(Dispute { service: Some((applied, held)), .. })) if applied > held => {
             bail!("carrying on would reuse keys that the outside service has seen: {}", describe(session))
         }
         Some(State::Disputed(dispute)) => objectors.extend(dispute.clients.keys().copied()),
@@ -186,10 +190,13 @@ fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<Strin
     }
     let mut flags = String::from("--accept-loss");
     objectors.iter().for_each(|client| flags += &format!(" --bar {}", client.0));
-    if let Some(State::Unconfirmed { awaits_service: true, .. }) = session.state() {
+    let differs = matches!(session.state(), Some(State::Disputed(Dispute { service: Some(_), .. })));
+    if differs || matches!(session.state(), Some(State::Unconfirmed { awaits_service: true, .. })) {
         flags += " --without-service";
     }
-    let is_accepted = given.accept_loss && objectors.iter().all(|client| given.bar.contains(client));
+    let is_accepted = given.accept_loss
+        && (given.without_service || !differs)
+        && objectors.iter().all(|client| given.bar.contains(client));
     Ok((!is_accepted).then_some(flags))
 }
 

@@ -39,7 +39,14 @@ fn stored(metadata: &ReplicaMetadata, log: StoredLog, bases: &[Position]) -> Sto
 /// Makes `member` a learner of a crew that began at 20@2. A fresh log would start there.
 fn welcome(member: MemberId) -> Welcome {
     let crew = Crew { learners: vec![member], ..crew(at(2, 20), &[1, 2, 3]) };
-    Welcome { member, spec: Arc::new(spec()), crew, start: at(2, 20), continues_from: Index(5) }
+    Welcome {
+        member,
+        spec: Arc::new(spec()),
+        crew,
+        start: at(2, 20),
+        continues_from: Index(5),
+        lacks_base: false,
+    }
 }
 
 fn invite(crew: Crew) -> PeerBody {

@@ -33,13 +33,13 @@ fn an_offer_to_join_lapses_four_seconds_after_it_was_last_repeated() {
 
 #[test]
 fn an_offer_that_has_lapsed_holds_no_room_and_is_dropped_when_the_next_is_made() {
-    let (mut offers, mut host, [first]) = offers([Purpose::Reforming(ONE)]);
-    assert_eq!([1999, 2000].map(|now| offers.promised(ms(now)).count()), [1, 0]);
+    let (mut offers, mut host, [first]) = offers([Purpose::Joining(ONE)]);
+    assert_eq!([3999, 4000].map(|now| offers.promised(ms(now)).count()), [1, 0]);
     let is_kept = |now| {
         offers.make(ms(now), &mut host, Purpose::Founding, Needs::default());
         offers.purpose(first).is_some()
     };
-    assert_eq!([1999, 2000].map(is_kept), [true, false]);
+    assert_eq!([3999, 4000].map(is_kept), [true, false]);
 }
 
 #[test]

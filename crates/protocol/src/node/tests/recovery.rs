@@ -85,6 +85,7 @@ fn held(end: Position, has_base: bool) -> HeldLog {
     HeldLog {
         end,
         readable_after: end.index.min(Index(3)),
+        is_damaged: false,
         has_base,
         is_incomplete: false,
         awaits_disk: false,
@@ -216,4 +217,34 @@ fn a_recovery_needs_a_base_whose_log_joins_on_to_the_most_advanced() {
     };
     assert!(!is_lost(disk(1, at(1, 3), true)));
     assert!(is_lost(disk(1, at(1, 2), true)) && is_lost(disk(1, at(1, 8), false)));
+}
+
+#[test]
+fn a_log_that_may_have_lost_its_end_does_not_count_towards_the_majority() {
+    let log = HeldLog { is_incomplete: true, ..held(at(1, 8), true) };
+    let incomplete = Some(Holding::Recovered { crew: three(), log, spare: restarted(1) });
+    let finds = |third| Asker::new(three(), false).finds([incomplete.clone(), third]);
+    assert!(matches!(finds(nothing(2)), Some(Finding::Lost)));
+    assert!(matches!(finds(disk(2, at(1, 8), true)), Some(Finding::Reform(_))));
+}
+
+#[test]
+fn every_host_finds_a_session_lost_and_not_only_the_one_with_the_most_advanced_log() {
+    let mut asker = Asker { has_base: false, ..Asker::new(three(), false) };
+    assert!(matches!(
+        asker.finds([disk(1, at(1, 20), false), disk(2, at(1, 8), false)]),
+        Some(Finding::Lost)
+    ));
+}
+
+#[test]
+fn no_recovery_is_needed_while_a_majority_may_be_holding_an_election() {
+    let is_needed = |answers, now| {
+        let mut asker = Asker::new(three(), false);
+        asker.finds::<2>(answers);
+        asker.recovery.is_needed(ms(now))
+    };
+    assert!(!is_needed([None, None], 1100) && is_needed([None, None], 1600));
+    assert!(!is_needed([replica(member(1), None), replica(member(2), None)], 1600));
+    assert!(is_needed([replica(member(1), None), disk(2, at(1, 8), true)], 1100));
 }

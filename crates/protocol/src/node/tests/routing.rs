@@ -114,7 +114,9 @@ fn a_restarted_host_claims_a_base_only_if_its_log_continues_from_it() {
 fn a_restarted_host_says_that_the_session_is_recovering_until_it_hears_of_a_leader() {
     assert_eq!(refusal(&mut Alone::empty()), None);
     let mut alone = Alone::restarted(at(1, 9), &[]);
-    assert_eq!(refusal(&mut alone), Some(Reason::Recovering));
+    assert_eq!(refusal(&mut alone), None, "the others may be holding an election");
+    alone.now = 600;
+    refusal(&mut alone);
     let round = alone.actions.iter().find_map(|action| match action {
         Action::Send { message, .. } => match &message.body {
             PeerBody::RecoveryProbe(probe) => Some(probe.round),
@@ -122,6 +124,7 @@ fn a_restarted_host_says_that_the_session_is_recovering_until_it_hears_of_a_lead
         },
         _ => None,
     });
+    assert_eq!(refusal(&mut alone), Some(Reason::Recovering));
     let (crew, leader) = (crew(at(1, 2), &[0, 1, 2]), Some(member(1).host()));
     let holding = Holding::Replica { member: member(1), crew, leader };
     alone.hear(1, PeerBody::ProbeReply(Box::new(ProbeReply { round: round.unwrap(), holding })));
