@@ -152,8 +152,8 @@ frozen between deciding to send and sending. Malformed messages, which are the f
 delay but no capacity. And when every base has rotted, or every disk is empty, clients are told that the
 session is unreachable rather than lost, which the simulator accepts: no host can know more.
 
-One race is known and open. If disks are put back to before an *earlier* recovery, a client that knew of
-that one counts as having shut out the old terms when it has not. No seed has shown it.
+One race stayed open for long. If disks were put back to before an *earlier* recovery, a client that knew of
+that one counted as having shut out the old terms when it had not. It is [R8](bugs/r8-recovery-behind-an-earlier-one.md).
 
 ## A later sweep
 

@@ -1,20 +1,20 @@
-Open. **R20: a former crew serves while the only host that knows better is down.** It takes two emptied disks in the real crew, old disks in a former one, a client that was away, and a service that keeps no position.
+Fixed. **R20: a former crew served while the only host that knows better was down.** It takes two emptied disks in the real crew, old disks in a former one, a client that was away, and a service that keeps no position.
 
 ## How it showed
 `audit/disasters.py --still --stories forgetful_crew --seed 324111`, at `2e194e7`. The former crew served from older state, and 861 outputs and effects had two values. It went on serving after
 the silent host had returned with the later log, and a client of the real crew was ended as `out_of_step`.
 
 ## Cause
-A recovery goes ahead while one host outside its crew is silent. A host with an empty disk answers that it knows nothing, which is taken as if it had never held the session.
+A recovery went ahead while one host outside its crew was silent. A host with an empty disk answers that it knows nothing, which was taken as if it had never held the session.
 
 ## Fix
-None tried yet.
+A recovery now waits for every host that could hold the session. Excusing one only if no disk looks empty would fail in the same way with old disks.
 
 ## Cost
-None.
+One host that is down holds up every recovery near it, until it returns, is revoked, or an operator resumes with `--accept-loss`.
 
 ## Tests
-`one_host_is_down` in `audit/cases/former_crew_and_a_silent_host.py`.
+`a_former_crew_waits_even_for_a_single_silent_host`, and `one_host_is_down` in `audit/cases/former_crew_and_a_silent_host.py`, which failed with "the former crew serves".
 
 ## Attacks
 None yet.

@@ -1,19 +1,19 @@
-Open. **R21: a former crew keeps its hosts from the real one.** One that re-forms while the real crew is out of reach serves nobody, but it never dissolves, and the session cannot move to its hosts.
+Fixed. **R21: a former crew kept its hosts from the real one.** One that re-formed while the real crew was out of reach served nobody, but it never dissolved, and the session could not move to its hosts.
 
 ## How it showed
 `audit/disasters.py --still --stories hidden_crew`, seeds 324100 and 324101, at `2e194e7`. With every host back, `session show` listed two sources, and `session move --to` failed for all of 30 s.
 
 ## Cause
-Not traced.
+Its terms are higher than the real crew's, so its members took that for the older one.
 
 ## Fix
-None tried yet.
+A host of a crew that was never confirmed deletes its replica once its census shows a confirmed crew that is running, has a base, and holds all that the host does.
 
 ## Cost
 None.
 
 ## Tests
-`holds_its_hosts` in `audit/cases/former_crew_and_a_silent_host.py`.
+`a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_later_one_is_running`, and `holds_its_hosts` in `audit/cases/former_crew_and_a_silent_host.py`, which failed with "cannot move".
 
 ## Attacks
 None yet.

@@ -1,0 +1,25 @@
+Open. **R12: false reasons.** Three of its cases are fixed. With no disk left, or no usable base in a crew that has a source, clients are still told to keep trying.
+
+## How it showed
+Clients heard `unreachable` or `recovering` for ever with no base or no disk left. After any recovery a mistaken client was told `lost`. An ordinary election was called `recovering`.
+
+## Cause
+Only the host with the most advanced log looked for a base. Any mismatch after a recovery counted as a loss. A restarted host said `recovering` until it heard of a leader.
+
+## Fix
+- Every host of the crew now finds out whether a base is left.
+- A client is told `lost` only if it has a seal, or has been away since a recovery. Otherwise it is out of step. A restarted headset whose very joining was lost is told that too.
+- A host says `recovering` only once no majority can be holding an election.
+
+With every disk empty, no host can tell the session from one that it never held, and `unreachable` is all that is known. Left to try: a source whose crew has no base that loads could give up its identity, and let a recovery
+find the session lost. That needs a way to tell a rotten base from a load that failed for lack of memory.
+
+## Cost
+One flag in each client's account.
+
+## Tests
+`every_host_finds_a_session_lost_and_not_only_the_one_with_the_most_advanced_log`, `a_wrong_resume_after_a_recovery_is_not_told_that_anything_was_lost`, `no_recovery_is_needed_while_a_majority_may_be_holding_an_election`.
+Expected to fail: `a_session_with_no_disk_left_is_called_lost`.
+
+## Attacks
+None yet.

@@ -1,0 +1,21 @@
+Fixed. **R14: one unreadable entry that was never committed left a session lost or stalled,** although two sound disks held all that was acknowledged.
+
+## How it showed
+Two stories, and seeds of the harsh simulator.
+
+## Cause
+A recovery could use only the most advanced log.
+
+## Fix
+If that log cannot be replayed or sent to a majority, and all the others are whole, the best of those is used. A source that finds such damage after re-forming gives up its identity, and the crew is recovered again.
+The damaged log is not overwritten, since one other disk might be old: its host stays out of the crew, as in [R7](r7-learner-released-by-a-recovery.md).
+
+## Cost
+With only three hosts, the crew has two until an operator runs `session resume --accept-loss`.
+
+## Tests
+`one_unreadable_entry_that_was_never_committed_does_not_make_a_session_lost` and `…_does_not_stall_a_recovery_for_ever`, which were the first cases, and `a_log_that_a_recovery_passes_over_is_kept_until_an_operator_accepts_the_loss`.
+The model finds the refusal under the old rule.
+
+## Attacks
+None yet.

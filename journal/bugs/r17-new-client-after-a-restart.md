@@ -1,0 +1,25 @@
+Open. **R17: after a plain restart of two hosts, a session whose earlier clients have left refuses new ones until an operator accepts a loss.**
+
+## How it showed
+`audit/cases/new_client_after_restart.py`.
+
+## Cause
+Only a client that remembers the session can confirm a recovered log.
+
+## Fix
+No safe fix is known, and the refusal keeps the answer right. Take two histories. In one, two hosts restart. In the other, the third is cut off, a client comes back, has inputs acknowledged and leaves, and the two restart
+from old disks. Every host, the service and the new client see the same in both, so serving in the first would lose inputs in the second. The model has this for three old disks,
+`a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`, and [six shortcuts](../confirming-a-recovery.md) with survivors.
+
+Left to try: a record outside the hosts, such as the terminal keeping the last hello of each client that has left.
+
+A session with two hosts gone for good now gets advice from `session show`.
+
+## Cost
+The wait.
+
+## Tests
+Expected to fail: `a_new_client_is_served_after_a_restart_although_the_earlier_ones_have_left`, and the first case.
+
+## Attacks
+None yet.
