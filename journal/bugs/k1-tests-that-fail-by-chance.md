@@ -34,7 +34,9 @@ On a core that it shares with a thread that never sleeps, background work now ho
 | `a_draining_host_stops…`, four at once | 8 | most of 44 | 0 of 24 |
 | `a_machine_whose_lab_was_killed…` | 2 | 1 of 6 | 0 of 5 |
 | `a_fault_hits_one_process…` | 2 | 0 of 8 | 0 of 8 |
-| Forwarding, 24 at once on eight cores | 8 | 1 of 1,500 | |
+| Forwarding, 24 at once on eight cores | 8 | 1 of 1,500 | 0 of 600 |
+
+S9's new test of forwarding failed 47 times in about 1,500 such runs, because it allowed a connection one second. It now waits for it, and is among the 600.
 
 ## Attacks
 None yet.
