@@ -1,0 +1,23 @@
+Open. **R22: damage to a log's last frame is taken for a torn write.** If the other disk that held that frame is lost too, and its client is away, the session carries on without acknowledged inputs.
+
+## How it showed
+`audit/disasters.py --still --stories rotten_log rotten_garbage unmounted --seed 326000`, at `938b603`, once in 7 rounds. Two hosts acknowledged inputs and lost power. One disk was emptied, and on the other
+the last input was overwritten. No damage was reported, two other clients confirmed the shorter log, and four turns had two values. The writer came back and was ended as `out_of_step`.
+
+## Cause
+It is what [R2's fix](r2-damage-taken-for-a-torn-tail.md) leaves. For up to 500 ms after a sync, nothing on the disk says that the frame was whole.
+
+## Fix
+None tried yet. Two are left to try.
+
+- A second sync before each acknowledgement, which records how far the log is whole.
+- A recovery in which a disk is empty could refuse to go on by itself while another's log ends in a frame that does not verify. That would miss a frame that has become zeros.
+
+## Cost
+None.
+
+## Tests
+`audit/cases/last_frame_is_damaged.py`.
+
+## Attacks
+None yet.
