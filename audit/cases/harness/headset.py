@@ -8,6 +8,8 @@ import subprocess
 import threading
 import time
 
+import frames
+
 from . import machine
 
 RADIO_PORT = 7250
@@ -42,6 +44,25 @@ class Headset:
 
     def __str__(self):
         return f"{self.acknowledged} of {self.offered} inputs acknowledged, {self.outputs} outputs, ending {self.ending}"
+
+
+class Listener:
+    """A headset that answers pings and sends nothing else."""
+
+    def __init__(self, radio, token):
+        self.is_served, self.outputs = False, 0
+        self.connection = frames.Connection(radio.address)
+        self.connection.send(frames.TEXT, json.dumps({"type": "open", "token": token}).encode())
+        in_background(self.listen)
+
+    def listen(self):
+        with contextlib.suppress(OSError):
+            while True:
+                for opcode, body in self.connection.receive():
+                    self.outputs += opcode == frames.BINARY
+                    self.is_served |= opcode == frames.TEXT and json.loads(body)["type"] == "moved"
+                self.connection.flush()
+                time.sleep(0.005)
 
 
 class Radio:

@@ -28,6 +28,9 @@ const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 // An idle headset is heard only when it answers a ping.
 const _: () = assert!(ALIVE_INTERVAL.as_micros() < SILENCE_LIMIT.as_micros());
+/// A ping waits behind the outputs before it. With one after each this many bytes, a headset on a slow link is heard
+/// while it works through them.
+const PING_AFTER_BYTES: usize = 32 << 10;
 const OPEN_WITHIN: Duration = Duration::from_secs(5);
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 /// A headset with a backlog must not keep the client from its timers.
@@ -74,6 +77,7 @@ struct Bridge<'a> {
     next_input: Seq,
     /// The last output that has been written to the socket. Each ping carries it, so a pong shows that it has arrived.
     last_output: Seq,
+    bytes_since_ping: usize,
     digest: Digest,
     warned: bool,
     heard_at: Instant,
@@ -137,6 +141,7 @@ impl<'a> Bridge<'a> {
             registration,
             next_input,
             last_output,
+            bytes_since_ping: 0,
             digest,
             warned: false,
             heard_at: now,
@@ -243,8 +248,13 @@ impl<'a> Bridge<'a> {
             ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),
             ClientEvent::Reopened => ToHeadset::Reopened.into(),
         };
+        self.bytes_since_ping += message.len();
         blocked(self.socket.write(message))?;
-        if is_last { Err(End::Over) } else { Ok(()) }
+        match () {
+            () if is_last => Err(End::Over),
+            () if self.bytes_since_ping >= PING_AFTER_BYTES => self.ping(),
+            () => Ok(()),
+        }
     }
 
     /// Each side must learn that the other has gone. A browser answers pings, but hides them from the page.
@@ -262,6 +272,7 @@ impl<'a> Bridge<'a> {
     }
 
     fn ping(&mut self) -> Result<(), End> {
+        self.bytes_since_ping = 0;
         let payload = [&self.last_output.0.to_be_bytes()[..], &self.ping_payload()].concat();
         blocked(self.socket.write(Message::Ping(payload.into()))).map(drop)
     }
