@@ -53,8 +53,8 @@ impl Source {
 
     /// Returns whether it is committed. Does nothing while the pipeline is not open, since the operator asks until then.
     pub fn log_saving(&mut self, member: &Member, saving: Saving) -> bool {
-        let is_logged = self.pipeline.as_mut().is_some_and(|pipeline| pipeline.log_saving(saving));
-        is_logged && member.ledger().is_some_and(|ledger| ledger.saving == saving)
+        let open = self.pipeline.as_mut().zip(member.ledger());
+        open.is_some_and(|(pipeline, committed)| pipeline.log_saving(saving, committed))
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {

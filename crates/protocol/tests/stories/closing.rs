@@ -1,7 +1,7 @@
 //! An operator's close, which deletes nothing until all that is owed has been delivered.
 
 use statite_protocol::wire::{Reason, Refusal, Request, Response, Resume, State};
-use statite_protocol::{ClientId, Ending, Event, Saving, Seq, Start};
+use statite_protocol::{ClientId, Ending, Event, Index, Saving, Seq, Start};
 
 use crate::stage::{Pid, Stage};
 
@@ -283,4 +283,39 @@ fn a_close_waits_for_a_save_that_is_announced_but_not_for_one_that_holds_everyth
         stage.run(15_000);
         assert_eq!(stage.is_deleted(), !is_announced);
     }
+}
+
+/// Each command asks again and again until what it asks for is committed.
+#[test]
+fn commands_that_log_their_saves_at_once_do_not_undo_each_other() {
+    let [early, late] = [2, 3].map(|index| Saving::Through(Index(index)));
+    for (stronger, weaker) in [(late, early), (Saving::Awaited, late)] {
+        let mut stage = Stage::without_clients();
+        let (session, mut answers) = (stage.spec.id(), Vec::new());
+        for saving in [weaker, stronger].repeat(3) {
+            answers.push(stage.operate(0, Request::LogSaving { session, saving }));
+            stage.run(50);
+        }
+        assert_eq!(answers[4..], [Response::Done, Response::Done]);
+        log_saving(&mut stage, weaker);
+        assert_eq!(stage.ledger().saving, stronger);
+    }
+}
+
+#[test]
+fn a_close_does_not_take_a_pause_of_its_hosts_for_a_clients_silence() {
+    let mut stage = Stage::without_clients();
+    let [sender, faded] = [1, 2].map(|client| stage.join(client));
+    stage.processes[faded].cut_off = true;
+    stage.send_many(sender, "shout", 3);
+    stage.settle(sender);
+    stage.close(false);
+    stage.run(200);
+    stage.hosts.iter_mut().for_each(|host| host.frozen = true);
+    stage.run(5000);
+    stage.hosts.iter_mut().for_each(|host| host.frozen = false);
+    stage.run(200);
+    stage.processes[faded].cut_off = false;
+    stage.await_state(|state| *state == State::Closed);
+    assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
 }
