@@ -10,11 +10,12 @@ use statite_client::{CellId, Grant};
 use statite_net::Identity;
 use statite_protocol::SessionId;
 
+use super::cluster::by_urgency;
 use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster, signing_key};
 use crate::lifetime::Lifetime;
 
-const HOSTS_ASKED: usize = 8;
-const ANSWER_TIME: Duration = Duration::from_millis(500);
+/// How many hosts are asked, and for how long. The second round is only for when none answers in the first.
+const ROUNDS: [(usize, Duration); 2] = [(8, Duration::from_millis(500)), (128, Duration::from_secs(3))];
 
 /// Print a token that opens one session as one client. Another for the same client renews it
 #[derive(clap::Args)]
@@ -87,8 +88,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// The file's only site or cell may no longer be the cluster's only one. A token can be issued with no host in reach, so
 /// this does not wait for long.
 fn catch_up_briefly(operator: &mut Operator) {
-    let hosts: Vec<_> = operator.cluster().file.book.processes().into_iter().take(HOSTS_ASKED).collect();
-    let usual = std::mem::replace(&mut operator.timeout, ANSWER_TIME);
-    operator.catch_up_with(&hosts);
+    let usual = operator.timeout;
+    for (count, time) in ROUNDS {
+        operator.timeout = time;
+        let hosts: Vec<_> = by_urgency(operator.cluster()).into_iter().take(count).collect();
+        let answers = hosts.iter().zip(operator.info_of(&hosts));
+        let answering: Vec<_> = answers.filter_map(|(&host, info)| info.ok().map(|_| host)).collect();
+        if !answering.is_empty() {
+            operator.timeout = usual;
+            operator.catch_up_with(&answering);
+            break;
+        }
+    }
     operator.timeout = usual;
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use statite_admin::{Call, Operator};
 use statite_client::{CellId, Credential};
 use statite_cluster::{ClusterFile, Signed, read_secret};
@@ -79,11 +80,8 @@ fn commands_with_an_older_cluster_file_cover_a_cell_that_has_been_added() {
     fleet.json(&format!("host drain {source} --cluster installed.toml"));
     assert_ne!(fleet.show("apart")["source"], source);
     assert!(fleet.text("deploy probe --cluster installed.toml").contains("8 of 8 processes"));
-    // The command does not wait for hosts that are slow to answer.
-    eventually("a token names the new cell", || {
-        let token: Credential = fleet.text(&format!("token {id} --cluster installed.toml")).parse().unwrap();
-        token.grant().unwrap().cell == CellId(1)
-    });
+    let token: Credential = fleet.text(&format!("token {id} --cluster installed.toml")).parse().unwrap();
+    assert_eq!(token.grant().unwrap().cell, CellId(1));
 }
 
 #[test]
@@ -126,4 +124,21 @@ fn a_wait_is_not_prolonged_by_a_host_that_does_not_answer() {
     let began = Instant::now();
     assert_eq!(fleet.operator().within(Duration::ZERO, look), None);
     assert!(began.elapsed() < Duration::from_secs(30));
+}
+
+#[test]
+fn a_token_waits_for_hosts_that_are_slow_to_say_that_its_cluster_file_is_old() {
+    let (fleet, service) = (Fleet::with_cells(2), Service::start());
+    let id = fleet.create_probe("job --cell 1", &service);
+    fleet.edit_cluster("old.toml", |file| file.book.hosts.retain(|it| it.cell.is_first()));
+    fleet.json(&format!("cluster revoke credential {:032}", 1));
+    (0..HOSTS).for_each(|host| fleet.signal(host, Signal::SIGSTOP));
+    let token = std::thread::scope(|scope| {
+        let token = scope.spawn(|| fleet.token(&format!("{id} --cluster old.toml")));
+        // The delay is the fault. If the command starts late, it only meets less of it.
+        std::thread::sleep(Duration::from_secs(1));
+        (0..HOSTS).for_each(|host| fleet.signal(host, Signal::SIGCONT));
+        token.join().unwrap()
+    });
+    assert_eq!(token.grant().unwrap().cell, CellId(1));
 }

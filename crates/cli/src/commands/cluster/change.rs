@@ -177,7 +177,7 @@ pub fn catch_up(operator: &mut Operator) -> Result<()> {
 }
 
 /// Every process, beginning with those that are over a site.
-fn by_urgency(cluster: &Cluster) -> Vec<ProcessId> {
+pub fn by_urgency(cluster: &Cluster) -> Vec<ProcessId> {
     let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
     let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect();
     let mut processes = cluster.file.book.processes();

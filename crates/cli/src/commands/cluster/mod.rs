@@ -13,6 +13,7 @@ use std::process::ExitCode;
 use miette::{IntoDiagnostic, Result, ensure, miette};
 use serde_json::json;
 
+pub use self::change::by_urgency;
 use self::versions::Versions;
 use crate::cluster_files::load_cluster;
 use crate::operator_args::OperatorArgs;
