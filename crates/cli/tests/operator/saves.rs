@@ -1,12 +1,13 @@
 //! A save holds all that it claims to, and closing and restoring lose nothing.
 
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
 use statite_client::Seq;
 use statite_host::archive::Archive;
-use statite_protocol::Progress;
+use statite_protocol::{Progress, Saving};
 
 use crate::fleet::{Fleet, HOSTS, eventually, repository};
 use crate::service::Service;
@@ -228,4 +229,85 @@ fn effects_that_may_never_have_been_committed_are_not_restored_unless_that_is_ac
     let refusal = fleet.failure(2, "session restore job --from saved");
     assert!(refusal.contains("2 unanswered effects that may never have been committed"), "{refusal}");
     fleet.json("session restore job --from saved --accept-doubtful-effects");
+}
+
+/// Saves `job` into `saved` while it has no source, and then lets it recover and acknowledge two more inputs.
+fn used_after_a_save_without_a_source() -> (Fleet, Service) {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.ask("...");
+    let [survivor, ..] = fleet.crew("job");
+    (0..HOSTS).for_each(|host| fleet.kill(host));
+    fleet.restart(survivor);
+    fleet.await_state("job", "recovering");
+    assert_eq!(fleet.json("session save job --out saved")["confirmed"], false);
+    (0..HOSTS).filter(|&host| host != survivor).for_each(|host| fleet.restart(host));
+    assert_eq!(client.ask("..").count, 5);
+    (fleet, service)
+}
+
+#[track_caller]
+fn expect_close_to_keep_it(fleet: &Fleet, flags: &str) {
+    let (status, said) = fleet.output(&format!("session close job --wait 60s{flags}"));
+    assert!(status == Some(1) && said.contains("that no save holds"), "inputs were deleted: {said}");
+}
+
+#[test]
+fn a_close_keeps_inputs_that_came_after_a_save_which_no_source_logged() {
+    let (fleet, _service) = used_after_a_save_without_a_source();
+    expect_close_to_keep_it(&fleet, "");
+    fleet.json("session close job --save last --wait 60s");
+    assert_eq!(fleet.inputs_in("last"), 5);
+}
+
+/// Known issue O2: only the machine that made such a save knows of it.
+#[test]
+#[should_panic(expected = "inputs were deleted")]
+fn a_close_from_another_machine_keeps_inputs_that_came_after_a_save_which_no_source_logged() {
+    let (fleet, _service) = used_after_a_save_without_a_source();
+    fs::create_dir(fleet.path("other")).unwrap();
+    for name in ["cluster.toml", "operator.credential"] {
+        fs::copy(fleet.path(name), fleet.path("other").join(name)).unwrap();
+    }
+    expect_close_to_keep_it(&fleet, " --cluster other/cluster.toml");
+}
+
+#[test]
+fn a_repeated_close_does_not_rely_on_its_save_of_a_history_that_was_lost() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    fleet.client(&id, 0).ask(".");
+    fleet.crew("job");
+    let copy_disks = |fleet: &mut Fleet, from: &str, to: &str| {
+        (0..HOSTS).for_each(|host| fleet.kill(host));
+        for host in 0..HOSTS {
+            let [from, to] = [from, to].map(|name| fleet.path(&format!("{name}-{host}")));
+            let _ = fs::remove_dir_all(&to);
+            assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        }
+        fleet.cut_power();
+        eventually("it is resumed", || {
+            fleet.output("session resume job --accept-loss --without-service").0 == Some(0)
+        });
+    };
+    copy_disks(&mut fleet, "data", "old");
+    let client = fleet.client(&id, 1);
+    (0..100).for_each(|_| _ = client.ask("."));
+    drop(client);
+
+    // As a command leaves it that is killed once it has saved.
+    let mut operator = fleet.operator();
+    let mut session = operator.find("job").unwrap();
+    assert!(operator.log_saving(&mut session, Saving::Awaited, Duration::from_secs(60)));
+    fleet.failure(1, "session close job --wait 60s");
+    let archive = Archive::at(&fleet.path("last"));
+    eventually("it is saved", || {
+        operator.find("job").is_ok_and(|it| archive.save_last(&mut operator, &it).is_ok())
+    });
+
+    copy_disks(&mut fleet, "old", "data");
+    assert_eq!(fleet.client(&id, 2).ask("..").count, 3);
+    assert!(fleet.failure(2, "session close job --save last --wait 60s").contains("has been recovered"));
+    fleet.json("session close job --save later --wait 60s");
+    assert_eq!(fleet.inputs_in("later"), 3);
 }

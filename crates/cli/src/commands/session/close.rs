@@ -9,10 +9,11 @@ use serde_json::json;
 use statite_admin::{Call, Discarded, Liveness, Operator, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State};
-use statite_protocol::{Saving, SessionId};
+use statite_protocol::{Index, Saving, SessionId};
 
 use super::condition::{numbers, waits_for};
 use super::find;
+use super::unlogged_save::UnloggedSave;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
@@ -66,15 +67,21 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     let saved =
         archive.map(|archive| stop_and_save(operator, &mut session, &archive, args.wait)).transpose()?;
+    let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
     let saving = match &saved {
         Some(saved) => saved.as_ref().map(|saved| Saving::Through(saved.through.index)),
-        None => args.discard_unsaved.then_some(Saving::Unwanted),
+        None if args.discard_unsaved => Some(Saving::Unwanted),
+        // Nothing is known to be saved by it.
+        None => unlogged.exists().then_some(Saving::Through(Index(0))),
     };
     let may_close = match saving {
         Some(saving) => operator.log_saving(&mut session, saving, args.wait),
         None => saved.is_none(),
     };
     let is_closed = may_close && through_source(operator, &mut session, false, args.wait);
+    if is_closed || (may_close && args.discard_unsaved) {
+        unlogged.forget();
+    }
 
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text =
@@ -103,6 +110,11 @@ fn stop_and_save(
     wait: Duration,
 ) -> Result<Option<Saved>> {
     if let Some(saved) = archive.last_save_of(session.id()) {
+        // Old disks may have taken it back to before the close, and it may have run on from there.
+        ensure!(
+            saved.reformed == session.status().crew.reformed,
+            "the session has been recovered from disks since that save, which may lack what it has now; give a new directory"
+        );
         return Ok(Some(saved));
     }
     archive.check_directory().into_diagnostic()?;
@@ -163,6 +175,9 @@ fn force(
             format!("{name} is closed. {hosts} did not answer, and will delete it on hearing from the others")
         }
     };
+    if !may_serve {
+        UnloggedSave::of(session.id(), out.cluster_path()).forget();
+    }
     let state = if may_serve { "unknown" } else { "closed" };
     out.print(
         json!({ "id": id, "closed": !may_serve, "state": state, "discarded": discarded, "unreached": unreached }),

@@ -7,6 +7,7 @@ pub mod describe;
 mod restore;
 mod resume;
 mod save;
+mod unlogged_save;
 mod upgrade;
 
 use std::process::ExitCode;

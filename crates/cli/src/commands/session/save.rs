@@ -11,12 +11,16 @@ use statite_host::archive::{Archive, Saved};
 use statite_protocol::{Index, Saving};
 
 use super::find;
+use super::unlogged_save::UnloggedSave;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 
 /// How long a session is given to log that it has been saved, if it was just seen to commit and if not.
 const LOGGING_TIME: Duration = Duration::from_secs(10);
 const BRIEFLY: Duration = Duration::from_secs(1);
+
+const UNLOGGED: &str =
+    "The session has not logged this save. If it runs again, use only `session close --save` to close it";
 
 pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hosts that did not answer may hold \
                                later inputs that were acknowledged. Its last entries may never have been committed.";
@@ -54,13 +58,21 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             (Saving::Through(Index(0)), if session.source().is_some() { BRIEFLY } else { Duration::ZERO })
         }
     };
+    // First, since this command may be cut short. Without a confirmation, the log that takes the note may be a stale one.
+    let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
+    let recorded = unlogged.record();
     let is_logged = operator.log_saving(&mut session, saving, time);
-    if !is_logged {
-        text += "\nThe session has not logged this save. If it runs again, close it only with `session close --save`.";
+    match (is_logged, &recorded) {
+        (true, _) if confirmed => unlogged.forget(),
+        (true, _) => {}
+        (false, Ok(())) => text += &format!("\n{UNLOGGED} from any other machine"),
+        (false, Err(error)) => {
+            text += &format!("\n{UNLOGGED}, since no record can be kept here either: {error}")
+        }
     }
     out.print(
         json!({ "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed }),
         &text,
     );
-    Ok(exit::verdict(is_logged || !confirmed))
+    Ok(exit::verdict(is_logged || (!confirmed && recorded.is_ok())))
 }
