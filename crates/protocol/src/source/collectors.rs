@@ -17,7 +17,12 @@ impl Collectors {
         Self(owed.map(|(client, _)| (client, now)).collect())
     }
 
-    pub fn update(&mut self, now: Time, clients: &Clients, local_clients: &LocalClients) {
+    /// For while the source cannot serve clients, so that their silence says nothing of them.
+    pub fn restart_waits(&mut self, now: Time) {
+        self.0.values_mut().for_each(|heard_at| *heard_at = now);
+    }
+
+    pub fn are_done(&mut self, now: Time, clients: &Clients, local_clients: &LocalClients) -> bool {
         for (&client, local_client) in local_clients {
             if local_client.hello.lacks_outputs(clients, client) {
                 self.0.insert(client, now);
@@ -25,11 +30,6 @@ impl Collectors {
                 self.0.remove(&client);
             }
         }
-    }
-
-    /// Silence counts only while the source could have served a client.
-    pub fn are_done(&self, now: Time, serving_since: Option<Time>) -> bool {
-        let since = serving_since.unwrap_or(now);
-        self.0.values().all(|&heard_at| now.since(heard_at.max(since)) > AWAY_AFTER)
+        self.0.values().all(|&heard_at| now.since(heard_at) > AWAY_AFTER)
     }
 }

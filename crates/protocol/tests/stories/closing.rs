@@ -319,3 +319,21 @@ fn a_close_does_not_take_a_pause_of_its_hosts_for_a_clients_silence() {
     stage.await_state(|state| *state == State::Closed);
     assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
 }
+
+#[test]
+fn a_close_does_not_take_a_gap_in_coverage_for_a_clients_silence() {
+    let mut stage = Stage::without_clients();
+    let [sender, faded] = [1, 2].map(|client| stage.join(client));
+    stage.processes[faded].cut_off = true;
+    stage.send_many(sender, "shout", 3);
+    stage.settle(sender);
+    stage.out_of_range = (0..6).collect();
+    stage.await_state(|state| *state == State::OutOfRange);
+    stage.close(false);
+    stage.run(5000);
+    assert!(stage.state().as_ref().is_some_and(is_closing), "{:?}", stage.state());
+    (stage.out_of_range, stage.processes[faded].cut_off) = (Vec::new(), false);
+    stage.await_state(|state| *state == State::Closed);
+    stage.run(500);
+    assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
+}
