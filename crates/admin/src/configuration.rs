@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
 use statite_net::{Certificate, ProcessId};
 
-use super::{Call, HostInfo, Operator, OperatorError, Reply, done};
+use super::{Call, HostInfo, Operator, OperatorError, Reply, Survey, done};
 
 impl Operator {
     /// The answers are in the order of `hosts`.
@@ -37,12 +37,13 @@ impl Operator {
         let signed = newest.configuration.as_signed().filter(|_| newest.configuration.stamp.is_unsigned);
         self.use_cluster(signed.and_then(|signed| Cluster::build(signed).ok()).unwrap_or(newest));
         let own = self.cluster.configuration.stamp;
-        self.is_ahead = stamps.iter().any(Option::is_some) && !stamps.contains(&Some(own));
+        self.is_ahead = stamps.iter().any(Option::is_some).then(|| !stamps.contains(&Some(own)));
         own != before
     }
 
     /// Whether [`catch_up_with`](Self::catch_up_with) found that the operator has a version which hosts lack.
-    pub fn is_ahead(&self) -> bool {
+    /// `None` if no host answered.
+    pub fn is_ahead(&self) -> Option<bool> {
         self.is_ahead
     }
 
@@ -62,6 +63,16 @@ impl Operator {
             }
         };
         theirs.and_then(|it| Cluster::build(it).ok()).ok_or(OperatorError::Garbled(host.host))
+    }
+
+    /// Asks every process in another configuration's address book, which may have some that the operator's lacks.
+    pub fn survey_under(&mut self, other: &Cluster) -> Survey {
+        let (own, book) = (self.cluster.clone(), &other.file.book);
+        self.net.set_cluster(book.clone(), own.file.trust());
+        self.endpoint.flush();
+        let survey = self.survey_of(&book.processes());
+        self.use_cluster(own);
+        survey
     }
 
     /// The signed versions that a host holds, and the text of its file if it is using an unsigned one.

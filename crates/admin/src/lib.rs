@@ -72,8 +72,8 @@ pub struct Operator {
     pub timeout: Duration,
     /// No call lasts beyond this.
     deadline: Option<Instant>,
-    /// When they were last asked, hosts answered and none had this operator's configuration.
-    is_ahead: bool,
+    /// Whether none of the hosts that last answered had this operator's configuration.
+    is_ahead: Option<bool>,
 }
 
 impl Operator {
@@ -95,7 +95,7 @@ impl Operator {
             cell: CellId::FIRST,
             timeout: Duration::from_secs(30),
             deadline: None,
-            is_ahead: false,
+            is_ahead: None,
         })
     }
 

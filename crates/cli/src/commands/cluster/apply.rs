@@ -67,6 +67,8 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
 
     let survey = operator.survey().into_diagnostic()?;
     let in_force = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
+    let is_whole = in_force.file.book == operator.cluster().file.book;
+    let survey = if is_whole { survey } else { operator.survey_under(&in_force) };
     // Before the first signed version, only hosts can say what the file was before it was edited.
     let old = if operator.cluster().configuration.stamp.is_unsigned { &in_force } else { operator.cluster() };
 

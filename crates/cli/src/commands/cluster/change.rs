@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Operator, OperatorError, stranded};
+use statite_admin::{Operator, OperatorError};
 use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
 use statite_net::{ClusterKey, Plane, ProcessId};
 
@@ -25,6 +25,8 @@ pub struct Change<'a> {
     out: &'a OperatorArgs,
     /// False if the cluster file has edits that are no part of this change.
     pub updates_cluster_file: bool,
+    /// False if no host has said what is in force. One that answered a moment later would be given an unchecked file.
+    may_publish: bool,
 }
 
 /// Who has the new version.
@@ -45,23 +47,29 @@ impl<'a> Change<'a> {
         catch_up(&mut operator)?;
         let (own, current) = (local.configuration.stamp, operator.cluster().configuration.stamp);
         let updates_cluster_file = !own.is_unsigned || !own.is_versioned() || own == current;
-        Ok(Self { operator, key, out, updates_cluster_file })
+        Ok(Self { operator, key, out, updates_cluster_file, may_publish: true })
     }
 
     /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
-    /// file, and this change would put it in force unchecked. If that would strand a session, the hosts' sky and addresses
-    /// are signed over it first.
+    /// file, and this change would put it in force unchecked. So the hosts' sky and addresses are signed over it first.
     pub fn begin_with_layout_kept(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
         let mut change = Self::begin(out, key)?;
         let operator = &mut change.operator;
-        if operator.is_ahead() && !operator.cluster().configuration.stamp.is_unsigned {
-            let survey = operator.survey().into_diagnostic()?;
-            let theirs = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
-            if !stranded(&survey, &theirs, operator.cluster(), theirs.sky_time(Instant::now())).is_empty() {
-                out.say("The cluster file has a version that no host has, and that would strand sessions. The hosts' sky and addresses are kept");
-                let (sky, book) = (theirs.file.sky.clone(), theirs.file.book.clone());
-                change.commit(ClusterFile { sky, book, ..change.current() })?;
+        if operator.is_ahead() == Some(false) {
+            return Ok(change);
+        }
+        let survey = match operator.survey() {
+            Ok(survey) => survey,
+            // Hosts that reject this operator will reject the change too, and that says why.
+            Err(error) => {
+                return Ok(Self { may_publish: !matches!(error, OperatorError::NoHostAnswers), ..change });
             }
+        };
+        let theirs = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
+        let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
+        if !own.configuration.stamp.is_unsigned && (sky != own.file.sky || book != own.file.book) {
+            out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
+            change.commit(ClusterFile { sky, book, ..change.current() })?;
         }
         Ok(change)
     }
@@ -119,6 +127,9 @@ impl<'a> Change<'a> {
     }
 
     fn publish(&mut self, configuration: &Configuration, hosts: Vec<ProcessId>) -> Vec<Told> {
+        if !self.may_publish {
+            return hosts.into_iter().map(|host| (host, Err(OperatorError::Unreachable(host)))).collect();
+        }
         let results = self.operator.publish(&hosts, configuration);
         hosts.into_iter().zip(results).collect()
     }
