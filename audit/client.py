@@ -16,7 +16,7 @@ class Client:
         self.latest = self.confirmed = (0, "0" * 16)
         self.connection = self.source = self.last_output = self.ending = None
         self.connect_at = self.confirm_at = self.heard_at = self.output_at = 0
-        self.window = self.carried = self.cost = 0
+        self.window = self.carried = self.cost = self.last_confirm = 0
         self.congested, self.abandoned, self.failed, self.refusal = False, [], set(), None
 
     def offer(self, payload, due):
@@ -80,7 +80,8 @@ class Client:
             self.connection.send(frames.BINARY, self.carried.to_bytes(8, "big") + payload)
         if now >= self.confirm_at and self.latest != self.confirmed:
             self.confirmed, self.confirm_at = self.latest, now + CONFIRM_EVERY_S
-            self.say(type="confirm", through=self.confirmed[0])
+            self.last_confirm = self.confirmed[0]
+            self.say(type="confirm", through=self.last_confirm)
         self.connection.flush()
 
     def on_output(self, frame):
@@ -92,8 +93,9 @@ class Client:
         kind = message["type"]
         if kind == "opened":
             self.window = message["window"]
-            if self.confirmed[0]:
-                self.say(type="confirm", through=self.confirmed[0])
+            # A story may have moved `confirmed`, and only what was really confirmed is repeated.
+            if through := min(self.last_confirm, self.confirmed[0]):
+                self.say(type="confirm", through=through)
         elif kind == "moved":
             self.served, self.source = True, message["host"]
             self.record.add("moved", self.number, message["term"], message["host"])

@@ -8,11 +8,6 @@ import time
 from harness import Cluster, apps, case, demand, wait_for
 
 
-def confirm_no_further(client):
-    say, last = client.say, client.confirmed[0]
-    client.say = lambda **message: say(**message) if message.get("through", 0) <= last else None
-
-
 def check(reconnects):
     cluster = Cluster()
     _, client = cluster.serve("turbine", apps.probe())
@@ -20,7 +15,6 @@ def check(reconnects):
     wait_for(lambda: client.confirmed[0] == 10, "ten outputs to be confirmed")
     with client.lock:
         saved, client.confirm_at = client.confirmed, float("inf")
-        confirm_no_further(client)
     client.must_be_answered(*[b"note"] * 10)
 
     # The audit's client opens with what it calls `confirmed`.
