@@ -19,4 +19,4 @@ A service that moves to another address is found there up to 10 s later.
 - The first case, `slow_resolver_wedges_effects`, run again: 5 of 5 effects.
 
 ## Attacks
-None yet.
+The first case was run again, and the bug did not show. A slow connection or handshake, which is the same mistake, was already kept for the next attempt. Nothing else was tried.

@@ -39,4 +39,5 @@ founding. That is a race, so it decides nothing.
 No test shows the last, which has not been reproduced.
 
 ## Attacks
-None yet.
+The overrun of `--wait` was left. The first survey has to wait for silent hosts, or a name could mean a session that it has not seen, and counting it would leave a short wait no time to act.
+The fix of the drain was only read.

@@ -39,4 +39,4 @@ On a core that it shares with a thread that never sleeps, background work now ho
 S9's new test of forwarding failed 47 times in about 1,500 such runs, because it allowed a connection one second. It now waits for it, and is among the 600.
 
 ## Attacks
-None yet.
+The changed tests were read against the old ones, and none demands less.

@@ -26,4 +26,4 @@ The start of an id no longer works for those commands. The error gives the whole
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. Each command that takes a session was read for another way to a partial id, and none was found.

@@ -26,4 +26,10 @@ One field in a hello. A close takes up to 600 ms longer if a headset does not co
 
 ## Attacks
 
-None yet.
+Three attacks made a close delete outputs that a connected client was waiting for. Their fixes have not been attacked in turn.
+
+- A headset that confirms nothing during a long download was dropped by its terminal after 10 s, because every ping waited behind the outputs. It had 150 of 300. The terminal now also pings after each 32 KiB
+  (`audit/cases/run close_loses_outputs`).
+- A pause of the whole crew counted as the client's silence (`a_close_does_not_take_a_pause_of_its_hosts_for_a_clients_silence`, with 0 of 48 outputs).
+- So did a gap in coverage (`a_close_does_not_take_a_gap_in_coverage_for_a_clients_silence`, which found it closed). Silence now counts only while the source can serve.
+  So a session that is out of range and owes outputs closes only once it is in range again, or by force.

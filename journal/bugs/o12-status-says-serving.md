@@ -1,4 +1,4 @@
-Fixed. **O12: `status` said "serving" while nothing could commit,** and `close --force` succeeded while a majority out of reach could be serving.
+Open. **O12: `status` said "serving" while nothing could commit,** and `close --force` succeeded while a majority out of reach could be serving. An idle session still says so until it has something to commit.
 
 ## How it showed
 
@@ -26,4 +26,5 @@ in `crates/cli/tests/operator/recovery.rs`, found `"closed": true`. In the first
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. An idle session whose followers' disks have failed still says `serving`, until its next input. `an_idle_source_that_could_not_commit_does_not_say_that_it_serves` is expected to fail.
+No fix has been tried. Left to try: have each host write to an idle disk every second or so, and report a failure to its sources.

@@ -23,4 +23,4 @@ Hashes live until the second confirmation after a reconnection, within their old
 - The first case, `honest_client_out_of_step`, run again: refused after 0 of 6 fades.
 
 ## Attacks
-None yet.
+The first case was run again, and the bug did not show. A claim, a handover and a confirmation in each order were only followed through the code. A headset that breaks the new limit of 65,536 inputs can still be refused.

@@ -28,4 +28,4 @@ Taking over a token costs one more round trip to the headset, and the answer que
 - The first cases, run again: `stale_connection_displaces`, 0 of 8; `misfit_open_displaces`, 0 of 2.
 
 ## Attacks
-None yet.
+Both first cases were run again, and the bug did not show. The pongs that O11 uses were read together with these: a pong from before a rival was known does not name it, and one that names an older generation displaces nobody.

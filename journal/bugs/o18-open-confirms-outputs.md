@@ -20,4 +20,4 @@ is told `congested` until it next confirms. The JavaScript client repeats it.
 - The first case, `open_confirms_outputs`, run again: served.
 
 ## Attacks
-None yet.
+The first case failed again, through the audit's client. On `opened` it confirmed whatever it had opened with, and the kept case hid that. The client now repeats only a confirmation that it has sent, and both pass.

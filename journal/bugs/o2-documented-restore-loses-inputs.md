@@ -1,4 +1,4 @@
-Fixed. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two.
+Open. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two. What is left needs a save with no source, and then a plain close from another machine.
 
 ## How it showed
 
@@ -38,4 +38,16 @@ the session deleted. The first case now has 2,134 of 2,134 inputs.
 
 ## Attacks
 
-None yet.
+`close --save` was killed at a random moment, had its source restarted, and was raced with a plain `save` and a plain `close`, 12 times each under load. Every restore had all that was acknowledged.
+Three other attacks succeeded. Their fixes have not been attacked in turn.
+
+- **A save without a source, a recovery, more inputs, and a plain close** deleted those inputs. Such a save now leaves an empty file on the operator's machine, and a close that finds it keeps the session
+  (`a_close_keeps_inputs_that_came_after_a_save_which_no_source_logged`, which printed `job is closed`).
+- **A repeated `close --save` trusted the save in its directory** after old disks had taken the session back and it had run on. It deleted two inputs and said that all was saved. It now asks for a new directory after any
+  recovery (`a_repeated_close_does_not_rely_on_its_save_of_a_history_that_was_lost`).
+- **Two saves at once each replaced the other's note** for as long as they asked, and a plain save could cancel an awaited one. A note that asks for as much now satisfies a request
+  (`commands_that_log_their_saves_at_once_do_not_undo_each_other`, in which both stayed `Pending`).
+
+**Still open:** in the first of these, a plain close *from another machine* deletes the inputs, as it would those of a session that was never saved.
+`a_close_from_another_machine_keeps_inputs_that_came_after_a_save_which_no_source_logged` is expected to fail. Left to try: the hosts that gave the save store a mark, and pass it to the next source before they are released.
+That cannot cover hosts that never reach a source again. Only a flag on every close could.

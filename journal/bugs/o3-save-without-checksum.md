@@ -23,4 +23,4 @@ The first case now ends with `turns.log is damaged (it does not match its hash)`
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. The test that tampers with a log now checks both that the hash refuses it and, once resealed, that the replay names the turn. Nothing else was tried.

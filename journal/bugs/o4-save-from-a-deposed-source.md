@@ -25,4 +25,4 @@ The story `a_source_that_was_deposed_while_it_was_frozen_claims_no_lease` covers
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. Saves were also made while their source was restarted, as described under O2, and none lacked an input.

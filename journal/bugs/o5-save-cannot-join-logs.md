@@ -24,4 +24,4 @@ One field in a host's status.
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. Joining a damaged log, or one of a stale crew, was only read: each stretch must end at the position that was planned, or the next plan is tried.

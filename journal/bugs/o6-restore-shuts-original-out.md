@@ -26,4 +26,4 @@ in `host/src/service/http/tests.rs`. Both failed with the old term, the first be
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. With a service that neither states its term nor keeps a position, the fix causes a hang, which is [O21](o21-inherited-effect-cannot-find-the-term.md).

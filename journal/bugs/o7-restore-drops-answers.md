@@ -28,4 +28,4 @@ In `crates/cli/tests/operator/saves.rs`, `a_restored_app_is_given_the_answers_th
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. Answers that arrive after the last save of a close were followed through the code: the save has those effects as unanswered, so they are sent again.

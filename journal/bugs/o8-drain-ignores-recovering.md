@@ -24,4 +24,4 @@ With the old filter, the drain exited with 0, and the host left with `Some(0)` s
 
 ## Attacks
 
-None yet.
+The first case was run again, and the bug did not show. Nothing else was tried.

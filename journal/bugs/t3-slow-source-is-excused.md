@@ -23,4 +23,4 @@ A field in `Hello`.
 - `slow-sky.toml` has not been run again.
 
 ## Attacks
-None yet.
+The load was also raised at the move, and 2.7 s after it. Both passed. By reading, a client whose buffer fills within 2.3 s of the move hides the growth in the same way as an inherited backlog does. Behind a terminal that takes over 3 MB a second more than the source runs.

@@ -44,3 +44,15 @@ fn a_host_that_is_told_to_stop_stays_while_a_recovery_needs_its_log() {
     assert_eq!(host.has_left(now), None);
     assert_eq!(host.has_left(now + limit), Some(1));
 }
+
+/// Known issue O12: nothing is written for an idle session, so nobody finds out that its followers cannot write.
+#[test]
+#[should_panic(expected = "it says that it serves")]
+fn an_idle_source_that_could_not_commit_does_not_say_that_it_serves() {
+    let mut stage = Stage::without_clients();
+    stage.join(1);
+    stage.run(3000);
+    stage.stall_followers(true);
+    stage.run(10_000);
+    assert_ne!(stage.state(), Some(State::Serving), "it says that it serves");
+}
