@@ -26,7 +26,7 @@ and without the last part a revocation left the site `annex` in force. Both firs
 
 ## Attacks
 
-An operator whose file lacked a cell revoked something while no host answered, and later ran `revoke` or `apply`. That removed the cell under a running session and exited with 0: always if the file was ahead,
+An operator whose file lacked a cell revoked something while no host answered, and later ran `revoke` or `apply`. That removed the cell under a running session and exited with 0: in both runs in which the file was ahead,
 and with `revoke` in two runs of five if it was a rival of the same version. The check had asked only the processes in the operator's own address book.
 
 `apply` and `diff` now ask those in the hosts' book. `revoke` and `authority` keep the hosts' sky and addresses whenever they differ, stranded or not, and send nothing if no host has said what is in force.

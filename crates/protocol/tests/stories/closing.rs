@@ -222,13 +222,18 @@ fn a_close_does_not_wait_to_tell_one_process_of_anothers_failed_input() {
     }
 }
 
-#[test]
-fn a_close_waits_for_a_client_that_is_silent_for_a_moment() {
+fn with_outputs_for_a_faded_client() -> (Stage, Pid) {
     let mut stage = Stage::without_clients();
     let [sender, faded] = [1, 2].map(|client| stage.join(client));
     stage.processes[faded].cut_off = true;
     stage.send_many(sender, "shout", 3);
     stage.settle(sender);
+    (stage, faded)
+}
+
+#[test]
+fn a_close_waits_for_a_client_that_is_silent_for_a_moment() {
+    let (mut stage, faded) = with_outputs_for_a_faded_client();
     stage.run(700);
     stage.close(false);
     stage.run(500);
@@ -304,11 +309,7 @@ fn commands_that_log_their_saves_at_once_do_not_undo_each_other() {
 
 #[test]
 fn a_close_does_not_take_a_pause_of_its_hosts_for_a_clients_silence() {
-    let mut stage = Stage::without_clients();
-    let [sender, faded] = [1, 2].map(|client| stage.join(client));
-    stage.processes[faded].cut_off = true;
-    stage.send_many(sender, "shout", 3);
-    stage.settle(sender);
+    let (mut stage, faded) = with_outputs_for_a_faded_client();
     stage.close(false);
     stage.run(200);
     stage.hosts.iter_mut().for_each(|host| host.frozen = true);
@@ -322,11 +323,7 @@ fn a_close_does_not_take_a_pause_of_its_hosts_for_a_clients_silence() {
 
 #[test]
 fn a_close_does_not_take_a_gap_in_coverage_for_a_clients_silence() {
-    let mut stage = Stage::without_clients();
-    let [sender, faded] = [1, 2].map(|client| stage.join(client));
-    stage.processes[faded].cut_off = true;
-    stage.send_many(sender, "shout", 3);
-    stage.settle(sender);
+    let (mut stage, faded) = with_outputs_for_a_faded_client();
     stage.out_of_range = (0..6).collect();
     stage.await_state(|state| *state == State::OutOfRange);
     stage.close(false);
