@@ -118,3 +118,14 @@ fn a_two_line_set_puts_the_space_station_where_it_was() {
     assert!((1.1..1.25).contains(&ms(overhead)), "{overhead:?}");
     assert_eq!(sky.ground_delay(HostId(0), SiteId(1), Duration::ZERO), None);
 }
+
+#[test]
+fn a_recovery_asks_the_hosts_that_took_over_from_its_crew_and_those_over_the_site_now() {
+    let (sky, then, now) = (reference(), secs(600.0), secs(2400.0));
+    let over = |time| sky.in_range(SiteId(0), time).iter().map(|window| window.host).collect::<Vec<_>>();
+    let crew = &over(then)[..3];
+    let left_at = sky.in_range(SiteId(0), then)[2].set;
+    let asked = sky.possible_holders("hornsea", crew, now);
+    assert!([left_at, now].into_iter().flat_map(over).all(|host| asked.contains(&host)));
+    assert!(asked.len() < 100, "{} of 1,600 hosts are asked", asked.len());
+}
