@@ -14,7 +14,7 @@ show which crews have served, and a stale one cannot block the real one's recove
 The first fix did without one silent host. That was [R20](r20-one-silent-host.md).
 
 In a sky of more than 64 hosts, only those near the site now, and when the crew last was, are asked. Hosts that are revoked, or that the sky puts out of reach, are never asked. A later crew on those alone is not seen,
-if every host in between has lost its tombstone. No test has a sky that large.
+if every host in between has lost its tombstone. Only the choice of hosts is tested in a sky that large.
 
 ## Cost
 **Availability.** After a lost majority, a session waits while any host that could hold it is silent, until that answers, is revoked, or an operator resumes with `--accept-loss`. The model shows that there is no
@@ -22,7 +22,7 @@ other safe choice: `a_later_crew_that_is_silent_cannot_be_told_from_hosts_that_a
 The crew gains two fields, on the wire and on disk, and there are two new messages.
 
 ## Tests
-`stories/former_crews.rs`. In the model, `a_recovery_must_hear_from_the_hosts_outside_its_crew` finds two serving crews in seven steps under the old rule, and under one that takes silence for consent.
+`stories/former_crews.rs`, whose ten stories all failed with the fixes of R1, R7, R11 and R21 switched off together. In the model, `a_recovery_must_hear_from_the_hosts_outside_its_crew` finds two serving crews in seven steps under the old rule, and under one that takes silence for consent.
 `audit/cases/former_crew_forks_a_session.py` failed with "both serve the session" and "no effect was applied", and both cases now pass.
 
 ## Attacks

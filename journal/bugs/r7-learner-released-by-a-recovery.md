@@ -10,8 +10,8 @@ A host was judged by the last change of crew that it knew to be committed, and n
 The host itself judges a release, an invitation or a welcome, at the moment when it would delete, by the end of its log and by its bases (`node/holdings.rs`). A base from beyond a recovered log is kept.
 Both last until an operator accepts the loss, which `session resume --accept-loss` now does for a serving session too.
 
-The simulator's new check then found two more ways. A host discarded a log that it could not continue, to join a crew in which no voter had a base; it now stays out. A source that jumped past the term of a lost
-history took that history's base for its own.
+The simulator's new check then found three more ways. A host discarded a log that it could not continue, to join a crew in which no voter had a base; it now stays out. A source that jumped past the term of a lost
+history took that history's base for its own. A member whose log was restarted deleted its old base when no newer one could be had (`an_old_base_is_kept_while_no_newer_one_can_be_had`).
 
 A host cannot know whether such an entry was committed, so it does not stop the confirmation. That is left to [R19](r19-unseen-rollback.md).
 

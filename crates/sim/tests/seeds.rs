@@ -94,6 +94,13 @@ fn nothing_is_emitted_as_a_closed_session_is_deleted() {
     assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
 }
 
+/// A member whose log was restarted by a recovery once deleted its old base, just after the crew had lost its only other.
+#[test]
+fn an_old_base_is_kept_while_no_newer_one_can_be_had() {
+    let sweep = sweep_plans(Plan::harsh, 6295..6296, 1, |_| {});
+    assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
+}
+
 #[test]
 fn one_seed_gives_one_trace_whether_or_not_it_is_printed() {
     let traced = |seed| {

@@ -137,11 +137,16 @@ impl Bases {
     }
 
     /// Deletes bases of a history that was overwritten, and those that a held one has replaced.
-    pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus) {
+    ///
+    /// One from before the log's start is kept while no newer state is in sight. It may be the last, and another host
+    /// may have the log that follows it.
+    pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus, has_donor: bool) {
         let held = self.held(consensus);
+        let may_be_last =
+            |base: Position| held.is_none() && !has_donor && base.index < consensus.log().outline.start.index;
         let useless = |base: &mut Position| {
             let is_replaced = Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never;
-            is_replaced && !is_beyond_recovery(consensus, *base)
+            is_replaced && !may_be_last(*base) && !is_beyond_recovery(consensus, *base)
         };
         for base in self.stored.extract_if(.., useless) {
             ctx.need(Need::DropBase(ctx.session, base));
