@@ -8,7 +8,7 @@ Only the host with the most advanced log looked for a base. Any mismatch after a
 
 ## Fix
 - Every host of the crew now finds out whether a base is left.
-- A client is told `lost` only if it has a seal, or has been away since a recovery. Otherwise it is out of step. A restarted headset whose very joining was lost is told that too.
+- A client is told `lost` only if it has a seal, has been away since a recovery, or is unknown to the log. Otherwise it is out of step. A mistaken client that never joined is still told `lost`: it cannot be told from a restarted headset whose joining was lost, and calling both out of step hid a real loss in the audit.
 - A host says `recovering` only once no majority can be holding an election.
 
 With every disk empty, no host can tell the session from one that it never held, and `unreachable` is all that is known. Left to try: a source whose crew has no base that loads could give up its identity, and let a recovery
