@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::segment::SegmentNumber;
+use super::segment::{Header, SegmentNumber};
 use super::{Shared, spares};
 use crate::disk::{Aligned, Disk};
 
@@ -26,6 +26,8 @@ pub(super) struct Bounds {
     pub oldest: SegmentNumber,
     /// A segment, and an offset up to which it has been synced.
     pub end: (SegmentNumber, u64),
+    /// A backup of the newest segment's header.
+    pub newest: Option<Header>,
 }
 
 impl Bounds {
@@ -38,7 +40,8 @@ impl Bounds {
         };
         let decode = |at: usize| {
             let word = |n: usize| u64::from_le_bytes(sector[at..].as_chunks().0[n]);
-            let bounds = Self { oldest: word(0), end: (word(1), word(2)) };
+            let bounds =
+                Self { oldest: word(0), end: (word(1), word(2)), newest: Header::backed_up_in(&sector) };
             (bounds.encode() == sector[at..at + BYTES]).then_some(bounds)
         };
         Ok(COPIES.into_iter().find_map(decode))
@@ -61,6 +64,7 @@ impl Bounds {
         };
         let mut sector = Aligned::zeroed(file.sector());
         COPIES.into_iter().for_each(|at| sector[at..at + BYTES].copy_from_slice(&self.encode()));
+        self.newest.inspect(|newest| newest.back_up_in(&mut sector));
         file.write_at(0, &sector)?;
         file.sync()
     }
@@ -90,12 +94,12 @@ impl BoundsFile {
     pub fn follow(&mut self, shared: &Shared) {
         let catalog = shared.catalog.lock();
         let (Some(first), Some(last)) = (catalog.segments.front(), catalog.segments.back()) else { return };
-        let (first, now) = (first.header.number, (last.header.number, last.end));
+        let (first, now, newest) = (first.header.number, (last.header.number, last.end), Some(last.header));
         drop(catalog);
         // The trace of a lost oldest segment stays until its consequences have been written down.
         let oldest = if shared.damage.reaches(first) { 0 } else { first };
         let end = std::mem::replace(&mut self.earlier_end, now);
-        self.raise(shared, Bounds { oldest, end }).ok();
+        self.raise(shared, Bounds { oldest, end, newest }).ok();
     }
 
     /// Must succeed before any segment below `oldest` is reclaimed.
@@ -106,7 +110,8 @@ impl BoundsFile {
     }
 
     fn raise(&mut self, shared: &Shared, to: Bounds) -> io::Result<()> {
-        let raised = Bounds { oldest: to.oldest.max(self.written.oldest), end: to.end.max(self.written.end) };
+        let raised =
+            Bounds { oldest: to.oldest.max(self.written.oldest), end: to.end.max(self.written.end), ..to };
         if raised != self.written {
             raised.write(&*shared.disk, &shared.directory)?;
             self.written = raised;

@@ -2,9 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
+use super::bounds::Bounds;
+use super::damage;
 use super::segment::{self, HEADER_BYTES, Header, NoHeader, Segment};
 use crate::StoreError;
-use crate::disk::{Disk, has_random_name};
+use crate::disk::{Aligned, Disk, has_random_name};
 use crate::error::At;
 
 #[derive(Default)]
@@ -19,13 +21,15 @@ pub(super) struct Files {
 }
 
 impl Files {
-    pub fn list(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
+    pub fn list(disk: &dyn Disk, directory: &Path, bounds: Bounds) -> Result<Self, StoreError> {
         let (mut files, mut paths) = (Self::default(), disk.list(directory).at(directory)?);
         paths.retain(|path| has_random_name(path, segment::EXTENSION));
+        let mut backups = Vec::from_iter(bounds.newest);
         for path in paths {
             let mut bytes = [0; HEADER_BYTES];
             let file = disk.open(&path).at(&path)?;
             file.wait_for_writes().and_then(|()| file.read_at(0, &mut bytes)).at(&path)?;
+            backups.extend(Header::backed_up_in(&bytes));
             match Header::decode(&bytes) {
                 Ok(header) => files.segments.push(Segment { path, header, end: header.sector }),
                 Err(NoHeader::Version(version)) => return Err(StoreError::Version { path, version }),
@@ -33,8 +37,33 @@ impl Files {
                 Err(NoHeader::Damaged) => files.unknown.push(path),
             }
         }
+        // A reclaimed segment keeps its frames too, and must stay a spare.
+        let first = files.segments.iter().map(|it| it.header.number).min().unwrap_or(0);
+        let oldest = if bounds.oldest > 0 { bounds.oldest } else { first };
+        for header in backups.into_iter().filter(|header| header.number >= oldest) {
+            if files.segments.iter().all(|it| it.header.number != header.number) {
+                files.find_frames_of(disk, header)?;
+            }
+        }
         files.order_segments();
         Ok(files)
+    }
+
+    /// Looks for a missing segment among the files that have no header.
+    fn find_frames_of(&mut self, disk: &dyn Disk, header: Header) -> Result<(), StoreError> {
+        let mut bytes = Aligned::default();
+        for paths in [&mut self.unknown, &mut self.blank] {
+            for (n, path) in paths.iter().enumerate() {
+                let file = disk.open(path).at(path)?;
+                let size = file.size().at(path)?.min(segment::MAX_BYTES);
+                damage::read_what_is_readable(&*file, size, &mut bytes).at(path)?;
+                if !header.surviving_frames(0, &bytes).is_empty() {
+                    self.segments.push(Segment { path: paths.remove(n), header, end: header.sector });
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
     }
 
     fn order_segments(&mut self) {

@@ -52,9 +52,9 @@ struct Contents {
 
 impl Recovered {
     pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
-        let mut files = Files::list(disk, directory)?;
-        let (segments, bounds) =
-            (std::mem::take(&mut files.segments), Bounds::read(disk, directory).at(directory)?);
+        let bounds = Bounds::read(disk, directory).at(directory)?;
+        let mut files = Files::list(disk, directory, bounds.unwrap_or_default())?;
+        let segments = std::mem::take(&mut files.segments);
         let mut log = Self { bounds: bounds.unwrap_or_default(), files, ..Self::default() };
 
         if segments.first().is_some_and(|first| (1..first.header.number).contains(&log.bounds.oldest)) {
@@ -65,7 +65,9 @@ impl Recovered {
             let next = later.next().map(|next| next.header);
             let stated_end = next.and_then(|next| next.end_of(&segment.header));
             let end = log.replay(segment, &mut contents.bytes, stated_end)?;
-            is_cut = (contents.bytes.len() as u64) < segment.header.allocated || contents.refused_until > end;
+            is_cut = (contents.bytes.len() as u64) < segment.header.allocated
+                || contents.refused_until > end
+                || segment.header.is_spoilt(end, contents.bytes.get(end as usize..).unwrap_or_default());
             if next.is_some() && stated_end != Some(end) {
                 log.lose(&segment.path, "its end or the next segment is missing");
             }

@@ -21,9 +21,14 @@ pub const VERSION: u64 = 2;
 /// The header is there twice, so that damage to one copy costs nothing.
 const HEADER_COPY: usize = 256;
 pub(super) const HEADER_BYTES: usize = 2 * HEADER_COPY;
+/// Where a third copy is, in the next segment's first sector or in the bounds. Without its header's salt, no frame of
+/// a segment can be verified.
+const BACKUP: usize = 128;
+/// No write of this many aligned bytes can be torn.
+const LEAST_SECTOR: usize = 512;
 /// A frame's checksum, and the length of what follows that.
 const LABEL: usize = 12;
-/// The label, the records' parity, and the label again.
+/// The label, the records' parity, and the label again, [masked](Header::mask).
 const FRAME_PREFIX: usize = LABEL + parity::BYTES + LABEL;
 /// No segment is longer: the largest allowed size, overrun by the largest batch.
 pub(super) const MAX_BYTES: u64 = 256 << 20;
@@ -86,6 +91,21 @@ impl Header {
     }
 
     pub fn encode(&self) -> Aligned {
+        let (copy, mut sector) = (self.encode_copy(), Aligned::zeroed(self.sector as usize));
+        [0, HEADER_COPY].into_iter().for_each(|at| sector[at..][..copy.len()].copy_from_slice(&copy));
+        sector
+    }
+
+    pub fn back_up_in(&self, sector: &mut [u8]) {
+        let copy = self.encode_copy();
+        sector[BACKUP..][..copy.len()].copy_from_slice(&copy);
+    }
+
+    pub fn backed_up_in(sector: &[u8; HEADER_BYTES]) -> Option<Self> {
+        Self::decode_copy(&sector[BACKUP..]).ok()
+    }
+
+    fn encode_copy(&self) -> Vec<u8> {
         let (salt, end) = self.previous;
         let mut copy = Vec::new();
         // The first eight words are laid out alike in every version, so that any build can tell which it has met.
@@ -95,13 +115,12 @@ impl Header {
             copy.extend(words.iter().flat_map(|word| word.to_le_bytes()));
             copy.extend(xxh3_64(&copy).to_le_bytes());
         }
-        let mut sector = Aligned::zeroed(self.sector as usize);
-        [0, HEADER_COPY].into_iter().for_each(|at| sector[at..][..copy.len()].copy_from_slice(&copy));
-        sector
+        copy
     }
 
     pub fn is_whole_in(&self, file: &[u8]) -> bool {
-        file.starts_with(&self.encode()[..HEADER_BYTES])
+        let copy = self.encode_copy();
+        [0, HEADER_COPY].into_iter().all(|at| file.get(at..).is_some_and(|rest| rest.starts_with(&copy)))
     }
 
     pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Self, NoHeader> {
@@ -138,7 +157,22 @@ impl Header {
 
     fn prefix(&self, offset: u64, body: &[u8]) -> Vec<u8> {
         let label = self.label(offset, body);
-        [&label[..], &parity::of(body), &label].concat()
+        [&label[..], &parity::of(body), &self.mask(offset, label)].concat()
+    }
+
+    /// Turns either of a frame's labels into the other. Two that fit show that the frame was written here, and is not
+    /// left over from an earlier use of the file.
+    fn mask(&self, offset: u64, mut label: [u8; LABEL]) -> [u8; LABEL] {
+        let mask = xxh3_64_with_seed(&[], self.salt ^ offset).to_le_bytes();
+        label.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        label
+    }
+
+    /// Whether `bytes` begin with a frame that is too small to have been torn, and has gone wrong.
+    pub fn is_spoilt(&self, offset: u64, bytes: &[u8]) -> bool {
+        let Some(sector) = bytes.get(..LEAST_SECTOR) else { return false };
+        let (Some(&label), Some(body)) = (sector.first_chunk(), body(sector)) else { return false };
+        sector[..FRAME_PREFIX].ends_with(&self.mask(offset, label)) && self.label(offset, body) != label
     }
 
     fn label(&self, offset: u64, body: &[u8]) -> [u8; LABEL] {
@@ -159,7 +193,7 @@ impl Header {
     pub fn correct(&self, offset: u64, bytes: &[u8]) -> Option<Vec<u8>> {
         let (first, rest) = bytes.split_first_chunk()?;
         let (sums, rest) = rest.split_first_chunk()?;
-        [first, rest.first_chunk()?].into_iter().find_map(|label: &[u8; LABEL]| {
+        [first, &self.mask(offset, *rest.first_chunk()?)].into_iter().find_map(|label: &[u8; LABEL]| {
             let found = labelled(label, bytes)?;
             let is_right = |body: &Vec<u8>| self.label(offset, body) == *label;
             let body = Some(found.to_vec())

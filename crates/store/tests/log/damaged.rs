@@ -236,6 +236,31 @@ fn a_lost_last_frame_is_noticed_once_the_log_has_been_quiet() {
     expect_for_good(disk, |host| assert_eq!(state(host, 0), (4, true)));
 }
 
+/// A sector is written whole or not at all, so this is no torn write, however new it is.
+#[test]
+fn a_small_last_frame_that_is_beyond_correction_is_noticed_at_once() {
+    let disk = host_with(5).disk.after_power_loss(0);
+    disk.remove(Path::new("log/statite.bounds")).ok();
+    let (path, at) = find(&disk, &marker(1, 5));
+    change(&disk, &path, |bytes| bytes[at..][..64].fill(0xff));
+    expect_for_good(disk, |host| assert_eq!(state(host, 0), (4, true)));
+}
+
+#[test]
+fn a_segment_that_has_lost_its_first_sector_loses_no_frame() {
+    for count in [0, 40] {
+        let disk = after_a_quiet_moment(host_with(count));
+        for (path, byte) in segments(&disk).iter().flat_map(|path| [(path, 0), (path, 0xff)]) {
+            let disk = disk.after_power_loss(0);
+            change(&disk, path, |bytes| bytes[..SECTOR].fill(byte));
+            expect_for_good(disk, |host| {
+                assert_eq!(state(host, 0), (count, false));
+                assert_eq!(host.entries(session(0), 1), notes(1, 1..=count));
+            });
+        }
+    }
+}
+
 #[test]
 fn a_last_segment_that_was_cut_short_is_noticed_at_once() {
     let mut host = host_with(1);
