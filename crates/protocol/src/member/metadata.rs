@@ -17,6 +17,9 @@ pub(crate) struct ReplicaMetadata {
     /// The session is closed, so nothing is left to recover.
     pub tombstone: Option<Tombstone>,
     pub versions: Versions,
+    /// The host joined without all that it may have acknowledged under an earlier identity. A log that ends before
+    /// this position is still incomplete.
+    pub whole_from: Position,
 }
 
 impl ReplicaMetadata {
