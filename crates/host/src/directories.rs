@@ -5,8 +5,9 @@ use std::{fmt, fs, io};
 
 use statite_cluster::ClusterFile;
 use statite_net::Fingerprint;
+use statite_protocol::{Position, Stored};
 use statite_sky::{CellId, HostId, ProcessId};
-use statite_store::{Disk, RealDisk, StoreError, with_retries};
+use statite_store::{Disk, RealDisk, Store, StoreError, with_retries};
 
 use crate::{HostConfig, HostError};
 
@@ -37,18 +38,6 @@ impl Directories {
     /// Puts nothing in them.
     pub fn claim(config: &HostConfig) -> Result<Self, HostError> {
         let (given, process) = ([&config.log_directory, &config.base_directory], config.process());
-        for (path, other) in [(given[0], given[1]), (given[1], given[0])] {
-            // An empty directory may be a mount point. Starting on it would tell others that this host's data is gone.
-            if marks_in(path)?.is_empty()
-                && let Some(mark) = marks_in(other)?.first()
-                && holds_more_than_marks(other)?
-            {
-                return Err(HostError::MissingDirectory {
-                    path: path.clone(),
-                    mark: other.join(mark.to_string()),
-                });
-            }
-        }
         let make = |path: &Path| {
             on_disk(path, || RealDisk.create_directory(path).and_then(|()| path.canonicalize()))
         };
@@ -79,7 +68,39 @@ impl Directories {
         }
     }
 
-    /// Marks those that are new, before the store makes its first file. The host may have stopped between the two.
+    /// The directory that has no mark although the other has, and the file of that other mark.
+    pub fn unmarked_half(&self) -> Option<(&Path, PathBuf)> {
+        let (new, used, mark) = match self.marks {
+            [None, Some(mark)] => (0, 1, mark),
+            [Some(mark), None] => (1, 0, mark),
+            _ => return None,
+        };
+        Some((&self.paths[new], self.paths[used].join(mark.to_string())))
+    }
+
+    /// Returns whether one directory is new, and the other misses something that its partner held. The new one may be
+    /// a bare mount point, so it is marked only at a start that finds nothing missing.
+    pub fn settle_half(
+        &self,
+        file: &ClusterFile,
+        store: &Store,
+        stored: &[Stored],
+    ) -> Result<bool, HostError> {
+        let Some((new, mark)) = self.unmarked_half() else { return Ok(false) };
+        let lacks_bases = |it: &Stored| matches!(it, Stored::Member { log, bases, .. } if bases.is_empty() && log.start != Position::GENESIS);
+        if store.unexplained.is_empty() && !stored.iter().any(lacks_bases) {
+            return self.mark(file).map(|()| false);
+        }
+        tracing::warn!(
+            "{} is new, although this host's other directory is in use; is its disk mounted? The host will catch up \
+             where it can. If the disk is lost for good, delete {} and restart",
+            new.display(),
+            mark.display()
+        );
+        Ok(true)
+    }
+
+    /// Marks those that are new. The host may have stopped between the two.
     pub fn mark(&self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random() };
@@ -112,15 +133,8 @@ fn own_mark(paths: &[PathBuf; 2], n: usize, process: ProcessId) -> Result<Option
 }
 
 fn marks_in(directory: &Path) -> Result<Vec<Mark>, StoreError> {
-    Ok(list(directory)?.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
-}
-
-fn holds_more_than_marks(directory: &Path) -> Result<bool, StoreError> {
-    Ok(list(directory)?.iter().filter(|path| path.is_file()).count() > marks_in(directory)?.len())
-}
-
-fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
-    on_disk(directory, || if directory.try_exists()? { RealDisk.list(directory) } else { Ok(Vec::new()) })
+    let paths = on_disk(directory, || RealDisk.list(directory))?;
+    Ok(paths.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
 }
 
 fn lock(path: &Path) -> Result<fs::File, HostError> {

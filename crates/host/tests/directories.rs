@@ -47,14 +47,10 @@ fn with(config: &HostConfig, log: &Path, bases: &Path) -> HostConfig {
 }
 
 #[test]
-fn a_host_refuses_directories_that_are_missing_swapped_or_somebody_elses() {
+fn a_host_refuses_directories_that_are_swapped_or_somebody_elses() {
     let (fleet, strangers) = (stopped_fleet(), stopped_fleet());
     let (own, neighbour, stranger) = (&fleet.configs[0], &fleet.configs[1], &strangers.configs[0]);
-    let (log, bases, nowhere) =
-        (&own.log_directory, &own.base_directory, fleet.directory.path().join("nowhere"));
-    expect_refusal(&with(own, &nowhere, bases), "nowhere is missing");
-    expect_refusal(&with(own, log, &nowhere), "nowhere is missing");
-    assert!(!nowhere.exists());
+    let (log, bases) = (&own.log_directory, &own.base_directory);
     expect_refusal(&with(own, bases, log), "is given for the log, but was used for the bases");
     expect_refusal(&with(own, &neighbour.log_directory, &neighbour.base_directory), "files of host 1");
     expect_refusal(&with(own, log, &neighbour.base_directory), "files of host 1");
@@ -84,12 +80,28 @@ fn a_host_refuses_a_record_that_it_cannot_read() {
 }
 
 #[test]
-fn one_empty_directory_is_refused_until_an_operator_removes_the_others_mark() {
+fn a_host_with_one_empty_directory_catches_up() {
+    for is_the_log in [true, false] {
+        let mut fleet = Fleet::start(still_sky(3));
+        let mut technician = fleet.open_session();
+        technician.served_by(|_| true);
+        fleet.settled();
+        drop(fleet.take(HOST));
+        let config = fleet.configs[0].clone();
+        let lost = if is_the_log { &config.log_directory } else { &config.base_directory };
+        fs::rename(lost, fleet.directory.path().join("aside")).unwrap();
+        fleet.boot(HOST);
+        fleet.settled();
+        drop(fleet.take(HostId(1)));
+        technician.finish();
+    }
+}
+
+#[test]
+fn a_log_that_an_operator_has_given_up_is_not_taken_back() {
     let mut fleet = stopped_fleet();
     let (config, aside) = (fleet.configs[0].clone(), fleet.directory.path().join("aside"));
     fs::rename(&config.log_directory, &aside).and_then(|()| fs::create_dir(&config.log_directory)).unwrap();
-    expect_refusal(&config, "is missing or new");
-
     let (marks, bundles): (Vec<_>, Vec<_>) =
         contents(&config).into_keys().partition(|it| it.extension().unwrap() == "owner");
     fs::remove_file(&marks[0]).unwrap();

@@ -43,6 +43,8 @@ pub(crate) struct Host {
     pub id: HostId,
     pub settings: Settings,
     pub draining: bool,
+    /// See [`ProbeReply::lacks_a_disk`](crate::wire::ProbeReply::lacks_a_disk).
+    pub lacks_a_disk: bool,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
@@ -71,6 +73,7 @@ impl Host {
             id,
             settings,
             draining: false,
+            lacks_a_disk: false,
             replicas: 0,
             sync_times: SyncTimes::default(),
             speed: None,

@@ -197,6 +197,12 @@ impl Driver {
         self.node.set_disk_failing(self.is_disk_unfit());
     }
 
+    /// One of this host's directories is new, and the old one may still come back. No session is called lost for
+    /// what the host lacks.
+    pub fn note_lacking_disk(&mut self) {
+        self.node.note_lacking_disk();
+    }
+
     /// A base on this host has been found damaged. Its member stops counting it, and gets another.
     pub fn distrust_base(&mut self, session: SessionId, base: Position) {
         self.node.distrust_base(session, base);

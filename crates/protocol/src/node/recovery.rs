@@ -9,7 +9,7 @@
 //! The crew's hosts may all have lost what they knew of a newer one. So a recovered replica that finds no leader
 //! also takes a census of the other hosts, and follows any newer crew that it finds there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::census::Census;
@@ -58,6 +58,8 @@ pub(super) struct Recovery {
     since: Time,
     ask_at: Time,
     answers: BTreeMap<HostId, (Holding, Time)>,
+    /// The hosts that last said that they lack a disk.
+    lacking: BTreeSet<HostId>,
     /// Since when every host has answered and none has had a leader.
     stalemate_since: Option<Time>,
     ended: Option<Tombstone>,
@@ -77,6 +79,7 @@ impl Recovery {
             since: ctx.now,
             ask_at: ctx.now,
             answers: BTreeMap::new(),
+            lacking: BTreeSet::new(),
             stalemate_since: None,
             ended: None,
         }
@@ -92,10 +95,18 @@ impl Recovery {
         hosts.filter(|&host| host != self.member.host() && self.answer(host).is_none()).collect()
     }
 
-    /// Those, or else the hosts outside the crew that have not.
+    fn hosts_lacking_a_disk(&self, ctx: &Context) -> Vec<HostId> {
+        let lacks = |host: &HostId| {
+            if *host == ctx.host.id { ctx.host.lacks_a_disk } else { self.lacking.contains(host) }
+        };
+        self.crew.electors().map(MemberId::host).filter(lacks).collect()
+    }
+
+    /// The voters' hosts that are silent, or else the hosts outside the crew that are, or else those that lack a disk.
     pub fn awaited_hosts(&self, ctx: &Context) -> Vec<HostId> {
         let outside = || self.census.as_ref()?.silent(ctx, &self.crew);
-        Some(self.silent_hosts()).filter(|hosts| !hosts.is_empty()).or_else(outside).unwrap_or_default()
+        let awaited = [self.silent_hosts(), outside().unwrap_or_default(), self.hosts_lacking_a_disk(ctx)];
+        awaited.into_iter().find(|hosts| !hosts.is_empty()).unwrap_or_default()
     }
 
     /// Whether an election cannot bring the session back, as far as the answers show.
@@ -139,6 +150,8 @@ impl Recovery {
             self.follow(now, newer.clone());
         } else if self.answers.get(&from).is_none_or(|&(_, earlier)| earlier <= asked_at) {
             self.answers.insert(from, (reply.holding, asked_at));
+            self.lacking.remove(&from);
+            self.lacking.extend(reply.lacks_a_disk.then_some(from));
         }
     }
 
@@ -248,7 +261,8 @@ impl Recovery {
         let Some(best) = best_log(&self.crew, &logs) else {
             // Clients give up for good on hearing this, so no host may be left that could know better.
             let knows_better = |(_, it): (_, &Evidence)| it.is_running || it.crew.since > self.crew.since;
-            return (have_all_answered && !census.evidence().any(knows_better)).then_some(Finding::Lost);
+            let are_all_disks_there = have_all_answered && self.hosts_lacking_a_disk(ctx).is_empty();
+            return (are_all_disks_there && !census.evidence().any(knows_better)).then_some(Finding::Lost);
         };
         if best != me || own.awaits_disk || !(have_all_answered || census.has_lasted(ctx, CENSUS_WITHIN)) {
             return None;

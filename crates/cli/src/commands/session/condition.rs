@@ -52,7 +52,10 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             "its hosts to recover it from their disks".into()
         }
         Some(State::Recovering { silent }) => {
-            format!("{} to answer, since a recovery needs every host that could hold it", list(silent))
+            format!(
+                "{} to answer with both disks mounted, since a recovery needs every host that could hold it",
+                list(silent)
+            )
         }
         Some(State::Lost) => {
             "an operator, because too few of its disks are left to be sure of its log".into()

@@ -54,7 +54,11 @@ impl Asker {
     }
 
     fn hear(&mut self, from: u32, round: u64, holding: Holding) {
-        self.recovery.on_probe_reply(ms(self.now), HostId(from), ProbeReply { round, holding });
+        self.recovery.on_probe_reply(
+            ms(self.now),
+            HostId(from),
+            ProbeReply { round, holding, lacks_a_disk: false },
+        );
     }
 
     /// What it finds once hosts 1, 2 and so on have given these answers to its last round.

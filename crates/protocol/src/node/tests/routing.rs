@@ -127,7 +127,10 @@ fn a_restarted_host_says_that_the_session_is_recovering_until_it_hears_of_a_lead
     assert_eq!(refusal(&mut alone), Some(Reason::Recovering));
     let (crew, leader) = (crew(at(1, 2), &[0, 1, 2]), Some(member(1).host()));
     let holding = Holding::Replica { member: member(1), crew, leader };
-    alone.hear(1, PeerBody::ProbeReply(Box::new(ProbeReply { round: round.unwrap(), holding })));
+    alone.hear(
+        1,
+        PeerBody::ProbeReply(Box::new(ProbeReply { round: round.unwrap(), holding, lacks_a_disk: false })),
+    );
     assert_eq!(refusal(&mut alone), None);
 }
 
