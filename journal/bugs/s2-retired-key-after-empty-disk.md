@@ -1,4 +1,4 @@
-Fixed. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it.
+Open. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, but a host that cannot hear of the retirement still accepts the old key.
 
 ## How it showed
 
@@ -15,13 +15,20 @@ Only the stored configuration knew of the new key. And a version signed by the o
 - `authority add` works although the holder of a leaked key has added one first.
 - A host that missed every step has only the old key. Once two hosts have answered with a key that it lacks, or have said that its own is retired, it serves nobody on either port, and says what it needs in its log and in `/health`.
 
-Three things remain by design. What the holder changes before the key is retired is signed again by `retire`, because it cannot be told from an operator's change, and a revocation among it is permanent.
-A host that missed the retirement and reaches nobody who knows of it accepts the old key. And a host with only the old key can be kept from finding out by a holder that calls in every neighbour's name before it has dialled them.
+These remain:
+
+1. **A host that missed the retirement accepts the old key until others have told it:** one if it has the new key, and otherwise two. No fix is possible while it reaches nobody. Its disk, its clock and the holder's packets are exactly those of a cluster
+   whose key was never replaced, and in which the operator calls. To refuse in both, it would have to serve nobody whenever it is alone, and the holder could still pose as its peers. Only the expiry of that key itself would end this, and keys do not expire.
+2. **The holder can keep such a host from asking,** by calling in its neighbours' names or by moving their addresses before it has dialled them. This was found by reading, and has no test. Dialling a neighbour that is connected already would close the first way, and is left to try.
+3. **`retire` signs again what the holder has changed until then,** and a revocation among that is permanent.
+4. **A revocation that only the old key has signed is lost** if no host that has it answers `retire --force`. One that the new key has signed is kept.
+
+The last two pull against each other. The holder's revocation and an operator's can be the same bytes, so any rule that drops the one drops the other. Only a person can tell them apart, and `retire` has no way yet to be told which to leave out.
 
 ## Cost
 
 While two keys are trusted, a renewed host that starts refuses the older for up to 1 s. A host's bulk port opens only once it has compared versions, which takes 1 s if a neighbour is down.
-A revocation that only the old key has signed is lost if no host that has it answers `retire --force`.
+A host keeps a connection open to each of its three or four neighbours. One that is shut out and has also missed a change of hosts needs the cluster file and SIGHUP.
 
 ## Tests
 
@@ -33,6 +40,18 @@ In `cli/tests/operator/leak.rs`:
 
 `cluster/tests/files.rs` has the rules, and `a_bulk_port_that_is_held_admits_nobody_and_closes_its_connections` the port. In the first case, host 2 now rejoins by itself and the retired key reads nothing.
 
+Expected to fail, for 1, 3 and 4: `a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key`, `retiring_a_key_undoes_what_its_holder_had_changed` and
+`a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it`.
+
 ## Attacks
 
-None yet.
+Three holes were found. Each has a test in `leak.rs` that failed before its fix, and the fixes have not been attacked in turn.
+
+- An idle host that was frozen through every step never found out, and went on trusting the old key beside hosts that knew better. A host now calls its neighbours every 5 s, and at once when it has been frozen
+  (`a_host_that_was_frozen_through_every_step_finds_out_without_a_restart`).
+- A host that had found out still took a version of the old key that moved its peers to other addresses, where the holder could answer for them. It now takes none that moves, adds or revokes a host, except from its own file
+  (`the_old_key_cannot_rid_a_host_of_the_peers_that_have_shown_it_to_be_out_of_date`).
+- A peer with a foreign key counted against a host for ever, even once revoked, so that the next one shut it out alone. A revoked or removed peer no longer counts, and a lone refusal lapses after a minute
+  (`a_peer_that_has_been_revoked_does_not_count_among_those_that_shut_a_host_out`).
+
+Restarting every host at once, with one, two, three and all four renewed, reopened the session each time. Rival chains of keys were only read, and nothing was found.

@@ -29,4 +29,5 @@ In the first case every host now has the newest version, and refuses the operato
 
 ## Attacks
 
-None yet.
+The first case was run again, and fails on the unfixed build. A host that is frozen or cut off, and not restarted, could miss a change for good; S2 has that and its fix.
+By reading, a revoked host can exchange the log with one that has just started, for the round trip that it takes to hear from a neighbour, or for as long as none answers. That was left, as the first of S2's limits.

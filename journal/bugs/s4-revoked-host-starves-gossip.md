@@ -22,4 +22,5 @@ That test printed "host 3 trusted host 0 for 30 s, though the command was repeat
 
 ## Attacks
 
-None yet.
+Its tests were run again on a busy machine. The bounds on one peer's hold were read for a way to renew them, by reconnecting, by other cells or by replaying old versions, and none was found.
+One peer could shut a host out with the help of an earlier one that had been revoked; S2 has that and its fix.

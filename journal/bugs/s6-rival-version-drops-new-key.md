@@ -23,4 +23,4 @@ A key that was added by mistake stays trusted until another retires the old key.
 
 ## Attacks
 
-None yet.
+The first case was run again, and fails on the unfixed build. Every host was restarted at once at each stage of renewing, and the session reopened. The rules for rival keys were read, and no hole was found.

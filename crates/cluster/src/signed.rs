@@ -24,6 +24,11 @@ pub enum Unusable {
     Untrusted,
     #[error("this build cannot read the configuration, and may need an upgrade: {0}")]
     Syntax(#[from] Box<toml::de::Error>),
+    #[error(
+        "other hosts have shown that this one's key may have been retired, so that key cannot move, add or revoke hosts \
+         here; give this host the cluster file, and send SIGHUP"
+    )]
+    KeyInDoubt,
     #[error("the configuration is wrong: {0}")]
     Sky(#[from] statite_sky::ConfigError),
 }

@@ -218,18 +218,11 @@ fn a_host_that_missed_every_step_serves_nobody_and_says_what_it_needs() {
     let mut fleet = Fleet::start();
     fleet.copy_keys("leaked");
     fleet.kill(3);
-    fleet.json("cluster authority add new.key");
-    fleet.renew_under_new_key(0..3);
-    fleet.json("cluster authority retire --force --key new.key");
-    fleet.copy("leaked/host-3.credential", ".");
+    fleet.replace_key_without_host_3();
     fleet.restart(3);
-    eventually("it says what it needs", || {
-        fleet.log_of(3).contains("give it a credential of the current key")
-    });
+    fleet.await_need_of_credential(3);
     assert!(fleet.metrics(3).contains("statite_healthy 0"));
-    let file = statite_client::Cluster::load(&fleet.path("leaked/cluster.toml")).unwrap();
-    let credential = read_secret(&fleet.path("leaked/operator.credential")).unwrap();
-    let mut thief = statite_admin::Operator::new(&file, credential, None).unwrap();
+    let mut thief = fleet.thief();
     thief.timeout = std::time::Duration::from_secs(4);
     assert!(thief.status_of(&[statite_net::HostId(3)])[0].is_err());
     assert!((0..3).all(|host| fleet.metrics(host).contains("statite_healthy 1")));
@@ -238,6 +231,136 @@ fn a_host_that_missed_every_step_serves_nobody_and_says_what_it_needs() {
     fleet.copy("cluster.toml", "installed.toml");
     fleet.signal(3, Signal::SIGHUP);
     eventually("it has rejoined", || fleet.output("status").1.contains("4 of 4"));
+}
+
+impl Fleet {
+    /// Replaces the key on every host but 3, which keeps its first credential.
+    fn replace_key_without_host_3(&self) {
+        self.json("cluster authority add new.key");
+        self.renew_under_new_key(0..3);
+        self.json("cluster authority retire --force --key new.key");
+        self.copy("leaked/host-3.credential", ".");
+    }
+
+    fn await_need_of_credential(&self, host: u32) {
+        eventually("it says what it needs", || {
+            self.log_of(host).contains("give it a credential of the current key")
+        });
+    }
+
+    /// The holder of the copy in `leaked`.
+    fn thief(&self) -> statite_admin::Operator {
+        let file = statite_client::Cluster::load(&self.path("leaked/cluster.toml")).unwrap();
+        let credential = read_secret(&self.path("leaked/operator.credential")).unwrap();
+        statite_admin::Operator::new(&file, credential, None).unwrap()
+    }
+}
+
+#[test]
+fn a_session_reopens_when_every_host_restarts_at_once_with_any_number_of_them_renewed() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    fleet.json("cluster authority add new.key");
+    let load = Load::start(fleet.client("job", 0));
+    for host in 0..HOSTS {
+        load.await_progress();
+        fleet.crew("job");
+        fleet.text(&format!("keys renew --key new.key host-{host}.credential"));
+        fleet.cut_power();
+        load.await_progress();
+        fleet.await_everybody();
+    }
+    load.finish();
+}
+
+/// It has no session, so nothing else makes it dial anybody, and it cannot believe those who dial it.
+#[test]
+fn a_host_that_was_frozen_through_every_step_finds_out_without_a_restart() {
+    let fleet = Fleet::start();
+    fleet.copy_keys("leaked");
+    fleet.signal(3, Signal::SIGSTOP);
+    fleet.replace_key_without_host_3();
+    fleet.signal(3, Signal::SIGCONT);
+    fleet.await_need_of_credential(3);
+}
+
+#[test]
+fn the_old_key_cannot_rid_a_host_of_the_peers_that_have_shown_it_to_be_out_of_date() {
+    let mut fleet = Fleet::start();
+    fleet.copy_keys("leaked");
+    fleet.kill(3);
+    fleet.replace_key_without_host_3();
+    fleet.restart(3);
+    fleet.await_need_of_credential(3);
+
+    // At other addresses, the key's holder could answer in those hosts' names.
+    let first = ClusterFile::load(&fleet.path("leaked/cluster.toml")).unwrap();
+    let (mut moved, mut revoked) = (first.clone(), first.clone());
+    moved.book.hosts[..3].iter_mut().for_each(|it| it.live.set_port(7500));
+    revoked.revoked.hosts.extend((0..3).map(statite_net::HostId));
+    let key = read_secret(&fleet.path("leaked/cluster.key")).unwrap();
+    for file in [moved, revoked] {
+        let signed = statite_cluster::Signed::new(&ClusterFile { version: 9, ..file }, &key);
+        let configuration = statite_cluster::Configuration::unsigned(first.clone()).merge(&[signed]).unwrap();
+        let answer = fleet.thief().publish(&[statite_net::HostId(3).into()], &configuration).remove(0);
+        assert!(answer.expect_err("it took the version").to_string().contains("SIGHUP"));
+    }
+}
+
+#[test]
+fn a_peer_that_has_been_revoked_does_not_count_among_those_that_shut_a_host_out() {
+    let mut fleet = Fleet::start();
+    let give_foreign_credential = |fleet: &mut Fleet, host| {
+        let credential = ClusterKey::generate().host(statite_net::HostId(host));
+        statite_cluster::write_secret(&fleet.path(&format!("foreign-{host}")), &credential).unwrap();
+        fleet.copy(&format!("foreign-{host}"), &format!("host-{host}.credential"));
+        fleet.restart(host);
+    };
+    let has_met =
+        |fleet: &Fleet, host| fleet.log_of(0).contains(&format!("host {host} has a credential that"));
+    give_foreign_credential(&mut fleet, 1);
+    fleet.restart(0);
+    eventually("host 0 has met host 1", || has_met(&fleet, 1));
+    fleet.output("cluster revoke host 1");
+    eventually("host 0 has the revocation", || fleet.version_of(0) == 2);
+
+    give_foreign_credential(&mut fleet, 2);
+    eventually("host 0 has met host 2", || {
+        // A new version makes it dial its neighbours.
+        fleet.output(&format!("cluster revoke credential {:032x}", rand::random::<u128>()));
+        has_met(&fleet, 2)
+    });
+    assert!(fleet.operator().status_of(&[statite_net::HostId(0)])[0].is_ok(), "one peer has shut it out");
+}
+
+/// Known issue S2: what this host sees is just what it would see if the key had never been replaced.
+#[test]
+#[should_panic(expected = "the retired key was served")]
+fn a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key() {
+    let mut fleet = Fleet::start();
+    fleet.copy_keys("leaked");
+    fleet.kill(3);
+    fleet.replace_key_without_host_3();
+    (0..3).for_each(|host| fleet.kill(host));
+    fleet.restart(3);
+    let mut thief = fleet.thief();
+    eventually("it refuses", || {
+        let answer = thief.status_of(&[statite_net::HostId(3)]).remove(0);
+        assert!(answer.is_err(), "the retired key was served");
+        answer.is_err_and(|it| it.to_string().contains("retired"))
+    });
+}
+
+/// Known issue S2: no signature tells the key's holder from the operator.
+#[test]
+#[should_panic(expected = "the holder's revocation stands")]
+fn retiring_a_key_undoes_what_its_holder_had_changed() {
+    let fleet = Fleet::start();
+    fleet.copy_keys("leaked");
+    fleet.json("cluster revoke host 3 --cluster leaked/cluster.toml");
+    fleet.replace_key_without_host_3();
+    let file = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
+    assert!(file.revoked.hosts.is_empty(), "the holder's revocation stands");
 }
 
 #[test]

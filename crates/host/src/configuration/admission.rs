@@ -19,7 +19,8 @@ const NEIGHBOURS_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT_AT_START: Duration = Duration::from_secs(3);
 /// How long one peer can hold a host that is serving. Its clients complain after 600 ms.
 const TIMEOUT: Duration = Duration::from_millis(400);
-/// After this long, a peer whose claim came to nothing can hold the host again.
+/// After this long, a peer whose claim came to nothing can hold the host again, and a lone refusal that has not been
+/// repeated no longer counts.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,8 +44,8 @@ pub(super) struct Admission {
     /// Until when each may hold this host by itself. That is set once for each version that this host has, so that
     /// repeating a claim or reconnecting does not extend it.
     deadlines: BTreeMap<ProcessId, Instant>,
-    /// Peers whose answers show that this host's key or credential is out of date.
-    refusing: BTreeSet<ProcessId>,
+    /// Peers whose answers show that this host's key or credential is out of date, and when each last answered so.
+    refusing: BTreeMap<ProcessId, Instant>,
     admits: Admits,
     polled_at: Instant,
 }
@@ -68,12 +69,12 @@ impl Admission {
     }
 
     pub fn is_refused_by(&self, peer: ProcessId) -> bool {
-        self.refusing.contains(&peer)
+        self.refusing.contains_key(&peer)
     }
 
     /// Whether two hosts have shown that this one needs a newer credential or cluster file.
     pub fn is_shut_out(&self) -> bool {
-        are_two_hosts(self.refusing.iter())
+        are_two_hosts(self.refusing.keys())
     }
 
     /// A host of this cell has connected.
@@ -108,8 +109,16 @@ impl Admission {
         self.deadlines.retain(|peer, _| self.ahead.contains(peer));
     }
 
-    pub fn set_refusing(&mut self, peer: ProcessId, is_refusing: bool) {
-        _ = if is_refusing { self.refusing.insert(peer) } else { self.refusing.remove(&peer) };
+    pub fn on_refused(&mut self, peer: ProcessId, now: Instant) {
+        // Otherwise a faulty peer that has long gone would let the next one shut this host out by itself.
+        if !self.is_shut_out() {
+            self.refusing.retain(|_, &mut at| now < at + FORGET_AFTER);
+        }
+        self.refusing.insert(peer, now);
+    }
+
+    pub fn retain_refusals(&mut self, counts: impl Fn(ProcessId) -> bool) {
+        self.refusing.retain(|&peer, _| counts(peer));
     }
 
     /// A host that `lacks_own_issuer` knows from its credential that its configuration is out of date.
@@ -197,6 +206,18 @@ mod tests {
         assert_eq!(admits_at(&mut admission, now + 1000 * TIMEOUT), Admits::Nobody);
         admission.on_caught_up_with(host(2));
         assert_eq!(admits_at(&mut admission, now + 1000 * TIMEOUT), Admits::Everybody);
+    }
+
+    #[test]
+    fn a_refusal_from_long_ago_does_not_help_one_peer_to_shut_a_host_out() {
+        let start = Instant::now();
+        let (mut admission, now) = (serving(start), start + FORGET_AFTER);
+        admission.on_refused(host(2), start);
+        admission.on_refused(host(3), now);
+        assert_eq!(admits_at(&mut admission, now), Admits::Everybody);
+        admission.on_refused(host(2), now);
+        admission.on_refused(host(3), now + 2 * FORGET_AFTER);
+        assert_eq!(admits_at(&mut admission, now + 2 * FORGET_AFTER), Admits::Nobody);
     }
 
     #[test]

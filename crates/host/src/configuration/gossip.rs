@@ -22,6 +22,8 @@ const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(100);
 const SHORTEST_BACKOFF: Duration = Duration::from_secs(2);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 const CHECK_TIME_EVERY: Duration = Duration::from_secs(1);
+/// A host that was cut off or frozen while the key was replaced cannot believe those who dial it, and has to ask.
+const CALL_NEIGHBOURS_EVERY: Duration = Duration::from_secs(5);
 const STORE_TIME_EVERY: Duration = Duration::from_secs(3600);
 const NEEDS_FILE: &str = "this host's credential is from a key that its configuration lacks, so it serves nobody until a \
                           peer has sent that; if none does, give it the current cluster file and send SIGHUP";
@@ -54,6 +56,7 @@ pub(crate) struct Gossip {
     backoff: Duration,
     store_time_at: Instant,
     check_time_at: Instant,
+    call_neighbours_at: Instant,
 }
 
 struct Claim {
@@ -88,6 +91,7 @@ impl Gossip {
             backoff: SHORTEST_BACKOFF,
             store_time_at: now + SHORTEST_BACKOFF,
             check_time_at: now,
+            call_neighbours_at: now + CALL_NEIGHBOURS_EVERY,
         }
     }
 
@@ -144,8 +148,8 @@ impl Gossip {
             Rejection::PeerCredential(Invalid::UnknownAuthority) => has_one_key,
             _ => false,
         };
-        if is_out_of_date && self.stamp().is_versioned() {
-            self.admission.set_refusing(host, true);
+        if is_out_of_date && self.stamp().is_versioned() && self.cluster.file.is_usable(host) {
+            self.admission.on_refused(host, Instant::now());
             if !self.to_notify.contains(&host) {
                 self.to_notify.push(host);
             }
@@ -177,7 +181,7 @@ impl Gossip {
             let _ = endpoint.send_datagram(from, &[]);
             return self.on_disconnected(from, endpoint);
         }
-        self.admission.set_refusing(process, false);
+        self.admission.retain_refusals(|it| it != process);
         self.to_notify.retain(|&it| it != process);
 
         let now = Instant::now();
@@ -226,6 +230,7 @@ impl Gossip {
         }
         self.ahead.retain(|_, claim| configuration.stamp.may_lack(&claim.stamp));
         self.admission.on_new_version();
+        self.admission.retain_refusals(|it| configuration.file.is_usable(it));
         endpoint.peers().collect::<Vec<_>>().into_iter().for_each(|peer| self.tell(peer, endpoint));
         self.notify_neighbours(endpoint);
     }
@@ -260,9 +265,12 @@ impl Gossip {
             self.store_time_at = now;
         }
         if self.check_time_at <= now {
+            let was_frozen = self.check_time_at + CHECK_TIME_EVERY <= now;
             self.check_time_at = now + CHECK_TIME_EVERY;
             // A host without sessions has nobody to ask. Nor has one that takes everybody for expired.
-            if self.stamp().is_versioned() && self.configurator.doubts_time() {
+            let is_due = was_frozen || self.call_neighbours_at <= now || self.configurator.doubts_time();
+            if self.stamp().is_versioned() && is_due {
+                self.call_neighbours_at = now + CALL_NEIGHBOURS_EVERY;
                 for neighbour in neighbours(&self.cluster.file, self.own) {
                     let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
                 }
@@ -279,6 +287,7 @@ impl Gossip {
     fn update_admission(&mut self, now: Instant, endpoint: &Endpoint) {
         let was_starting = self.admission.is_starting();
         self.admission.poll(now, self.lacks_own_issuer());
+        self.configurator.set_shut_out(self.admission.is_shut_out());
         if was_starting && !self.admission.is_starting() {
             self.configurator.finish_starting();
             if self.cluster.file.next_authority.is_some() {
@@ -321,7 +330,7 @@ impl Gossip {
     }
 }
 
-/// The processes that this one compares stamps with, at startup and after each change: the previous host, the
+/// The processes that this one compares stamps with, from its start and after each change: the previous host, the
 /// next two hosts, and this host's next cell. Updates thus reach hosts that have no session, and so no other
 /// connection.
 fn neighbours(file: &ClusterFile, own: ProcessId) -> Vec<ProcessId> {

@@ -30,6 +30,7 @@ pub(crate) struct Configurator {
     /// Locked throughout a change, so that versions reach the endpoints and the disk in order.
     stored: Mutex<Stored>,
     is_starting: AtomicBool,
+    is_shut_out: AtomicBool,
     mailbox: Mailbox,
 }
 
@@ -50,6 +51,7 @@ impl Configurator {
             config: config.clone(),
             stored,
             is_starting: true.into(),
+            is_shut_out: false.into(),
             mailbox,
         })
     }
@@ -58,8 +60,22 @@ impl Configurator {
         self.cluster.newest()
     }
 
+    /// A host that is shut out may only have missed a new key, so it still takes versions. But its key may also have
+    /// leaked, and the holder must not replace the peers that have shown it to be out of date with hosts of their own.
     pub fn learn(&self, offer: &[Signed]) -> Result<(), HostError> {
-        self.update(|newest| newest.merge(offer))
+        self.update(|newest| {
+            let merged = newest.merge(offer)?;
+            let (old, new) = (&newest.file, &merged.file);
+            let changes_hosts = new.book != old.book || new.revoked.hosts != old.revoked.hosts;
+            if changes_hosts && self.is_shut_out.load(Ordering::SeqCst) {
+                return Err(Unusable::KeyInDoubt);
+            }
+            Ok(merged)
+        })
+    }
+
+    pub fn set_shut_out(&self, is_shut_out: bool) {
+        self.is_shut_out.store(is_shut_out, Ordering::SeqCst);
     }
 
     /// A new version is in force even if it cannot be stored, since it may revoke something.
