@@ -14,12 +14,11 @@ The terminal took its own old file, and any one host's word, for facts. A retire
 - A host says whether a refusal rests on a revocation or a retired key. That is final, if the host has seen the client's present token. An expiry is final only if the terminal's time shows it too.
 - A client trusts its own token's issuer to certify hosts, so a program with an old cluster file can connect and catch up.
 
-A terminal that has never heard of a key, and can reach no host, still cannot tell that key's tokens from forgeries, and answers `bad_token`. The documented steps give it the key beforehand.
-One that has never heard of any new key tells a retired token that no host is reachable.
+A terminal that has never heard of any new key tells a retired token that no host is reachable. It cannot tell the hosts from strangers, so it cannot believe their refusal.
 
 ## Cost
 
-A token of an unknown key holds its connection for up to 1.5 s, and others like it are `unavailable` meanwhile. A terminal whose time is far behind tells an expired token to keep trying.
+A token of an unknown key holds its connection for up to 1.5 s, and others like it are `unavailable` meanwhile. A forged token of an unknown key is told to keep trying while a host in range is silent. A terminal whose time is far behind tells an expired token to keep trying.
 
 ## Tests
 
@@ -30,4 +29,7 @@ The existing test of SIGHUP expected `bad_token` for a good token of a new key. 
 
 ## Attacks
 
-None yet.
+A good token of a new key still got `bad_token` when no host answered, and also when the only hosts up had missed that key. The token of an unknown key is now `unavailable` unless every host in range refuses it
+(`hosts_that_missed_a_new_key_do_not_end_its_tokens`, which got `bad_token` before). A token that names a known key and lacks its signature is refused without asking. This has not been attacked in turn.
+
+Two tests had demanded `bad_token` for an unknown key with no host to ask, and now demand `unavailable`. One of them also forges a known key's signature, and demands `bad_token` for that.

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use rand::seq::{IndexedRandom, SliceRandom};
 use statite_cluster::gossip::Message;
 use statite_cluster::{Cluster, Signed, Stamp};
-use statite_net::{Authority, CellId, Config, Credential, Endpoint, Event, HostId, Trust};
+use statite_net::{
+    Authority, BindError, CellId, Config, Credential, Endpoint, Event, HostId, Rejection, Trust,
+};
 
 /// A client that has reached no host for this long may be looking for them by old orbits, old addresses or a wrong clock.
 const SEARCH_AFTER: Duration = Duration::from_secs(2);
@@ -84,39 +86,56 @@ pub(crate) fn trust_for(cluster: &Cluster, token: &Credential) -> Trust {
 
 /// Asks some hosts for a newer configuration and waits up to 1.5 s for it, for a token that names a site, a cell or a
 /// key that `cluster` lacks. Every host has a process in the first cell.
-pub fn catch_up(cluster: &Cluster, token: &Credential, bind: Option<SocketAddr>) {
+///
+/// Returns whether the token is worthless: it is damaged, or every host that was asked and is in range has refused it.
+/// Fewer may just have missed its key.
+pub fn catch_up(cluster: &Cluster, token: &Credential, bind: Option<SocketAddr>) -> bool {
     let config = Config { trust: trust_for(cluster, token).into(), ..cluster.caller(bind, token.clone()) };
-    let Ok(mut endpoint) = Endpoint::bind(config) else { return };
+    let mut endpoint = match Endpoint::bind(config) {
+        Ok(endpoint) => endpoint,
+        Err(error) => return matches!(error, BindError::Credential { .. }),
+    };
     let (sky, began) = (&cluster.sky, Instant::now());
     let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, cluster.sky_time(began))).collect();
     let mut hosts = cluster.file.book.host_ids();
+    let is_overhead = |host| overhead.iter().any(|window| window.host == host);
+    hosts.retain(|host| !cluster.file.revoked.hosts.contains(host));
     hosts.shuffle(&mut rand::rng());
-    hosts.sort_by_cached_key(|&host| !overhead.iter().any(|window| window.host == host));
+    hosts.sort_by_cached_key(|&host| !is_overhead(host));
     let own_cell = token.identity().cell().filter(|cell| cell.0 < cluster.file.book.cells());
     let cell = own_cell.unwrap_or(CellId::FIRST);
     let mut awaited: Vec<_> = hosts.into_iter().take(CATCH_UP_HOSTS).map(|it| it.in_cell(cell)).collect();
     // Sending a datagram, even an empty one, dials a host.
     awaited.iter().for_each(|&it| _ = endpoint.send_datagram(endpoint.peer_for(it), &[]));
 
-    let mut events = Vec::new();
+    let in_range: Vec<_> = awaited.iter().copied().filter(|it| is_overhead(it.host)).collect();
+    let (mut events, mut refusing) = (Vec::new(), Vec::new());
     while began.elapsed() < CATCH_UP_TIMEOUT && !awaited.is_empty() {
         endpoint.flush();
         endpoint.wait(Some(began + CATCH_UP_TIMEOUT));
         endpoint.receive(&mut events);
         for event in events.drain(..) {
-            if let Event::Rejected { host, .. } = event {
-                awaited.retain(|&it| it != host);
+            if let Event::Rejected { host, reason } = &event {
+                awaited.retain(|it| it != host);
+                // A host whose key or version is not known here has said nothing about the token.
+                if !matches!(reason, Rejection::PeerCredential(_) | Rejection::Version { .. }) {
+                    refusing.push(*host);
+                }
             }
             let Event::Message { from, bytes, .. } = event else { continue };
             match Message::decode(&bytes) {
                 Some(Message::Have(stamp)) if cluster.configuration.stamp.may_lack(&stamp) => {
                     let _ = endpoint.send_datagram(from, &Message::Want.encode());
                 }
-                Some(Message::Offer(offer)) => return learn(cluster, &offer),
+                Some(Message::Offer(offer)) => {
+                    learn(cluster, &offer);
+                    return false;
+                }
                 _ => {}
             }
         }
     }
+    !in_range.is_empty() && in_range.iter().all(|it| refusing.contains(it))
 }
 
 fn learn(cluster: &Cluster, offer: &[Signed]) {

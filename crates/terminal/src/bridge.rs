@@ -287,15 +287,23 @@ impl<'a> Bridge<'a> {
 /// Hosts check it too, but while none can be reached a forged token would occupy one of the terminal's limited
 /// connections.
 fn check_token(text: &str, shared: &Shared) -> Result<Credential, Fault> {
-    let token = text.parse().map_err(|error| Code::BadToken.because(error))?;
+    let token: Credential = text.parse().map_err(|error| Code::BadToken.because(error))?;
+    let known = shared.cluster.newest().file.every_authority();
+    let names_known_key = token.certificate().issuer.is_some_and(|it| known.contains(&it));
     let check = || shared.cluster.newest().file.trust().check(&token);
     let mut checked = check();
     // The cluster may have a key that this terminal has not heard of. Anybody can cause this, so it is done one at a time.
-    if checked == Err(Invalid::UnknownAuthority) && token.grant().is_some() {
+    if checked == Err(Invalid::UnknownAuthority) && token.grant().is_some() && !names_known_key {
         let busy = || Code::Unavailable.because("the terminal is asking hosts for the cluster's keys");
         let _turn = shared.catching_up.try_lock().ok_or_else(busy)?;
-        statite_client::catch_up(&shared.cluster.newest(), &token, shared.settings.bind);
+        let is_worthless = statite_client::catch_up(&shared.cluster.newest(), &token, shared.settings.bind);
         checked = check();
+        if checked == Err(Invalid::UnknownAuthority) && !is_worthless {
+            return Err(Code::Unavailable.because(
+                "the terminal does not know the key that issued the token, and too few hosts answer to tell whether \
+                 the cluster does",
+            ));
+        }
     }
     checked.map(|()| token).map_err(|invalid| Code::BadToken.because(format!("the token {invalid}")))
 }

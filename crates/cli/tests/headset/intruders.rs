@@ -58,12 +58,18 @@ fn idle_connections_neither_keep_a_headset_out_nor_cut_one_off() {
 #[test]
 fn a_forged_token_is_refused_even_when_no_host_can_be_asked() {
     let mut cluster = Cluster::start();
-    let grant = cluster.token(0).parse::<statite_client::Credential>().unwrap().grant().unwrap();
+    let token = cluster.token(0).trim().to_owned();
+    let grant = token.parse::<statite_client::Credential>().unwrap().grant().unwrap();
     (0..4).for_each(|host| cluster.kill_host(host));
-    let forged = statite_client::ClusterKey::generate().token(grant).to_string();
+    let answer = |token: &str| Connection::open(cluster.terminal_address, token, Value::Null).expect("error");
+    // A token ends with its issuer's signature.
+    let (mut forged, at) = (token.clone(), token.len() - 20);
+    forged.replace_range(at..=at, if &token[at..=at] == "A" { "B" } else { "A" });
+    assert_eq!(answer(&forged)["code"], "bad_token");
+    // This one cannot be told from a good token of a key that has just been added.
     assert_eq!(
-        Connection::open(cluster.terminal_address, &forged, Value::Null).expect("error")["code"],
-        "bad_token"
+        answer(&statite_client::ClusterKey::generate().token(grant).to_string())["code"],
+        "unavailable"
     );
 }
 

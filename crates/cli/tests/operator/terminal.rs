@@ -37,10 +37,10 @@ fn an_idle_terminal_takes_a_new_key_on_sighup_and_its_headsets_renew_expire_and_
     let open = |arguments| Connection::open(address, &token(arguments), Value::Null);
 
     fleet.json("cluster authority add new.key");
-    // With no host to ask, it has only its file.
+    // With no host to ask, it has only its file, which may be old.
     (0..HOSTS).for_each(|host| fleet.signal(host, Signal::SIGSTOP));
     let of_new_key = fleet.token(&format!("{:032} --key new.key", 1)).to_string();
-    assert_eq!(Connection::open(address, &of_new_key, Value::Null).expect("error")["code"], "bad_token");
+    assert_eq!(Connection::open(address, &of_new_key, Value::Null).expect("error")["code"], "unavailable");
     kill(Pid::from_raw(terminal.0.id() as i32), Signal::SIGHUP).unwrap();
     eventually("it has reloaded", || {
         fs::read_to_string(fleet.path("terminal.log")).unwrap().contains("reloaded")
@@ -150,6 +150,19 @@ fn a_headset_hears_that_its_key_is_retired_and_a_terminal_with_the_first_file_se
 
     open_until_served(idle, &fleet.token("job --client 1 --key new.key").to_string());
     assert_eq!(Connection::open(idle, &old, Value::Null).expect("error")["code"], "bad_token");
+}
+
+#[test]
+fn hosts_that_missed_a_new_key_do_not_end_its_tokens() {
+    let mut fleet = Fleet::start();
+    let (_terminal, address) = fleet.terminal("installed.toml");
+    (1..HOSTS).for_each(|host| fleet.kill(host));
+    fleet.json("cluster authority add new.key");
+    fleet.kill(0);
+    (1..HOSTS).for_each(|host| fleet.restart(host));
+    eventually("they are up", || fleet.output("status").1.contains("3 of 4"));
+    let token = fleet.token(&format!("{:032} --key new.key", 1)).to_string();
+    assert_eq!(Connection::open(address, &token, Value::Null).expect("error")["code"], "unavailable");
 }
 
 #[test]
