@@ -1,7 +1,7 @@
 """A stranger who begins QUIC handshakes and never finishes them must not strand a session.
 
 It has one address and no credential, and sends each host about 4 Mbit/s. It is aimed at the hosts that have yet to rise,
-and never at the one that serves.
+and never at the one that serves. A second case has it call from the client's own address, at three times that rate.
 """
 
 import multiprocessing
@@ -14,7 +14,7 @@ import time
 from harness import Cluster, apps, case, demand, need, quic, sky_of, sleep_until
 
 WINDOWS = [(-10, 25), (-10, 24), (15, 9000), (15, 8000), (15, 7000)]
-ATTACK_S, SOCKETS, TICKS_A_SECOND, UDP_SEGMENT = 45, 16, 160, 103
+ATTACK_S, SOCKETS, UDP_SEGMENT = 45, 16, 103
 # The first 4 bytes of a ClientHello, and CONNECTION_CLOSE.
 BEGIN, CLOSE = b"\x06\0\x04\x01\0\x01\0", b"\x1c\0\0\0"
 
@@ -22,7 +22,8 @@ BEGIN, CLOSE = b"\x06\0\x04\x01\0\x01\0", b"\x1c\0\0\0"
 class Caller:
     """One of the stranger's sockets. It replaces each handshake before the 3 s that a host gives it are up."""
 
-    def __init__(self, ip, host):
+    def __init__(self, ip, host, keeps_s):
+        self.keeps_s = keeps_s
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind((ip, 0))
         self.socket.connect(host)
@@ -33,7 +34,7 @@ class Caller:
 
     def send(self, now):
         self.held, packets = [each for each in self.held if now < each[0] + 2.95], []
-        if len(self.held) > 1 and now > self.held[0][0] + 1.9:
+        if len(self.held) > 1 and now > self.held[0][0] + self.keeps_s:
             (_, oldest, its_token), (_, newest, token) = self.held.pop(0), self.held[-1]
             packets += [quic.initial_packet(oldest, CLOSE, its_token, 1), quic.initial_packet(newest, BEGIN, token)]
             if now > self.token_at + 5:
@@ -52,22 +53,25 @@ class Caller:
             self.held.append(self.begun.pop(quic.destination(packet)))
 
 
-def attack(ip, host):
-    callers = [Caller(ip, host) for _ in range(SOCKETS)]
-    for tick in range(ATTACK_S * TICKS_A_SECOND):
+def attack(ip, host, ticks_a_second, keeps_s):
+    callers = [Caller(ip, host, keeps_s) for _ in range(SOCKETS)]
+    for tick in range(ATTACK_S * ticks_a_second):
         now = time.time()
         callers[tick % SOCKETS].send(now)
-        sleep_until(now + 1 / TICKS_A_SECOND)
+        sleep_until(now + 1 / ticks_a_second)
         while ready := select.select(callers, [], [], 0)[0]:
             ready[0].receive(now)
 
 
-def check(targets):
+def check(targets, ip=None, ticks_a_second=160, keeps_s=1.9):
     cluster = Cluster(5, sky_of(WINDOWS))
     client = cluster.client(cluster.create("turbine", apps.probe()))
     client.must_be_served()
-    ip, _ = cluster.address(98)
-    strangers = [multiprocessing.Process(target=attack, args=(ip, cluster.address(host))) for host in targets]
+    ip = ip or cluster.address(98)[0]
+    strangers = [
+        multiprocessing.Process(target=attack, args=(ip, cluster.address(host), ticks_a_second, keeps_s))
+        for host in targets
+    ]
     for stranger in strangers:
         stranger.start()
     began = time.time()
@@ -82,6 +86,11 @@ def check(targets):
 @case("S7", seconds=50, cores=3)
 def at_rising_hosts():
     check(targets=[2, 3, 4])
+
+
+@case("S7", seconds=50, cores=3)
+def from_the_clients_address():
+    check(targets=[2, 3, 4], ip="127.0.0.1", ticks_a_second=500, keeps_s=0.8)
 
 
 @case("S7", seconds=50)

@@ -10,10 +10,10 @@ A port had 256 places for everybody, and ignored a caller when they were taken.
 
 ## Fix
 
-A caller that has answered a Retry takes a place from the address that has most, unless that is its own. A handshake of that address that is over a second old gives way to anybody.
+A caller that has answered a Retry takes a place from the address that has most. A handshake of that address that is over a second old gives way to anybody.
 The address with the fewest in progress is admitted first. An IPv6 network of 64 bits counts as one address.
 
-A stranger who shares an honest caller's address, or has hundreds, still competes with it for places.
+A stranger who shares an honest caller's address still competes with it, and each attempt then gets in by chance.
 
 ## Cost
 
@@ -25,4 +25,6 @@ A full port now answers a caller with a Retry, where it was silent.
 
 ## Attacks
 
-None yet.
+A stranger with 300 addresses did no harm, nor did one at the client's or the hosts' own address at the first rate. At the client's address and three times that rate, it stranded the session again: it replaced each handshake within a second,
+and a caller at the same address was always turned away. Such a caller now takes the place of one chosen at random, among those that wait or else those that are 300 ms old.
+The case `from_the_clients_address` was refused as `unreachable` without that, and passes with it. This has not been attacked in turn.

@@ -14,10 +14,11 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{ConnectionHandle, Incoming, ServerConfig};
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use super::Endpoint;
-use super::timing::STALLED_AFTER;
+use super::timing::{SLOW_AFTER, STALLED_AFTER};
 use crate::congestion::AckState;
 use crate::link::{Link, Stage};
 
@@ -115,8 +116,10 @@ impl Endpoint {
         }
     }
 
-    /// Drops one caller of the address that has most, if that has more than `newcomer` or its oldest has stalled.
-    /// Returns whether it did.
+    /// Drops one caller of the address that has most. Returns whether it did.
+    ///
+    /// If that is the newcomer's own address, nothing tells a stranger from an honest caller. Chance then decides, so
+    /// that every attempt has some. One that is still waiting goes first, since it has cost nothing yet, and then a slow one.
     fn make_room(&mut self, newcomer: IpAddr, now: Instant) -> bool {
         let Some(acceptor) = &mut self.acceptor else { return false };
         let counts =
@@ -124,11 +127,17 @@ impl Endpoint {
         let most = counts.values().max();
         let has_most = |origin: IpAddr| counts.get(&origin) == most;
         let oldest = acceptor.handshakes.iter().find(|it| has_most(it.origin));
-        let latest_waiting = acceptor.waiting_origins().rposition(has_most);
-        match (oldest.map(|it| (it.handle, it.since)), latest_waiting) {
-            (Some((handle, since)), _) if since + STALLED_AFTER <= now => self.discard(handle, now),
-            _ if has_most(newcomer) => return false,
-            (Some((handle, _)), _) => self.discard(handle, now),
+        let waiting = acceptor.waiting_origins().enumerate().filter(|&(_, origin)| has_most(origin));
+        let waiting = waiting.map(|(at, _)| at).choose(&mut rand::rng());
+        let begun = match oldest {
+            Some(it) if it.since + STALLED_AFTER <= now || !has_most(newcomer) => oldest,
+            _ if waiting.is_some() => None,
+            _ => (acceptor.handshakes.iter())
+                .filter(|it| has_most(it.origin) && it.since + SLOW_AFTER <= now)
+                .choose(&mut rand::rng()),
+        };
+        match (begun.map(|it| it.handle), waiting) {
+            (Some(handle), _) => self.discard(handle, now),
             (None, Some(at)) => acceptor.waiting.remove(at).into_iter().for_each(|it| self.quic.ignore(it)),
             (None, None) => return false,
         }

@@ -12,6 +12,8 @@ pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A handshake that has taken this long gives way to a new caller, if there is no other room.
 pub(super) const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// A handshake that has taken this long may give way even to a caller at its own address.
+pub(super) const SLOW_AFTER: Duration = Duration::from_millis(300);
 /// How long dialling continues after the owner last asked for a host.
 pub(super) const KEEP_DIALLING_FOR: Duration = Duration::from_secs(1);
 /// A host that dials us within this time of our connecting to it was dialling simultaneously. One that dials
