@@ -27,4 +27,4 @@ All three first cases now pass. In `boot`, the client has no service for 0 s of 
 
 ## Attacks
 
-None yet.
+The three first cases were run again on a busy machine, and the test with processes four times. The rule was read for a way in which one host, or expired ones, could move the time, and none was found.

@@ -12,7 +12,7 @@ Fixed. **S1: a renewal renewed every copy of a host's old credential.** The hold
 
 A renewal has a new key. Its certificate names the first key of its line, and revocations go by that, so they still cover renewals.
 
-Reading found a second way. Both ends of a connection signed the same challenge to present a renewal, so a copy of a host's old credential could connect to that host and send its renewal back. Each end now has its own challenge. This has no test.
+Reading found a second way. Both ends of a connection signed the same challenge to present a renewal, so a copy of a host's old credential could connect to that host and send its renewal back. Each end now has its own challenge. `a_renewal_that_was_signed_for_the_other_end_of_the_connection_is_not_taken` fails if they share one.
 
 The first fix drew a wholly new seed. The key for stateless resets comes from the seed, so the first restart after a renewal went unnoticed for 3 s, and
 `a_source_with_a_wrong_clock_refuses_no_good_credential_and_accepts_no_expired_one` failed in both of two runs. A renewal now keeps 16 of the seed's 32 bytes, from which that key comes. The other 128 bits are as strong as Ed25519 itself.
@@ -28,4 +28,6 @@ Those of earlier builds are still read. One that an earlier build renewed shares
 
 ## Attacks
 
-None yet.
+The case in `audit/cases` was run on the unfixed build, where the thief joined the crew, so it carries its faults over. Its first form no longer sets up, since it offers version 2 and expects the thief's host to start.
+
+The half of the seed that renewals keep is used only for stateless resets. So the holder of an old copy who also sees a host's packets can end its connections, though not read or forge anything. That was found by reading, and left.

@@ -22,4 +22,4 @@ One more descriptor for each handshake in progress.
 
 ## Attacks
 
-None yet.
+The first case was run again. It passes, and fails on the unfixed build. Nothing else was tried.

@@ -22,4 +22,4 @@ During such a flood, other requests wait in the kernel's queue.
 
 ## Attacks
 
-None yet.
+The first case was run again on a busy machine, and a host again had 80 descriptors at most. Nothing else was tried.

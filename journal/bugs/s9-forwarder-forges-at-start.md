@@ -22,4 +22,4 @@ Without the fix that test printed "forged messages were delivered as host A's", 
 
 ## Attacks
 
-None yet.
+The opening of envelopes was read for another way round it, and none was found. Nothing new was run against it.

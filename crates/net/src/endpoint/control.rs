@@ -158,3 +158,49 @@ impl Endpoint {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use statite_sky::{CellId, HostId};
+
+    use super::*;
+    use crate::{AddressBook, ClusterKey, Config, HostAddress, Plane};
+
+    #[test]
+    fn a_renewal_that_was_signed_for_the_other_end_of_the_connection_is_not_taken() {
+        let (key, id, any) = (ClusterKey::generate(), HostId(2), ([127, 0, 0, 1], 0).into());
+        let bind =
+            |book, own| Endpoint::bind(Config::new(any, Plane::Live, book, key.authority(), own)).unwrap();
+        let (mut host, old) = (bind(AddressBook::default(), key.host(id)), key.operator());
+        let (live, new) = (host.local_address(), key.renew(&old, None));
+        let mut caller = bind(
+            AddressBook::listing([HostAddress { host: id, cell: CellId::FIRST, live, bulk: live }]),
+            old,
+        );
+        let give_up = Instant::now() + Duration::from_secs(25);
+        let handle = loop {
+            assert!(Instant::now() < give_up, "it never connected");
+            caller.connect(id).unwrap();
+            for endpoint in [&mut caller, &mut host] {
+                endpoint.flush();
+                endpoint.wait(Some(Instant::now() + Duration::from_millis(2)));
+                endpoint.receive(&mut Vec::new());
+            }
+            if let Some(it) =
+                host.links.handles().into_iter().find(|&it| host.links.get(it).peer_info.is_some())
+            {
+                break it;
+            }
+        };
+        let (own_side, now) = (host.links.get(handle).quic.side(), Instant::now());
+        for (side, at, is_taken) in [(own_side, now, false), (!own_side, now + LEAST_RENEWAL_INTERVAL, true)]
+        {
+            let challenge = tls::renewal_challenge(&host.links.get(handle).quic, side).unwrap();
+            host.on_renewal(handle, new.certificate.bytes(), &new.seed.sign(&challenge), at);
+            assert_eq!(
+                host.links.get(handle).peer_info.as_ref().unwrap().certificate == new.certificate,
+                is_taken
+            );
+        }
+    }
+}
