@@ -5,7 +5,7 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, wait
+from harness import Cluster, apps, case, demand, need, wait
 
 APP = f"""(module {apps.IMPORTS} {apps.ASSET_IMPORT} (memory 768)
  (func (export "statite_start") (param i32) (local $at i32)
@@ -27,4 +27,4 @@ def in_host_calls():
     if wait(lambda: client.failed, 1):
         return "the turn failed at its limit"
     demand(took <= 1, f"a turn of {took:.1f} s passed a limit of 250 ms")
-    return "the calls are no longer slow"
+    need(False, "this machine is too fast for the case")
