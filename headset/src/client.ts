@@ -33,7 +33,7 @@ export interface Handlers {
   moved?(host: number, term: number): void;
   /** Inputs up to this one will never be lost. */
   acknowledged?(through: number): void;
-  /** The app failed on this input, and the session carried on without it. Its acknowledgement follows. */
+  /** The app failed on this input, and the session carried on without it. Its acknowledgement follows, unless the app took several turns over it. */
   inputFailed?(input: number, message: string): void;
   output?(number: number, payload: Uint8Array): void;
   congested?(congested: boolean): void;

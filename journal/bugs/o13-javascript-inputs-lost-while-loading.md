@@ -25,4 +25,8 @@ Clients see no service while the module loads. The header of an image has one mo
 The first script insisted that three inputs be acknowledged before the module had loaded, which is the bug. Without that line it prints: 8 acknowledged, 7 answered, 1 failure.
 
 ## Attacks
-None yet.
+The case still fails on the unfixed build, with 8 of 8 inputs lost. Three modules that never finish loading were run on real hosts. The one with nothing pending failed its input, as it should.
+The two with a repeating timer held their input for ever, and their clients' complaints moved the session 40 times in 15 s, as they did during any slow load.
+
+Both are fixed. A client whose inputs are held is now told of congestion, so it does not complain. After 30 s, a load that waits only for timers no longer holds inputs, and they fail with the reason.
+`inputs_wait_unacknowledged_while_the_app_holds_them` now demands that the source stays, and failed without that. These fixes have not been attacked in turn.

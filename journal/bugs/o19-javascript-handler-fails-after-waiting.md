@@ -1,24 +1,35 @@
-Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed for exceptions, but not for running out of memory or time.
+Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed, unless it is a timer's own callback that fails.
 
 ## How it showed
-By reading, after [O13](o13-javascript-inputs-lost-while-loading.md). An app has `const ready = …`, which waits for a timer, and its `input` begins with `await ready`. One input then throws in the timer's turn.
+By reading, after [O13](o13-javascript-inputs-lost-while-loading.md). An app has `const ready = …`, which waits for a timer, and its `input` begins with `await ready`. One input then throws in the timer's turn,
+or runs out of memory, time or stack. An upgrade, too, dropped waiting handlers and told nobody.
 
 ## Cause
-The timer's turn fails, is undone, and its event is dropped. The session is suspended with the reason. After it is resumed, `ready` never resolves, so the inputs that were waiting and all later ones wait for ever.
+The timer's turn fails, is undone, and its event is dropped. After the session is resumed, `ready` never resolves, so the inputs that were waiting and all later ones wait for ever.
+And a client could hear of a failure only with the input's acknowledgement.
 
 ## Fix
-The prelude catches what an input's handler throws in a later turn, so that turn finishes and the other inputs are handled. It throws the exception again from a timer of its own, which suspends the session with the reason and drops nothing.
+- **A failure can follow the acknowledgement.** The prelude tells the host which inputs are unfinished, and the ledger keeps their numbers. If a handler throws later, or an upgrade abandons it, its client is told that the input failed.
+- **An exception** is caught, so its turn finishes. It is thrown again from a timer of its own, which suspends the session and drops nothing.
+- **Running out** cannot be caught. So an event that fails while inputs are unfinished is kept, and after the resumption each of its promise jobs has a turn (`membrane/src/unfinished.rs`). The job that fails
+  is given an exception in place of its value (`sdk/js/jobs.c`). That fails its own input, and the others are handled.
 
-**Still open:** a turn that runs out of memory, time or stack cannot be caught, and an app without the `timers` grant has no timer to throw from. The client whose handler threw is told of the suspension, but not which input failed.
+Delaying the acknowledgement was rejected, since a handler may wait for a later input. So was failing every unfinished input, since some would finish all the same.
 
-A client hears of a failure only with the input's acknowledgement. What is left to try is to delay that until the handler's promise has settled, or to add a later report to the clients' protocol, and to tell the app of a dropped event.
+**Still open:**
+- A timer's callback that fails before it resolves a promise. Nothing connects the inputs that await the promise to that callback, so they are reported only by an upgrade. The session is suspended with the reason.
+  What is left to try is to reject a promise whose executor set the timer.
+- Only a client's latest 64 late failures are kept, and a close does not wait for them to arrive. Inputs beyond 16,384 unfinished ones are not tracked. These were found by reading.
 
 ## Cost
-What such a handler did before it threw is no longer undone in that last turn. It never was in the earlier ones.
+What a handler did before it failed in a later turn is not undone. While inputs are unfinished, neither is what a callback did before it threw, and an interval that throws is no longer stopped by that.
+Two host calls and a handler are new, and ledgers and images' headers have more fields. No message has changed. `jobs.c` depends on the insides of the version of QuickJS that the build pins. An app must be built again to get the fix.
 
 ## Tests
-`wasm_toolchain_a_handler_that_throws_after_waiting_takes_no_other_input_with_it`, in `cli/tests/authoring/javascript.rs`. Without the fix, the timer's turn failed with the `TypeError`.
-`wasm_toolchain_a_handler_that_runs_out_of_memory_after_waiting_takes_no_other_input_with_it` shows what is open, and is expected to fail.
+`audit/cases/js_handler_fails_after_waiting.py` throws, and runs out of memory, stack and time, on real hosts. Before any fix it had 5 inputs acknowledged, 1 answered and none failed.
+In `cli/tests/authoring/javascript.rs`: `…_a_handler_that_throws_after_waiting_…`, and `…_a_handler_that_runs_out_of_memory_after_waiting_…`, which was expected to fail until now.
+In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_reported_once_whenever_the_source_dies` and `an_input_that_the_old_version_had_not_finished_is_reported_as_failed`.
+`wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does` shows what is open, and is expected to fail.
 
 ## Attacks
-None yet.
+The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it, and have not been attacked in turn.

@@ -44,6 +44,10 @@ STATITE_HANDLER(statite_answer)(uint64_t effect, uint32_t status, size_t len);
 STATITE_HANDLER(statite_export)(void);
 STATITE_HANDLER(statite_import)(size_t len);
 
+/* Lets an app handle a timer or an answer in steps, if its turn has failed while inputs were unfinished. See "Inputs that
+ * take several turns" in the documents. */
+__attribute__((export_name("statite_retry"))) int32_t statite_retry(int32_t failures);
+
 /* Host calls. */
 
 /* Copies up to `capacity` bytes of the turn's payload, and returns its whole length. */
@@ -86,6 +90,11 @@ STATITE_CALL(export_data) int32_t statite_export_data(const void *bytes, size_t 
 /* While this is set, inputs wait and are not acknowledged. It is for an app that needs a timer or an answer before it
  * can handle any, and has no effect while neither is pending. A failed turn clears it. */
 STATITE_CALL(hold_inputs) void statite_hold_inputs(uint32_t holds);
+
+/* In statite_input: the app will finish with this input in a later turn, and calls it `ticket`. Returns 0, or why not. */
+STATITE_CALL(input_continues) int32_t statite_input_continues(uint32_t client, uint64_t ticket);
+/* The app has finished with it. Unless `len` is 0, the client is told that the input failed, and why. */
+STATITE_CALL(input_ended) void statite_input_ended(uint32_t client, uint64_t ticket, const char *why, size_t len);
 
 #ifdef __cplusplus
 }

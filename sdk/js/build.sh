@@ -28,5 +28,5 @@ if [ -f "$name.wasm" ] && [ "$inputs" = "$(cat target/inputs 2>/dev/null)" ]; th
 
 od -An -v -td1 "$sdk/prelude.js" | sed 's/[0-9][0-9]*/&,/g' >target/prelude.inc
 sh "$sdk/../c/build.sh" "$name" "$sdk/runtime.c" $grants -Itarget -I$quickjs -DNDEBUG -D_GNU_SOURCE \
-    -D_WASI_EMULATED_SIGNAL $quickjs/quickjs.c $quickjs/dtoa.c $quickjs/libregexp.c $quickjs/libunicode.c
+    -D_WASI_EMULATED_SIGNAL "$sdk/jobs.c" $quickjs/dtoa.c $quickjs/libregexp.c $quickjs/libunicode.c
 echo "$inputs" >target/inputs

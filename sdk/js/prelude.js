@@ -10,12 +10,18 @@
   const NANOSECONDS_PER_MS = 1e6;
   // As in browsers. It keeps deadlines within 64 bits.
   const LONGEST_DELAY_MS = 2 ** 31 - 1;
+  // A timer that repeats would otherwise keep inputs waiting for ever, on a load that never ends.
+  const LONGEST_LOAD_MS = 30e3;
 
   const timers = new Map();
   const effects = new Map();
   const unhandled = new Map();
+  // runtime.c throws this from an `await` after which a turn has failed.
+  const exhausted = new RangeError("what followed an `await` ran out of memory, time or stack");
   let lastTimer = 0;
-  let turns = 0;
+  let lastTicket = 0;
+  // The input whose turn this is, until its handler has finished.
+  let current;
   let app;
   // The exports of main.js, once it has loaded.
   let loaded;
@@ -113,16 +119,22 @@
 
   async function input(client, payload) {
     if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
-    const ownTurn = turns;
+    const handling = (current = { client, ticket: ++lastTicket, isKnownToHost: false });
+    let failure = "";
     try {
       await loaded.input(client, payload);
     } catch (error) {
-      if (turns === ownTurn || isUpgrading || !host.timer_set) throw error;
-      // Failing this turn would drop its event, which other inputs may be waiting for. So a timer fails in its place.
-      schedule(++lastTimer, 0, () => {
-        throw `an input from client ${client} failed after waiting: ${show(error)}`;
-      });
+      if (current === handling) throw error;
+      failure = `an input from client ${client} failed after waiting: ${show(error)}`;
+      // Failing this turn would hold up other inputs that wait for its event. So a timer fails in its place.
+      if (error !== exhausted && !isUpgrading && host.timer_set) {
+        schedule(++lastTimer, 0, () => {
+          throw failure;
+        });
+      }
     }
+    if (current === handling) current = undefined;
+    if (handling.isKnownToHost) host.input_ended(client, handling.ticket, bytes(failure));
   }
 
   async function upgrade(step) {
@@ -143,8 +155,13 @@
     answer: (effect, status, body) => take(effects, effect)?.({ status, body }),
     rejected: (promise, reason) => unhandled.set(promise, reason),
     handled: (promise) => unhandled.delete(promise),
+    exhausted,
+    // The failure has suspended the session once already.
+    retried: () => unhandled.clear(),
     finish() {
-      turns++;
+      if (current) current.isKnownToHost = host.input_continues(current.client, current.ticket) === 0;
+      current = undefined;
+      if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) host.hold_inputs(0);
       if (unhandled.size > 0) throw show(unhandled.values().next().value);
       if (isUpgrading) throw "`exportData` and `importData` cannot wait for a later turn";
     },

@@ -13,7 +13,17 @@ static const char prelude[] = {
 /* A little less than the stack that sdk/c/build.sh gives a module. */
 enum { STACK_BYTES = 224 << 10 };
 
+/* A retry that takes more steps than this is taken for a loop, which would keep inputs waiting for ever. */
+enum { MOST_STEPS = 1 << 16 };
+
+/* In jobs.c. */
+void reject_next_job(JSContext *js, JSValue error);
+void cancel_next_job(JSContext *js);
+
 static JSContext *js;
+/* While a failed turn is retried, each job has a turn of its own. */
+static bool is_retrying;
+static uint32_t steps;
 /* What the prelude returned: one function for each event. */
 static JSValue handlers;
 
@@ -119,6 +129,13 @@ HOST_CALL(export_data) {
 
 HOST_CALL(hold_inputs) { return statite_hold_inputs(number(argv[0])), JS_UNDEFINED; }
 
+HOST_CALL(input_continues) { return JS_NewInt32(js, statite_input_continues(number(argv[0]), number(argv[1]))); }
+
+HOST_CALL(input_ended) {
+    Bytes why = bytes(argv[2]);
+    return statite_input_ended(number(argv[0]), number(argv[1]), (const char *)why.at, why.len), JS_UNDEFINED;
+}
+
 HOST_CALL(clock) { return JS_NewFloat64(js, statite_clock()); }
 
 /* Date reaches this clock through WASI, and would not notice a refusal. Importing it has
@@ -163,6 +180,7 @@ HOST_CALL(effect) {
 static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
     ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
+    ENTRY(input_continues), ENTRY(input_ended),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif
@@ -187,13 +205,19 @@ static void call(const char *name, int argc, JSValue *argv) {
     while (argc) JS_FreeValue(js, argv[--argc]);
 }
 
+/* Returns whether there was one. */
+static bool run_job(void) {
+    JSContext *failed;
+    int ran = JS_ExecutePendingJob(JS_GetRuntime(js), &failed);
+    if (ran < 0) checked(JS_EXCEPTION);
+    return ran;
+}
+
 /* A turn lasts until no promise can make progress. */
 static void turn(const char *name, int argc, JSValue *argv) {
     call(name, argc, argv);
-    JSContext *failed;
-    for (int ran; (ran = JS_ExecutePendingJob(JS_GetRuntime(js), &failed));) {
-        if (ran < 0) checked(JS_EXCEPTION);
-    }
+    if (is_retrying) return;
+    while (run_job()) {}
     call("finish", 0, NULL);
 }
 
@@ -244,7 +268,23 @@ void statite_import(size_t len) {
     turn("import", 1, (JSValue[]){payload(len)});
 }
 
-void statite_export(void) { turn("export", 0, NULL); }
+void statite_export(void) {
+    is_retrying = false;
+    turn("export", 0, NULL);
+}
+
+/* A job that has failed once gets an exception in its place. If it fails on that too, it is dropped. */
+int32_t statite_retry(int32_t failures) {
+    if (failures < 0) return steps = 0, is_retrying = true;
+    if (!JS_IsJobPending(JS_GetRuntime(js))) {
+        call("retried", 0, NULL);
+        return is_retrying = false;
+    }
+    uint32_t strikes = failures + ++steps / MOST_STEPS;
+    if (strikes == 1) reject_next_job(js, checked(JS_GetPropertyStr(js, handlers, "exhausted")));
+    if (strikes > 1) cancel_next_job(js);
+    return run_job();
+}
 
 void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
 

@@ -32,7 +32,8 @@ pub(crate) const TIMER: Function = function("statite_timer", &[I64], &[], None);
 pub(crate) const ANSWER: Function = function("statite_answer", &[I64, I32, I32], &[], None);
 pub(crate) const EXPORT: Function = function("statite_export", &[], &[], None);
 pub(crate) const IMPORT: Function = function("statite_import", &[I32], &[], None);
-pub(crate) const HANDLERS: [Function; 7] = [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT];
+pub(crate) const RETRY: Function = function("statite_retry", &[I32], &[I32], None);
+pub(crate) const HANDLERS: [Function; 8] = [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT, RETRY];
 
 /// A command's entry point, and the functions that making it resumable adds.
 pub(crate) const MAIN: Function = function("_start", &[], &[], None);
@@ -58,6 +59,8 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
     function("export_data", &[I32, I32], &[I32], None),
     function("hold_inputs", &[I32], &[], None),
+    function("input_continues", &[I32, I64], &[I32], None),
+    function("input_ended", &[I32, I64, I32, I32], &[], None),
 ];
 
 /// Why a host call declined. Each depends only on the app's state, so every copy is told the same.
@@ -85,6 +88,8 @@ pub mod limits {
     /// Bytes in an effect's path, or in that of an open asset.
     pub const PATH_BYTES: usize = 1024;
     pub const UNANSWERED_EFFECTS: u64 = 256;
+    /// Inputs that the app is still handling after their own turns.
+    pub const UNFINISHED_INPUTS: u32 = 16 << 10;
     pub const TIMERS: usize = 1024;
     /// Assets open through WASI.
     pub const OPEN_FILES: usize = 64;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use statite_protocol::Event;
-use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams};
+use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams, WasmResults};
 
 use crate::{
     Program, abi, command::unwind::Unwinder, failure::Failure, load::names, membrane::Membrane,
-    stack::STACK_BUDGET,
+    stack::STACK_BUDGET, unfinished::Retry,
 };
 
 type Handler<Params> = Option<TypedFunc<Params, ()>>;
@@ -22,6 +22,7 @@ pub(crate) struct Instance {
     answer: Handler<(u64, u32, u32)>,
     export: Handler<()>,
     import: Handler<u32>,
+    retry: Option<TypedFunc<i32, i32>>,
     main: Handler<()>,
     /// Only a command has one.
     unwinder: Option<Arc<Unwinder>>,
@@ -54,6 +55,7 @@ impl Instance {
             answer: handler(store, instance, abi::ANSWER.name)?,
             export: handler(store, instance, abi::EXPORT.name)?,
             import: handler(store, instance, abi::IMPORT.name)?,
+            retry: handler(store, instance, abi::RETRY.name)?,
             main: handler(store, instance, abi::MAIN.name)?,
             unwinder: is_command.then(|| Unwinder::new(store, instance, depth)).transpose()?,
             globals,
@@ -93,13 +95,35 @@ impl Instance {
         }
     }
 
-    fn call<P: WasmParams>(
+    pub fn can_retry(&self) -> bool {
+        self.retry.is_some() && self.unwinder.is_none()
+    }
+
+    /// Runs the next turn of a [retry](crate::unfinished).
+    pub fn retry(&self, store: &mut Store<Membrane>) -> Result<()> {
+        let has_steps = match store.data().state.unfinished.next_turn() {
+            Retry::Begin(event) => {
+                if let Event::Answer { body, .. } = &event {
+                    store.data_mut().turn.payload = body.clone();
+                }
+                self.call(store, &self.retry, -1)?;
+                self.handle(store, &event)?;
+                true
+            }
+            Retry::GiveUp => false,
+            Retry::Step { failures } => self.call(store, &self.retry, failures.min(2) as i32)? != 0,
+        };
+        store.data_mut().state.unfinished.end_turn(has_steps);
+        Ok(())
+    }
+
+    fn call<P: WasmParams, R: WasmResults + Default>(
         &self,
         store: &mut Store<Membrane>,
-        handler: &Handler<P>,
+        handler: &Option<TypedFunc<P, R>>,
         params: P,
-    ) -> Result<()> {
-        let Some(handler) = handler else { return Ok(()) };
+    ) -> Result<R> {
+        let Some(handler) = handler else { return Ok(R::default()) };
         self.depth.set(&mut *store, Val::I32(0))?;
         handler.call(&mut *store, params).map_err(|error| {
             let overflowed = self.depth.get(store).unwrap_i32() as u32 > STACK_BUDGET;
@@ -134,11 +158,11 @@ impl Instance {
     }
 }
 
-fn handler<P: WasmParams>(
+fn handler<P: WasmParams, R: WasmResults>(
     store: &mut Store<Membrane>,
     instance: wasmtime::Instance,
     name: &str,
-) -> Result<Handler<P>> {
+) -> Result<Option<TypedFunc<P, R>>> {
     instance
         .get_export(&mut *store, name)
         .and_then(Extern::into_func)

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ImageError, Program, abi::Declined, clock::PULSE, command::Process, limits};
+use crate::{
+    ImageError, Program, abi::Declined, clock::PULSE, command::Process, limits, unfinished::Unfinished,
+};
 
 const VERSION: u8 = 2;
 
@@ -19,6 +21,7 @@ pub(crate) struct State {
     pub effects_answered: u64,
     /// The app has asked for inputs to wait until a timer or an answer has made it ready.
     pub holds_inputs: bool,
+    pub unfinished: Unfinished,
     /// Assets open through WASI, by descriptor.
     pub files: BTreeMap<u32, OpenFile>,
     /// The state of a WASI command, if the app is one. It follows the rest of the header.

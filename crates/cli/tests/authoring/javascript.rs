@@ -3,7 +3,7 @@
 use std::{fs, path::Path, process::Command, sync::LazyLock, time::Duration};
 
 use statite_membrane::{Assets, Bindings, Bundle, Engine, LogLevel, Program, Wasm};
-use statite_protocol::{App, BundleHash, ClientId, Emission, Event, Seq};
+use statite_protocol::{App, BundleHash, ClientId, Emission, Event, Handling, Seq};
 
 /// Each input is the body of an async function, whose result is the reply.
 const EVALUATOR: &str = r#"
@@ -61,10 +61,14 @@ impl Moving {
         assert_eq!(emitted, replayed);
         assert_eq!(source.image().unwrap().hash(), self.unmoved.image().unwrap().hash());
         let text = |emission| match emission {
-            Emission::Output { payload, .. } => String::from_utf8(payload.into()).unwrap(),
-            Emission::Effect(effect) => format!("POST {} {:?}", effect.path, effect.body),
+            Emission::Output { payload, .. } => Some(String::from_utf8(payload.into()).unwrap()),
+            Emission::Effect(effect) => Some(format!("POST {} {:?}", effect.path, effect.body)),
+            Emission::Handling(Handling::Ended { ticket, failure: Some(_), .. }) => {
+                Some(format!("{ticket} failed"))
+            }
+            Emission::Handling(_) => None,
         };
-        Ok(emitted.into_iter().map(text).collect::<Vec<_>>().join(", "))
+        Ok(emitted.into_iter().filter_map(text).collect::<Vec<_>>().join(", "))
     }
 
     fn run(&mut self, code: &'static str) -> Result<String, String> {
@@ -73,6 +77,23 @@ impl Moving {
 
     fn fire(&mut self, id: u64) -> String {
         self.turn(Event::Timer { id }).unwrap()
+    }
+
+    /// Fails on `event`, and then runs what a resumed session would before its next input. Returns the emissions.
+    fn fail_and_resume(&mut self, event: Event, reason: &str) -> String {
+        let why = self.turn(event.clone()).unwrap_err();
+        assert!(why.contains(reason), "{why}");
+        self.unmoved.discard(&event);
+        let mut emitted = Vec::new();
+        while self.unmoved.holds_inputs() {
+            let step = Event::Timer { id: self.unmoved.next_timer().unwrap().0 };
+            assert!(self.unmoved.is_retry(&step));
+            match self.turn(step.clone()) {
+                Ok(text) => emitted.extend(Some(text).filter(|text| !text.is_empty())),
+                Err(_) => self.unmoved.discard(&step),
+            }
+        }
+        emitted.join(", ")
     }
 }
 
@@ -205,7 +226,10 @@ fn inputs_fail_if_loading_does(built: &Bundle) {
     throws.unmoved.discard(&answer());
     let stalls =
         Moving::start(with_main(built, 16, "await new Promise(() => {}); export function input() {}"));
-    for mut app in [throws, stalls] {
+    let main = "setInterval(() => {}, 40e3); await new Promise(() => {}); export function input() {}";
+    let mut ticks = Moving::start(with_main(built, 16, main));
+    ticks.fire(1);
+    for mut app in [throws, stalls, ticks] {
         assert!(!app.unmoved.holds_inputs());
         assert!(app.run("7").unwrap_err().contains("has not finished loading"));
     }
@@ -237,20 +261,40 @@ const WAITS_IN_ITS_HANDLER: &str = "const ready = new Promise((wake) => setTimeo
 fn wasm_toolchain_a_handler_that_throws_after_waiting_takes_no_other_input_with_it() {
     let mut app = Moving::start(with_main(&BUILT, 16, WAITS_IN_ITS_HANDLER));
     ["1", "null.x", "3"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
-    assert_eq!(app.fire(1), "1, 3");
+    assert_eq!(app.fire(1), "1, 3, 2 failed");
     let why = app.turn(Event::Timer { id: 2 }).unwrap_err();
     assert!(why.contains("an input from client 2 failed after waiting: TypeError"), "{why}");
     assert_eq!(app.run("4").unwrap(), "4");
 }
 
-/// Known issue O19: the timer's turn fails and is dropped, and the app is never told that it will not come.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_handler_that_runs_out_of_memory_after_waiting_takes_no_other_input_with_it() {
+    let by_answer = "const ready = statite.effect('/settings');
+        export const input = (client, payload) =>
+            ready.then(({ body }) => statite.send(client, `${eval(statite.text(payload)) + body.length - 8}`));";
+    for (main, event) in [(WAITS_IN_ITS_HANDLER, Event::Timer { id: 1 }), (by_answer, answer())] {
+        for (code, reason) in [
+            ("new Uint8Array(1 << 30)", "out of memory"),
+            ("const down = () => down() + 1; down()", "overflowed its call stack"),
+        ] {
+            let mut app = Moving::start(with_main(&BUILT, 16, main));
+            ["1", code, "3"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
+            assert_eq!(app.fail_and_resume(event.clone(), reason), "1, 3, 2 failed");
+            assert_eq!(app.run("4").unwrap(), "4");
+        }
+    }
+}
+
+/// Known issue O19: nothing connects an input to the callback that would have woken it.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 #[should_panic(expected = "neither handled nor failed")]
-fn wasm_toolchain_a_handler_that_runs_out_of_memory_after_waiting_takes_no_other_input_with_it() {
-    let mut app = Moving::start(with_main(&BUILT, 16, WAITS_IN_ITS_HANDLER));
-    app.run("new Uint8Array(1 << 30)").unwrap();
-    assert!(app.turn(Event::Timer { id: 1 }).unwrap_err().contains("out of memory"));
-    app.unmoved.discard(&Event::Timer { id: 1 });
-    assert_ne!(app.run("2").as_deref(), Ok(""), "the input was neither handled nor failed");
+fn wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does() {
+    let main =
+        "export const input = () => new Promise((wake) => setTimeout(() => wake(new Uint8Array(1 << 30))));";
+    let mut app = Moving::start(with_main(&BUILT, 16, main));
+    app.run("").unwrap();
+    let emitted = app.fail_and_resume(Event::Timer { id: 1 }, "out of memory");
+    assert_ne!(emitted, "", "the input was neither handled nor failed");
 }

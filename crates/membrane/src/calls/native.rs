@@ -31,7 +31,9 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "asset_read", asset_read)?
         .func_wrap(MODULE, "effect", effect)?
         .func_wrap(MODULE, "export_data", export_data)?
-        .func_wrap(MODULE, "hold_inputs", hold_inputs)?;
+        .func_wrap(MODULE, "hold_inputs", hold_inputs)?
+        .func_wrap(MODULE, "input_continues", input_continues)?
+        .func_wrap(MODULE, "input_ended", input_ended)?;
     Ok(())
 }
 
@@ -114,4 +116,15 @@ fn export_data(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
 
 fn hold_inputs(mut caller: Caller, holds: u32) {
     caller.data_mut().state.holds_inputs = holds != 0;
+}
+
+fn input_continues(mut caller: Caller, client: u32, ticket: u64) -> i32 {
+    status(caller.data_mut().input_continues(ClientId(client), ticket))
+}
+
+fn input_ended(mut caller: Caller, client: u32, ticket: u64, at: u32, len: u32) -> Result<()> {
+    let (guest, membrane) = reading(&mut caller);
+    let failure = String::from_utf8_lossy(guest.read(at, len.min(LONGEST_ABORT_MESSAGE))?);
+    membrane.input_ended(ClientId(client), ticket, (len > 0).then(|| failure.replace(char::is_control, " ")));
+    Ok(())
 }

@@ -82,7 +82,7 @@ impl Wasm {
 
         let mut state = self.membrane().state.clone();
         state.files.clear();
-        state.holds_inputs = false;
+        (state.holds_inputs, state.unfinished) = Default::default();
         if !new.membrane().grants(Capability::Timers) {
             state.timers = Default::default();
         }

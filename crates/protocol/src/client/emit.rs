@@ -10,6 +10,9 @@ use crate::timing::SEARCH_AFTER;
 use crate::wire::{Emit, Reason, Received, Refusal};
 use crate::{FailedInput, HostId, Seq, Time};
 
+/// A source repeats failures, but remembers far fewer than this.
+const REPORTS_REMEMBERED: usize = 1024;
+
 impl Client {
     pub(super) fn on_emit(&mut self, now: Time, from: HostId, emit: Emit) {
         if emit.confirmed > self.inbound.through() {
@@ -38,8 +41,9 @@ impl Client {
             self.on_service(now, served_at);
         }
 
+        self.report_failures(emit.failed, self.acknowledged + saved);
         if saved > 0 {
-            self.acknowledge(saved, emit.failed);
+            self.acknowledge(saved);
         }
         if std::mem::replace(&mut self.congested, emit.congested) != emit.congested {
             self.events.push_back(ClientEvent::Congested(emit.congested));
@@ -88,14 +92,24 @@ impl Client {
         }
     }
 
+    /// A failure comes with its input's acknowledgement or, if the app took several turns over the input, later.
+    fn report_failures(&mut self, failed: Vec<FailedInput>, saved: Seq) {
+        for failed in failed {
+            if failed.number <= saved && !self.reported_failures.contains(&failed.number) {
+                if self.reported_failures.len() == REPORTS_REMEMBERED {
+                    self.reported_failures.pop_front();
+                }
+                self.reported_failures.push_back(failed.number);
+                self.events.push_back(ClientEvent::Failed(failed));
+            }
+        }
+    }
+
     /// Drops the next `count` inputs from the buffer, and reports them to the application as saved.
-    fn acknowledge(&mut self, count: u64, failed: Vec<FailedInput>) {
+    fn acknowledge(&mut self, count: u64) {
         for payload in self.unacknowledged.drain(..count as usize) {
             self.buffered -= payload.len() + INPUT_OVERHEAD;
         }
-        let newly_saved = self.acknowledged.next()..=self.acknowledged + count;
-        let failed = failed.into_iter().filter(|failed| newly_saved.contains(&failed.number));
-        self.events.extend(failed.map(ClientEvent::Failed));
         self.acknowledged = self.acknowledged + count;
         self.waiting = !self.unacknowledged.is_empty();
         // Acknowledgements are merged, so that the queue does not grow for a caller that never reads events.

@@ -110,7 +110,11 @@ fn inputs_wait_unacknowledged_while_the_app_holds_them() {
     stage.sink_away = true;
     stage.send(pid, "load");
     stage.send_many(pid, "input", 3);
-    stage.run(1000);
+    let source = stage.source();
+    for _ in 0..50 {
+        stage.run(100);
+        assert_eq!(stage.source(), source, "no other host would serve the client any sooner");
+    }
     assert_eq!(stage.processes[pid].acknowledged, 1);
     stage.sink_away = false;
     stage.settle(pid);

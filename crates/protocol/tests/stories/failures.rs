@@ -72,6 +72,23 @@ fn a_failure_is_reported_once_whenever_the_source_dies() {
     }
 }
 
+/// The client sends nothing and is sent no output meanwhile.
+#[test]
+fn an_input_that_fails_after_its_acknowledgement_is_reported_once_whenever_the_source_dies() {
+    for delay in (0..40).step_by(3) {
+        let mut stage = Stage::without_clients();
+        let [waiting, other] = [1, 2].map(|client| stage.join(client));
+        ["before", "begin", "after"].into_iter().for_each(|payload| stage.send(waiting, payload));
+        stage.expect_exact_service(waiting);
+        stage.send(other, "abandon");
+        stage.run(delay);
+        stage.kill(0);
+        stage.run_until("the client is told", |stage| !stage.processes[waiting].failed.is_empty());
+        stage.run(1000);
+        assert_eq!(stage.processes[waiting].failed, [2]);
+    }
+}
+
 /// The inputs behind the failure were received under the same term, and are forgotten with the copy.
 #[test]
 fn a_source_with_no_hot_follower_rebuilds_its_copy_within_its_term() {

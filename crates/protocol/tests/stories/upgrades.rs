@@ -189,3 +189,13 @@ fn a_former_member_is_kept_until_a_majority_of_the_voters_has_the_bundle() {
     stage.hosts[0].disk.bundles.push(SECOND);
     stage.run_until("both have retired", |stage| retired(stage) == 2);
 }
+
+#[test]
+fn an_input_that_the_old_version_had_not_finished_is_reported_as_failed() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    ["begin", "after"].into_iter().for_each(|payload| stage.send(pid, payload));
+    stage.expect_exact_service(pid);
+    upgrade(&mut stage, 1, SECOND);
+    stage.run_until("the client is told", |stage| stage.processes[pid].failed == [1]);
+}

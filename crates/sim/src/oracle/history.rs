@@ -124,6 +124,7 @@ impl History {
         self.use_up(event, false)?;
         for emission in emitted {
             match emission {
+                Emission::Handling(_) => {}
                 Emission::Effect(effect) => self.effects.push(index, effect.body),
                 Emission::Output { to, payload } => {
                     let addressed = self.clients.iter_mut().filter(|(id, _)| to.is_none_or(|to| to == **id));

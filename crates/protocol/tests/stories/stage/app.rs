@@ -71,6 +71,13 @@ impl App for Tally {
             Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
             Some(b"flood") => emitted.extend(mib(Some(*client))),
             Some(b"shout") => emitted.extend(mib(None)),
+            Some(b"begin") => {
+                emitted.push(Emission::Handling(Handling::Continues { client: *client, ticket: 7 }))
+            }
+            Some(b"abandon") => {
+                let failure = Some("it was abandoned".into());
+                emitted.push(Emission::Handling(Handling::Ended { client: ClientId(1), ticket: 7, failure }))
+            }
             Some(b"timer") => self.has_timer = true,
             _ => {}
         }

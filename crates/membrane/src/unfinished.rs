@@ -1,0 +1,98 @@
+//! Inputs that an app handles over several turns.
+//!
+//! They are acknowledged with their first turn, so a failure is reported to the client by itself. And they may be
+//! waiting for a timer or an answer whose turn fails. That event is then not dropped, but given to the app again to be
+//! handled in steps, a turn for each, so that only the step at fault fails.
+
+use std::{collections::VecDeque, mem};
+
+use serde::{Deserialize, Serialize};
+use statite_protocol::{ClientId, Emission, Event, Handling};
+
+use crate::{abi::Declined, clock::PULSE, limits, membrane::Membrane};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Unfinished {
+    inputs: u32,
+    /// Events to be retried. Each has suspended the session, so they are few.
+    events: VecDeque<Event>,
+    /// The app has taken an event again, and has steps left.
+    has_steps: bool,
+    /// How often the next turn of the retry has failed.
+    failures: u32,
+}
+
+/// The next turn of a retry.
+pub(crate) enum Retry {
+    Begin(Event),
+    /// The app failed even to take the event.
+    GiveUp,
+    Step {
+        failures: u32,
+    },
+}
+
+impl Unfinished {
+    pub fn is_retrying(&self) -> bool {
+        self.has_steps || !self.events.is_empty()
+    }
+
+    /// A retry's turns are those of the one timer that no app can set.
+    pub fn is_retry(&self, event: &Event) -> bool {
+        *event == Event::Timer { id: PULSE } && self.is_retrying()
+    }
+
+    pub fn on_failure(&mut self, event: &Event) {
+        // An answer that is discarded during a close has no status, and has not failed.
+        let is_awaited = matches!(event, Event::Timer { .. } | Event::Answer { status: 1.., .. });
+        if self.is_retry(event) {
+            self.failures = self.failures.saturating_add(1);
+        } else if is_awaited && self.inputs > 0 {
+            self.events.push_back(event.clone());
+        }
+    }
+
+    pub fn undo_failure(&mut self, event: &Event) {
+        if self.is_retry(event) {
+            self.failures = self.failures.saturating_sub(1);
+        } else {
+            self.events.pop_back_if(|last| last == event);
+        }
+    }
+
+    pub fn next_turn(&self) -> Retry {
+        match self.events.front() {
+            Some(event) if !self.has_steps && self.failures == 0 => Retry::Begin(event.clone()),
+            Some(_) if !self.has_steps => Retry::GiveUp,
+            _ => Retry::Step { failures: self.failures },
+        }
+    }
+
+    pub fn end_turn(&mut self, has_steps: bool) {
+        if !mem::replace(&mut self.has_steps, has_steps) {
+            self.events.pop_front();
+        }
+        self.failures = 0;
+    }
+}
+
+impl Membrane {
+    pub fn input_continues(&mut self, client: ClientId, ticket: u64) -> Result<(), Declined> {
+        if self.turn.input_from.take_if(|sender| *sender == client).is_none() {
+            return Err(Declined::Invalid);
+        }
+        if self.state.unfinished.inputs >= limits::UNFINISHED_INPUTS {
+            return Err(Declined::TooMany);
+        }
+        self.state.unfinished.inputs += 1;
+        self.turn.emitted.push(Emission::Handling(Handling::Continues { client, ticket }));
+        Ok(())
+    }
+
+    pub fn input_ended(&mut self, client: ClientId, ticket: u64, failure: Option<String>) {
+        if let Some(fewer) = self.state.unfinished.inputs.checked_sub(1) {
+            self.state.unfinished.inputs = fewer;
+            self.turn.emitted.push(Emission::Handling(Handling::Ended { client, ticket, failure }));
+        }
+    }
+}
