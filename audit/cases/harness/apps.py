@@ -1,5 +1,6 @@
 """The cases' apps. Each function returns a directory that `statite session create --app` takes."""
 
+import re
 import struct
 import subprocess
 import time
@@ -120,6 +121,13 @@ def note_text(answer):
 def spinner(pages=1, limits=""):
     """files/spinner.wat."""
     return from_text((FILES / "spinner.wat").read_text().replace("PAGES", str(pages)), limits=limits)
+
+
+def noisy_spinner(mib):
+    """The spinner, with a state of this size that starts as noise, like that of the notes."""
+    start = re.search(r'(?s)\(func \(export "statite_start"\).*?\n\n', (FILES / "notes.wat").read_text())[0]
+    text = (FILES / "spinner.wat").read_text().replace("PAGES)", f"{16 * mib})\n{start}")
+    return from_text(text, limits=f"memory_mib = {mib + 1}")
 
 
 def steps(count):

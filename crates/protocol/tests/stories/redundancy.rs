@@ -163,3 +163,97 @@ fn a_voter_whose_log_is_damaged_saves_a_base_although_its_copy_is_behind() {
     stage.run(200);
     assert!(stage.status(2).unwrap().base.is_some_and(|base| base >= damaged));
 }
+
+#[test]
+fn voters_that_can_get_no_base_are_replaced_by_hosts_that_can() {
+    let mut stage = trimmed();
+    [1, 2].into_iter().for_each(|host| empty(&mut stage, host));
+    (stage.wanted, stage.client_idle) = (vec![0, 1, 2, 3, 4], true);
+    stage.run(25_000);
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 2]), "their bases may only be queued");
+    stage.run_until("both are replaced", |stage| stage.voters(0) == Some(vec![0, 3, 4]));
+    stage.client_idle = false;
+    stage.run(100);
+    stage.expect_service();
+}
+
+/// A host whose base disk is full drains.
+#[test]
+fn the_base_of_a_host_that_replaces_a_draining_voter_without_one_is_not_queued() {
+    let mut stage = trimmed();
+    empty(&mut stage, 2);
+    (stage.wanted, stage.notice_period) = (vec![0, 1, 2, 3], Duration::from_secs(60));
+    stage.queued = vec![HostId(3)];
+    stage.operate(2, Request::Drain(true));
+    stage.run(2000);
+    assert!(stage.voters(0) == Some(vec![0, 1, 3]) && has_base(&mut stage, 3));
+}
+
+#[test]
+fn no_output_or_effect_leaves_while_one_disk_has_a_base_whoever_moves_or_restarts() {
+    let mut stage = trimmed();
+    [1, 2].into_iter().for_each(|host| empty(&mut stage, host));
+    stage.payload = "effect";
+    stage.run(100);
+    let (acknowledged, worst_wait) = (stage.acknowledged, stage.worst_wait);
+    stage.wanted_source = Some(1);
+    stage.run(3000);
+    stage.restart_with(2, stage.hosts[2].disk.clone());
+    stage.hosts[2].transfers_stalled = true;
+    stage.run(3000);
+    let disk = stage.hosts[0].disk.clone();
+    stage.restart_with(0, disk);
+    stage.run(5000);
+    assert_eq!((stage.acknowledged, stage.calls.len()), (acknowledged, 0));
+    assert!(stage.worst_wait == worst_wait, "an output has left");
+    stage.hosts.iter_mut().for_each(|it| it.transfers_stalled = false);
+    stage.expect_service();
+    assert!(!stage.calls.is_empty());
+}
+
+#[test]
+fn a_voter_that_lacks_the_first_of_two_upgrades_bundles_is_not_the_second_disk() {
+    let mut stage = Stage::serving();
+    (stage.hosts[2].transfers_stalled, stage.hosts[2].copy_stalled) = (true, true);
+    stage.hosts[2].disk.bundles.push([2; 32]);
+    for number in [1, 2] {
+        let bundle = [number as u8; 32];
+        stage.hosts[0].disk.bundles.push(bundle);
+        let request = Request::Upgrade { session: stage.spec.id(), upgrade: Upgrade { number, bundle } };
+        stage.run_until("the app is upgraded", |stage| {
+            stage.operate(0, request.clone());
+            stage.status(0).unwrap().bundle == bundle
+        });
+    }
+    stage.kill(1);
+    stage.expect_no_service_for(2000);
+}
+
+/// Host 3 is invited, and then these hosts begin a long turn, and a voter is lost.
+fn replace_by_an_earlier_learner(in_a_turn: &[usize]) {
+    let mut stage = trimmed();
+    stage.run(500);
+    (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
+    stage.run_until("host 3 has asked for a cut", |stage| {
+        stage.noticed(3, |it| matches!(it, Notice::Seeding { .. }))
+    });
+    in_a_turn.iter().for_each(|&host| stage.hosts[host].is_in_a_turn = true);
+    stage.run(300);
+    stage.kill(2);
+    stage.hosts[3].transfers_stalled = false;
+    stage.run_until("host 3 votes, with a base", |stage| {
+        stage.voters(0) == Some(vec![0, 1, 3]) && has_base(stage, 3)
+    });
+}
+
+#[test]
+fn a_learner_whose_log_began_before_the_first_long_turn_gets_a_cut_from_an_idle_copy() {
+    replace_by_an_earlier_learner(&[0]);
+}
+
+/// Known issue R4: its log does not continue from any stored base, so it waits for a turn to end.
+#[test]
+#[should_panic(expected = "waited in vain until host 3 votes, with a base")]
+fn a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle() {
+    replace_by_an_earlier_learner(&[0, 1, 2]);
+}
