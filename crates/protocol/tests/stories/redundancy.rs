@@ -230,8 +230,7 @@ fn a_voter_that_lacks_the_first_of_two_upgrades_bundles_is_not_the_second_disk()
 }
 
 /// Host 3 is invited, and then these hosts begin a long turn, and a voter is lost.
-fn replace_by_an_earlier_learner(in_a_turn: &[usize]) {
-    let mut stage = trimmed();
+fn replace_by_an_earlier_learner(mut stage: Stage, in_a_turn: &[usize]) {
     stage.run(500);
     (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
     stage.run_until("host 3 has asked for a cut", |stage| {
@@ -248,12 +247,25 @@ fn replace_by_an_earlier_learner(in_a_turn: &[usize]) {
 
 #[test]
 fn a_learner_whose_log_began_before_the_first_long_turn_gets_a_cut_from_an_idle_copy() {
-    replace_by_an_earlier_learner(&[0]);
+    replace_by_an_earlier_learner(trimmed(), &[0]);
+}
+
+/// On an overloaded host, such turns keep a cut waiting for seconds.
+#[test]
+fn after_a_turn_of_300_ms_a_learners_log_begins_at_a_stored_base() {
+    let mut stage = trimmed();
+    stage.client_idle = true;
+    stage.run(100);
+    stage.hosts[0].turn_cost = Duration::from_millis(300);
+    stage.offer();
+    stage.run(400);
+    (stage.hosts[0].turn_cost, stage.client_idle) = (Duration::ZERO, false);
+    replace_by_an_earlier_learner(stage, &[0, 1, 2]);
 }
 
 /// Known issue R4: its log does not continue from any stored base, so it waits for a turn to end.
 #[test]
 #[should_panic(expected = "waited in vain until host 3 votes, with a base")]
 fn a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle() {
-    replace_by_an_earlier_learner(&[0, 1, 2]);
+    replace_by_an_earlier_learner(trimmed(), &[0, 1, 2]);
 }
