@@ -31,6 +31,13 @@ fn a_host_promises_sessions_up_to_each_of_its_limits_and_no_further() {
     assert_eq!(reserves(Limits { log_disk_bytes: 64 << 20, ..none }, [(0.0, 1); 3]), fits);
 }
 
+/// Its copy would be refused the memory, however often it was built.
+#[test]
+fn a_host_declines_a_session_from_which_it_could_not_cut_a_base() {
+    let limits = Limits { memory_bytes: 100, ..Limits::default() };
+    assert_eq!(reserves(limits, [(0.0, 51), (0.0, 50), (0.0, 1)]), [false, true, true]);
+}
+
 #[test]
 fn a_busy_host_counts_on_one_base_for_each_session_and_a_log_of_half_its_state() {
     const STATE: u64 = 256 << 20;
