@@ -1,4 +1,4 @@
-Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed, unless it is a timer's own callback that fails.
+Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed, unless they await a promise that the app keeps, and the timer's callback that would resolve it fails.
 
 ## How it showed
 By reading, after [O13](o13-javascript-inputs-lost-while-loading.md). An app has `const ready = …`, which waits for a timer, and its `input` begins with `await ready`. One input then throws in the timer's turn,
@@ -13,11 +13,12 @@ And a client could hear of a failure only with the input's acknowledgement.
 - **An exception** is caught, so its turn finishes. It is thrown again from a timer of its own, which suspends the session and drops nothing.
 - **Running out** cannot be caught. So an event that fails while inputs are unfinished is kept, and after the resumption each of its promise jobs has a turn (`membrane/src/unfinished.rs`). The job that fails
   is given an exception in place of its value (`sdk/js/jobs.c`). That fails its own input, and the others are handled.
+- **A timer's callback that fails** may leave a handler with nothing to wake it. Garbage is collected after the retry, and an input whose handler has gone is failed.
 
 Delaying the acknowledgement was rejected, since a handler may wait for a later input. So was failing every unfinished input, since some would finish all the same.
 
 **Still open:**
-- A timer's callback that fails before it resolves a promise. Nothing connects the inputs that await the promise to that callback, so they are reported only by an upgrade. The session is suspended with the reason.
+- A timer's callback that fails before it resolves a promise which the app keeps. The handlers that await it are not garbage, so their inputs, and later ones, are reported only by an upgrade. The session is suspended with the reason.
   What is left to try is to reject a promise whose executor set the timer.
 - Only a client's latest 64 late failures are kept, and a close does not wait for them to arrive. Inputs beyond 16,384 unfinished ones are not tracked. These were found by reading.
 
@@ -29,7 +30,8 @@ Two host calls and a handler are new, and ledgers and images' headers have more 
 `audit/cases/js_handler_fails_after_waiting.py` throws, and runs out of memory, stack and time, on real hosts. Before any fix it had 5 inputs acknowledged, 1 answered and none failed.
 In `cli/tests/authoring/javascript.rs`: `…_a_handler_that_throws_after_waiting_…`, and `…_a_handler_that_runs_out_of_memory_after_waiting_…`, which was expected to fail until now.
 In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_reported_once_whenever_the_source_dies` and `an_input_that_the_old_version_had_not_finished_is_reported_as_failed`.
-`wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does` shows what is open, and is expected to fail.
+`wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does` had no report before garbage was collected.
+`wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does` shows what is open, and is expected to fail.
 
 ## Attacks
 The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it, and have not been attacked in turn.

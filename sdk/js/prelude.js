@@ -16,6 +16,8 @@
   const timers = new Map();
   const effects = new Map();
   const unhandled = new Map();
+  // The inputs that the host knows to be unfinished, by ticket.
+  const unfinished = new Map();
   // runtime.c throws this from an `await` after which a turn has failed.
   const exhausted = new RangeError("what followed an `await` ran out of memory, time or stack");
   let lastTimer = 0;
@@ -119,7 +121,7 @@
 
   async function input(client, payload) {
     if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
-    const handling = (current = { client, ticket: ++lastTicket, isKnownToHost: false });
+    const handling = (current = { client, ticket: ++lastTicket });
     let failure = "";
     try {
       await loaded.input(client, payload);
@@ -134,7 +136,7 @@
       }
     }
     if (current === handling) current = undefined;
-    if (handling.isKnownToHost) host.input_ended(client, handling.ticket, bytes(failure));
+    if (unfinished.delete(handling.ticket)) host.input_ended(client, handling.ticket, bytes(failure));
   }
 
   async function upgrade(step) {
@@ -158,8 +160,18 @@
     exhausted,
     // The failure has suspended the session once already.
     retried: () => unhandled.clear(),
+    // A handler that has become garbage was waiting for something that failed.
+    collected() {
+      for (const [ticket, { client, handling }] of unfinished) {
+        if (handling.deref()) continue;
+        unfinished.delete(ticket);
+        host.input_ended(client, ticket, bytes("what its handler was waiting for has failed"));
+      }
+    },
     finish() {
-      if (current) current.isKnownToHost = host.input_continues(current.client, current.ticket) === 0;
+      if (current && host.input_continues(current.client, current.ticket) === 0) {
+        unfinished.set(current.ticket, { client: current.client, handling: new WeakRef(current) });
+      }
       current = undefined;
       if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) host.hold_inputs(0);
       if (unhandled.size > 0) throw show(unhandled.values().next().value);

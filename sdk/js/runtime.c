@@ -278,6 +278,10 @@ int32_t statite_retry(int32_t failures) {
     if (failures < 0) return steps = 0, is_retrying = true;
     if (!JS_IsJobPending(JS_GetRuntime(js))) {
         call("retried", 0, NULL);
+        if (!failures) {
+            JS_RunGC(JS_GetRuntime(js));
+            call("collected", 0, NULL);
+        }
         return is_retrying = false;
     }
     uint32_t strikes = failures + ++steps / MOST_STEPS;

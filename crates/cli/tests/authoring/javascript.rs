@@ -286,13 +286,28 @@ fn wasm_toolchain_a_handler_that_runs_out_of_memory_after_waiting_takes_no_other
     }
 }
 
-/// Known issue O19: nothing connects an input to the callback that would have woken it.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does() {
+    let main = "export async function input(client, payload) {
+            const result = await new Promise((wake) => setTimeout(() => wake(eval(statite.text(payload)))));
+            statite.send(client, `${result}`);
+        }";
+    for (code, reason) in [("new Uint8Array(1 << 30)", "out of memory"), ("null.x", "TypeError")] {
+        let mut app = Moving::start(with_main(&BUILT, 16, main));
+        [code, "2"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
+        assert_eq!(app.fail_and_resume(Event::Timer { id: 1 }, reason), "1 failed");
+        assert_eq!(app.fire(2), "2");
+    }
+}
+
+/// Known issue O19: the app still holds the promise, so nothing shows that it can never be resolved.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 #[should_panic(expected = "neither handled nor failed")]
-fn wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does() {
-    let main =
-        "export const input = () => new Promise((wake) => setTimeout(() => wake(new Uint8Array(1 << 30))));";
+fn wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does() {
+    let main = "const ready = new Promise((wake) => setTimeout(() => wake(new Uint8Array(1 << 30))));
+        export const input = () => ready;";
     let mut app = Moving::start(with_main(&BUILT, 16, main));
     app.run("").unwrap();
     let emitted = app.fail_and_resume(Event::Timer { id: 1 }, "out of memory");
