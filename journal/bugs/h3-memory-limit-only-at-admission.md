@@ -24,4 +24,6 @@ An app can have at most half of a host's limit. A host that cannot afford a sess
 `a_copy_that_is_behind_is_not_ordered_to_emit_more_than_it_should_hold`, in the protocol's stories. Both scripts now print that the hosts kept within their limits.
 
 ## Attacks
-None yet.
+Both first scripts were run on a release build, where hosts held at most 29 and 73 MiB. Admission still accepted a session of over half a host's limit, whose copy could then never be built.
+It is now declined: `a_host_declines_a_session_from_which_it_could_not_cut_a_base` failed without that. This fix has not been attacked in turn.
+By reading, admission still allows several sessions that leave less room than a cut of the largest needs, and the image that a copy takes after a long turn is not charged.

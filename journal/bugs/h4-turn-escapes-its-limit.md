@@ -24,4 +24,4 @@ A call after each of those instructions. It has not been measured.
 `a_turn_of_long_host_calls_fails_at_its_time_limit`, in `host/tests/containment.rs`, serves another session too. The script now prints that the turn failed at its time limit.
 
 ## Attacks
-None yet.
+The first script was run on a release build, and the turn failed at its limit. The case still fails on the unfixed build. It would have passed on a machine where the calls are not slow, and now says there that it could not be set up.

@@ -18,4 +18,4 @@ After a turn that kept a cut waiting, the app stops once more, for as long as it
 The script now prints that every host trimmed its log.
 
 ## Attacks
-None yet.
+The first script was run on a release build, and every host trimmed its log. The code was read, and nothing else was tried.

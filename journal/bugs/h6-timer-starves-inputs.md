@@ -17,4 +17,4 @@ Under overload, a due timer can wait for one batch of events. No format changes.
 `a_timer_that_fills_every_batch_takes_turns_with_the_inputs`, in the protocol's stories, for both limits. It failed without the fix. The script now prints that the input was served between the ticks.
 
 ## Attacks
-None yet.
+The first script was run on a release build, and the input was served. The code was read, and nothing else was tried.

@@ -21,4 +21,5 @@ One more turn for each line that is left over. An image's header has two more fi
 `wasm_toolchain_one_line_that_prints_for_two_turns_and_then_exits_is_survived` shows what is open, and is expected to fail.
 
 ## Attacks
-None yet.
+The first script was run on a release build, and the program answered again. By reading, a program that polls between sleeps still gets the lines that are left over, and a zero byte among them
+makes them count as one line, so that the open case applies to them all. No fix for the open case was tried.

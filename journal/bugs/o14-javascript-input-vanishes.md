@@ -17,4 +17,4 @@ An app can no longer catch "out of memory". It must be built again to get the fi
 A first test, which filled memory with inputs of many sizes as the script does, passed without the fix and was dropped.
 
 ## Attacks
-None yet.
+The first script was run on a release build: in 80 sessions, every input was answered or reported as failed. Running out of memory after an `await` is [O19](o19-javascript-handler-fails-after-waiting.md).

@@ -20,4 +20,4 @@ A module that is built outside its project's directory must be copied into it.
 `membrane/tests/projects.rs`: eleven ways out of a project, three special files, and a link that is followed. The script now prints that the app is refused.
 
 ## Attacks
-None yet.
+The first script was run on a release build, and the app was refused. Nothing else was tried.
