@@ -18,7 +18,7 @@ import audit
 import disks
 import episodes
 import history
-from episodes.common import HONEST, SERVES
+from episodes.common import HONEST, KEPT, SERVES
 from faults import LARGE_MIB, REPAIR_S
 from forwarder import FIRST_HOST, FIRST_TERMINAL
 from load import Ground
@@ -108,12 +108,12 @@ class Disasters(MachineFaults):
         state = f"it is {shown.get('state')}, waits for {shown.get('waits_for')}, and its clients were told {told}"
         self.scene.expect("reopens", demand != SERVES, f"every host and client is back, but {state}")
         saved = self.scene.wait(lambda: self.scene.save(self.session) or time.sleep(1), 10)
-        self.scene.expect("kept", saved or demand == HONEST, f"its data survived, but it cannot be saved: {state}")
+        self.scene.expect("kept", saved or demand == HONEST, f"a whole copy survived, but it cannot be saved: {state}")
         if not saved:
             self.scene.record.add("closing", self.session, True)
             self.discard()
             return "gone"
-        self.restore(saved[0], time.time() if saved[1] or demand != HONEST else 0)
+        self.restore(saved[0], time.time() if saved[1] or demand in (SERVES, KEPT) else 0)
         return f"restored when {shown.get('state')}"
 
     def restore(self, save, whole_until):

@@ -2,6 +2,7 @@
 
 SERVES = "it serves every client again, with no operator"
 KEPT = "it may refuse, but then a save has every acknowledged input"
+PART = "data may be gone, and it must then refuse, but what is left can be saved"
 HONEST = "data may be gone, and it must then refuse"
 
 

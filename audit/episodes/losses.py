@@ -3,7 +3,7 @@
 import time
 
 import disks
-from episodes.common import HONEST, KEPT, SERVES, some
+from episodes.common import HONEST, KEPT, PART, SERVES, some
 from history import LONG
 
 # A crew is said to repair itself, and a small one has had time for that after this long.
@@ -38,7 +38,7 @@ def rotten_log(world):
     world.start(*world.everyone)
     world.come_back(*others)
     world.lasting(4, 7)
-    return HONEST
+    return PART
 
 
 def rotten_garbage(world):
