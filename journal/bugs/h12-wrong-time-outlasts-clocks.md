@@ -28,3 +28,4 @@ All three first cases now pass. In `boot`, the client has no service for 0 s of 
 ## Attacks
 
 The three first cases were run again on a busy machine, and the test with processes four times. The rule was read for a way in which one host, or expired ones, could move the time, and none was found.
+A wrong time on which hosts agreed still ended good tokens at a terminal for good; O17 has that and its fix.

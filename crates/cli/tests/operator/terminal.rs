@@ -166,6 +166,32 @@ fn hosts_that_missed_a_new_key_do_not_end_its_tokens() {
 }
 
 #[test]
+fn hosts_that_agree_on_a_wrong_time_do_not_end_a_token_that_is_good_by_the_clients_clock() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service);
+    let (cluster, token) = (Cluster::load(&fleet.path("cluster.toml")).unwrap(), fleet.token(&id));
+    (0..HOSTS).for_each(|host| fleet.kill(host));
+    let clock = FastClock { days: 40.into() }.into();
+    let _hosts: Vec<_> = (0..HOSTS).map(|host| fleet.start_with_clock(host, &clock)).collect();
+    let end = token.certificate().expires.unwrap();
+    // As at a terminal, the two share their time, and the second is let in to ask for it.
+    let mut drivers = [token, fleet.token(&format!("{id} --client 1 --expires 90d"))]
+        .map(|token| Driver::open(&cluster, token, <_>::default()).unwrap());
+    let mut is_refused = false;
+    eventually("the hosts have called it expired, and their time is followed", || {
+        for driver in &mut drivers {
+            driver.receive();
+            driver.flush();
+        }
+        is_refused |= matches!(drivers[0].next_event(), Some(ClientEvent::Refused(_)));
+        is_refused
+            && drivers[0].rejection().is_some_and(|it| it.contains("expired at"))
+            && cluster.time(std::time::Instant::now()) > end
+    });
+    assert!(!drivers[0].needs_new_token());
+}
+
+#[test]
 fn one_host_with_a_fast_clock_does_not_end_a_good_token() {
     let (mut fleet, service) = (Fleet::start(), Service::start());
     let id = fleet.create_probe("job", &service);
