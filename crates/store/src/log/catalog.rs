@@ -10,6 +10,7 @@ use statite_protocol::{Index, Position, SessionId, Stored, StoredLog};
 
 use super::extents::Extents;
 use super::gaps::Doubts;
+use super::recent::{LastWrites, Recent};
 use super::record::{self, OVERHEAD, Record};
 use super::segment::{self, Header, Segment, SegmentNumber, Span};
 
@@ -22,6 +23,7 @@ pub(super) struct Catalog {
     pub least_number: SegmentNumber,
     /// The doubts of a session that reopening has not met yet.
     doubts: Doubts,
+    recent: Recent,
 }
 
 /// What the log holds for one session. Each fact is stored with the segment that its record is in, and so pins.
@@ -53,20 +55,9 @@ impl Catalog {
     /// Applies a frame that this process has just written, and returns the record by which the next describes it.
     pub fn enter(&mut self, span: &Span, frame: &[u8]) -> Record<'static> {
         let records = segment::body(frame).and_then(record::decode).expect("the frame was encoded here");
-        let mut sessions = BTreeMap::<SessionId, bool>::new();
-        for (session, record) in &records {
-            match record {
-                Record::Nothing | Record::Previous { .. } => {}
-                Record::Append(_) | Record::Carried(_) => _ = sessions.entry(*session).or_default(),
-                _ => _ = sessions.insert(*session, true),
-            }
-        }
+        let previous = self.recent.add(span, &records);
         self.apply(span, records);
-        Record::Previous {
-            segment: span.segment,
-            offset: span.bytes.start,
-            sessions: sessions.into_iter().collect(),
-        }
+        previous
     }
 
     pub fn segment(&self, number: SegmentNumber) -> Option<&Segment> {
@@ -90,10 +81,10 @@ impl Catalog {
         self.sessions.values_mut().for_each(|state| state.pass_gap(true));
     }
 
-    /// The same for one frame, which is known to have held records of only these sessions.
-    pub fn pass_gap_of(&mut self, sessions: &[(SessionId, bool)]) {
-        for &(session, has_facts) in sessions {
-            self.sessions.entry(session).or_default().pass_gap(has_facts);
+    /// The same for the frames from an offset on, which are known to have held records of only these sessions.
+    pub fn pass_gap_of(&mut self, sessions: &[(SessionId, LastWrites)], from: u64) {
+        for (session, last) in sessions.iter().filter(|(_, last)| last.any >= from) {
+            self.sessions.entry(*session).or_default().pass_gap(last.fact >= from);
         }
     }
 

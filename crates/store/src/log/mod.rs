@@ -32,6 +32,7 @@ mod head;
 mod parity;
 mod queue;
 mod reader;
+mod recent;
 mod record;
 mod recovery;
 mod releases;
@@ -125,7 +126,7 @@ struct Shared {
     queue: Queue,
     /// Never held across a call to the disk.
     catalog: Mutex<Catalog>,
-    /// Describes the last frame, for the next. Only the holder of the head uses it.
+    /// Describes the last frames, for the next. Only the holder of the head uses it.
     previous: Mutex<Record<'static>>,
     spares: Spares,
     reserve: Reserve,

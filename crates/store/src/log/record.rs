@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_protocol::{Entry, EntryKind, Index, Position, SessionId, Write};
 
+use super::recent::LastWrites;
 use crate::disk::Aligned;
 
 /// More than any record takes on top of its payload.
@@ -30,13 +31,11 @@ pub(super) enum Record<'a> {
     Nothing,
     /// Because of damage, the entries from this index on are not known to continue those before it.
     Break(Index),
-    /// Where the frame before this one begins, and whose records it holds. If that frame alone is lost, the other
-    /// sessions are known to have lost nothing.
+    /// Where the [recent](super::recent) frames before this one begin, and whose records they hold.
     Previous {
         segment: u64,
         offset: u64,
-        /// Each with whether it has anything there but entries.
-        sessions: Vec<(SessionId, bool)>,
+        sessions: Vec<(SessionId, LastWrites)>,
     },
 }
 
@@ -134,13 +133,17 @@ mod tests {
             Record::Unreadable { first, count: 4 },
             Record::Nothing,
             Record::Break(Index(5)),
-            Record::Previous { segment: 6, offset: 7, sessions: vec![(SessionId([2; 16]), true)] },
+            Record::Previous {
+                segment: 6,
+                offset: 7,
+                sessions: vec![(SessionId([2; 16]), LastWrites { any: 9, fact: 8 })],
+            },
         ];
         let mut frame = Aligned::default();
         records.iter().for_each(|record| record.encode(SessionId([1; 16]), &mut frame));
         assert_eq!(
             (crate::LOG_VERSION, xxhash_rust::xxh3::xxh3_64(&frame)),
-            (2, 9_519_873_222_708_575_070),
+            (2, 7_939_148_793_502_180_549),
             "the log's records have changed: raise its version, update docs/formats.md, and put the left value here"
         );
     }

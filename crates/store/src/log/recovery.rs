@@ -15,7 +15,7 @@ use super::bounds::Bounds;
 use super::catalog::Catalog;
 use super::files::Files;
 use super::record::{self, Record};
-use super::segment::{self, Segment, Span};
+use super::segment::{self, Segment, SegmentNumber, Span};
 use super::{damage, reserve};
 use crate::StoreError;
 use crate::disk::{ALIGNMENT, Aligned, Disk, File};
@@ -60,16 +60,18 @@ impl Recovered {
         if segments.first().is_some_and(|first| (1..first.header.number).contains(&log.bounds.oldest)) {
             log.lose(directory, "its oldest segment is missing");
         }
-        let (mut later, mut is_cut) = (segments.iter().skip(1), false);
+        let (mut later, mut is_cut, mut gap) = (segments.iter().skip(1), false, None);
         read_ahead(disk, &segments, |segment, contents| {
             let next = later.next().map(|next| next.header);
             let stated_end = next.and_then(|next| next.end_of(&segment.header));
-            let end = log.replay(segment, &mut contents.bytes, stated_end)?;
+            let end = log.replay(segment, &mut contents.bytes, stated_end, gap.take())?;
             is_cut = (contents.bytes.len() as u64) < segment.header.allocated
                 || contents.refused_until > end
                 || segment.header.is_spoilt(end, contents.bytes.get(end as usize..).unwrap_or_default());
-            if next.is_some() && stated_end != Some(end) {
-                log.lose(&segment.path, "its end or the next segment is missing");
+            match stated_end {
+                Some(stated) => gap = (stated != end).then_some((segment.header.number, end)),
+                None if next.is_some() => log.lose(&segment.path, "the next segment is missing"),
+                None => {}
             }
             Ok(())
         })?;
@@ -101,12 +103,13 @@ impl Recovered {
         files.chain(orphans.map(|(session, _)| format!("entries of session {session}"))).collect()
     }
 
-    /// Applies a segment's frames, and returns where the last one ends.
+    /// Applies a segment's frames, and returns where the last one ends. `gap` is where the segment before broke off.
     fn replay(
         &mut self,
         segment: &Segment,
         bytes: &mut [u8],
         stated_end: Option<u64>,
+        mut gap: Option<(SegmentNumber, u64)>,
     ) -> Result<u64, StoreError> {
         let Segment { header, path, .. } = segment;
         self.catalog.segments.push_back(segment.clone());
@@ -127,21 +130,28 @@ impl Recovered {
             };
             self.damaged |= std::mem::replace(&mut may_be_torn, is_torn);
             let records = record::decode(body).ok_or_else(|| StoreError::Record { path: path.clone() })?;
-            match records.last() {
-                _ if at == end => {}
-                Some((_, Record::Previous { segment, offset, sessions }))
-                    if (*segment, *offset) == (header.number, end) =>
-                {
-                    tracing::error!(path = %path.display(), offset, "a frame of the log cannot be read; all else is kept");
-                    self.damaged = true;
-                    self.catalog.pass_gap_of(sessions);
-                }
-                _ => self.lose(path, "frames in the middle of it cannot be read"),
+            if let Some(from) = gap.take().or((at != end).then_some((header.number, end))) {
+                self.pass_gap(path, from, records.last().map(|(_, record)| record));
             }
             self.catalog.apply(&Span { segment: header.number, bytes: at..at + len }, records);
             (at, end) = (at + len, at + len);
         }
+        gap.into_iter().for_each(|from| self.pass_gap(path, from, None));
         Ok(end)
+    }
+
+    /// Passes lost frames that begin at `from`. The frame after them may say whose they were, in its `last` record.
+    fn pass_gap(&mut self, path: &Path, from: (SegmentNumber, u64), last: Option<&Record>) {
+        match last {
+            Some(Record::Previous { segment, offset, sessions })
+                if *segment == from.0 && *offset <= from.1 =>
+            {
+                tracing::error!(path = %path.display(), ?from, "frames of the log cannot be read; all else is kept");
+                self.damaged = true;
+                self.catalog.pass_gap_of(sessions, from.1);
+            }
+            _ => self.lose(path, "frames in or just before it cannot be read"),
+        }
     }
 
     /// Puts the frame at `at` right, if it can. Returns how many of its bits were wrong.

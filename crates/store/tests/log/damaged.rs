@@ -143,16 +143,17 @@ fn a_flipped_bit_anywhere_costs_nothing_even_in_the_last_frame() {
 #[test]
 fn entries_beyond_lost_frames_are_kept_and_the_log_is_incomplete_until_it_has_new_metadata() {
     let disk = host_with(40).disk.after_power_loss(0);
-    [5, 6].into_iter().for_each(|index| wipe_sector_of(&disk, &marker(1, index)));
+    // These are more than the next frame describes.
+    (5..=14).for_each(|index| wipe_sector_of(&disk, &marker(1, index)));
     let mut host = expect_for_good(disk, |host| {
         assert_eq!(state(host, 0), (40, true));
         assert_eq!(host.entries(session(0), 1), notes(1, 1..=4));
         assert!(host.store.log.read(session(0), Index(5), 1).is_err());
-        assert_eq!(host.entries(session(0), 7), notes(1, 7..=40));
+        assert_eq!(host.entries(session(0), 15), notes(1, 15..=40));
         assert!(!host.store.log.damage().is_healed());
     });
     host.write(session(0), Write::Metadata("joined again".into()));
-    host.write(session(0), Write::Trim(at(1, 6)));
+    host.write(session(0), Write::Trim(at(1, 14)));
     assert!(host.store.log.damage().is_healed());
     assert_eq!(state(&host.lose_power(0), 0), (40, false));
 }
@@ -181,6 +182,33 @@ fn one_lost_frame_harms_only_the_sessions_that_had_records_in_it() {
         assert_eq!([state(host, 0), state(host, 1)], [(2, false), (7, false)]);
         assert!(host.store.log.read(session(1), Index(lost), 1).is_err());
     });
+}
+
+/// Disks lose whole blocks, which hold several small frames, and may end a segment.
+#[test]
+fn one_lost_block_harms_only_the_sessions_that_had_records_in_it() {
+    const BLOCK: usize = 4096;
+    let mut host = Host::start(MemoryDisk::default());
+    // The cleaner waits, so nothing moves.
+    host.disk.hold_allocations(true);
+    join(&mut host, 0);
+    append(&mut host, 0, notes(1, 1..=2));
+    join(&mut host, 1);
+    append(&mut host, 1, notes(2, 1..=90));
+    let disk = host.disk.after_power_loss(0);
+    host.disk.hold_allocations(false);
+    for index in 40..70 {
+        let (disk, (path, at)) = (disk.after_power_loss(0), find(&disk, &marker(2, index)));
+        if contents(&disk, &path).len() <= BLOCK {
+            continue;
+        }
+        change(&disk, &path, |bytes| {
+            bytes.iter_mut().skip(at / BLOCK * BLOCK).take(BLOCK).for_each(|it| *it = 0)
+        });
+        let host = Host::start(disk);
+        assert_eq!([state(&host, 0), state(&host, 1)], [(2, false), (90, false)], "{index}");
+        assert!(host.store.log.read(session(1), Index(index), 1).is_err());
+    }
 }
 
 /// The lost frame replaced entry 3. The old entry 3 and the new entry 4 were never in one log.
