@@ -31,6 +31,8 @@ struct State {
     crowded: bool,
     sync_delays: VecDeque<Duration>,
     holds_allocations: bool,
+    /// Files whose first sector cannot be read.
+    bad_starts: Vec<usize>,
 }
 
 impl State {
@@ -85,6 +87,12 @@ impl MemoryDisk {
 
     pub fn has_failed_once(&self) -> bool {
         self.0.lock().calls_until_error.is_none()
+    }
+
+    /// Makes every read of a file's first sector fail.
+    pub fn spoil_start(&self, path: &Path) {
+        let state = &mut *self.0.lock();
+        state.bad_starts.push(state.names[path]);
     }
 
     pub fn heal(&self) {
@@ -270,6 +278,9 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let state = self.disk.call()?;
+        if offset < SECTOR as u64 && state.bad_starts.contains(&self.number) {
+            return Err(io::Error::other("I/O error"));
+        }
         let rest = state.files[self.number].synced.get(offset as usize..);
         io::Read::read(&mut rest.unwrap_or_default(), buffer)
     }

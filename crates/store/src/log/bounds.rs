@@ -10,7 +10,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::segment::{Header, SegmentNumber};
-use super::{Shared, spares};
+use super::{Shared, damage, spares};
 use crate::disk::{Aligned, Disk};
 
 pub(super) const NAME: &str = "statite.bounds";
@@ -31,13 +31,17 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
-    /// `None` if the file is missing, or neither copy verifies.
+    /// `None` if the file is missing or unreadable, or neither copy verifies.
     pub fn read(disk: &dyn Disk, directory: &Path) -> io::Result<Option<Self>> {
         let mut sector = [0; 512];
-        match disk.open(&directory.join(NAME)) {
+        let read = match disk.open(&directory.join(NAME)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => file?.read_at(0, &mut sector)?,
+            file => damage::read_block(&*file?, 0, &mut sector),
         };
+        if let Err(error) = read {
+            tracing::error!(directory = %directory.display(), %error, "cannot read {NAME}; starting without it");
+            return Ok(None);
+        }
         let decode = |at: usize| {
             let word = |n: usize| u64::from_le_bytes(sector[at..].as_chunks().0[n]);
             let bounds =

@@ -125,15 +125,20 @@ pub(super) fn report(shared: &Shared, session: SessionId) {
     }
 }
 
+/// A block counts as bad only once the disk has refused it a few times.
+pub(super) fn read_block(file: &dyn File, offset: u64, block: &mut [u8]) -> io::Result<usize> {
+    const ATTEMPTS: usize = 3;
+    (1..ATTEMPTS).fold(file.read_at(offset, block), |read, _| read.or_else(|_| file.read_at(offset, block)))
+}
+
 /// Leaves zeros for the blocks that the disk keeps refusing, and returns where the last of them ends. If it refuses
 /// them all, the fault is probably not in the medium, so it returns the error and no entry is marked as lost.
 pub(super) fn read_what_is_readable(file: &dyn File, end: u64, contents: &mut Aligned) -> io::Result<u64> {
-    const ATTEMPTS: usize = 3;
     let Err(error) = segment::read(file, 0..end, contents) else { return Ok(0) };
     *contents = Aligned::zeroed(end as usize);
     let (mut is_any_read, mut refused_until) = (false, 0);
     for (block, offset) in contents.chunks_mut(ALIGNMENT).zip((0..end).step_by(ALIGNMENT)) {
-        if (0..ATTEMPTS).any(|_| file.read_at(offset, block).is_ok()) {
+        if read_block(file, offset, block).is_ok() {
             is_any_read = true;
         } else {
             refused_until = offset + block.len() as u64;

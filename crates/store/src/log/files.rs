@@ -24,11 +24,16 @@ impl Files {
     pub fn list(disk: &dyn Disk, directory: &Path, bounds: Bounds) -> Result<Self, StoreError> {
         let (mut files, mut paths) = (Self::default(), disk.list(directory).at(directory)?);
         paths.retain(|path| has_random_name(path, segment::EXTENSION));
-        let mut backups = Vec::from_iter(bounds.newest);
+        let (mut backups, mut refused) = (Vec::from_iter(bounds.newest), Vec::new());
         for path in paths {
             let mut bytes = [0; HEADER_BYTES];
             let file = disk.open(&path).at(&path)?;
-            file.wait_for_writes().and_then(|()| file.read_at(0, &mut bytes)).at(&path)?;
+            file.wait_for_writes().at(&path)?;
+            if let Err(error) = damage::read_block(&*file, 0, &mut bytes) {
+                files.unknown.push(path.clone());
+                refused.push((path, error));
+                continue;
+            }
             backups.extend(Header::backed_up_in(&bytes));
             match Header::decode(&bytes) {
                 Ok(header) => files.segments.push(Segment { path, header, end: header.sector }),
@@ -44,6 +49,10 @@ impl Files {
             if files.segments.iter().all(|it| it.header.number != header.number) {
                 files.find_frames_of(disk, header)?;
             }
+        }
+        // A header that is neither read nor backed up could be that of the newest segment.
+        if let Some((path, error)) = refused.into_iter().find(|(path, _)| files.unknown.contains(path)) {
+            return Err(error).at(&path);
         }
         files.order_segments();
         Ok(files)

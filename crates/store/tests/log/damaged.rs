@@ -290,6 +290,21 @@ fn a_segment_that_has_lost_its_first_sector_loses_no_frame() {
 }
 
 #[test]
+fn a_first_sector_that_the_disk_keeps_refusing_does_not_stop_a_start() {
+    let mut host = host_with(40);
+    // It is written again, in case the oldest segment's first block is the one to go.
+    host.write(session(0), Write::Metadata("header".into()));
+    let disk = after_a_quiet_moment(host);
+    let fills_two_blocks = |path: &PathBuf| contents(&disk, path).iter().skip(4096).any(|&byte| byte != 0);
+    let segment = segments(&disk).into_iter().find(fills_two_blocks).unwrap();
+    for path in [segment, "log/statite.bounds".into()] {
+        let disk = disk.after_power_loss(0);
+        disk.spoil_start(&path);
+        assert_eq!(Host::start(disk).entries(session(0), 40), notes(1, [40]));
+    }
+}
+
+#[test]
 fn a_last_segment_that_was_cut_short_is_noticed_at_once() {
     let mut host = host_with(1);
     let is_in_a_spare = |host: &Host, index| {
