@@ -21,11 +21,11 @@ impl Node {
 
     /// Whether joining `crew` would overwrite entries that it lacks, or the proof that there are such entries.
     ///
-    /// The whole log counts. A member is not told of a commit at once, and forgets it when it restarts.
+    /// The whole log counts, but for what a full disk has never synced. A member is not told of a commit at once, and forgets it when it restarts.
     pub(super) fn has_more_log_than(&self, crew: &Crew, session: SessionId) -> bool {
         let Some(Evidence { crew: own, committed, .. }) = self.evidence(session) else { return false };
         let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
-        let end = joined.or(self.recovered_replicas.get(&session).map(|recovered| recovered.log.end()));
+        let end = joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end));
         end.into_iter().chain([committed]).any(|position| crew.lacks_work_of(&own, position))
     }
 
