@@ -20,4 +20,6 @@ Where the session would have waited for room, it now goes through a recovery, wh
 `a_member_whose_disk_is_full_keeps_its_vote_while_a_host_is_only_silent`. The case `full_disk_and_a_restart` failed before, and passes now.
 
 ## Attacks
-None yet.
+A further restart of each host was tried at five moments of the recovery, with the full disk in each role. If the source's disk was full and both others restarted, the crew was re-formed again and again:
+the source would not give up entries that it had never synced. It now joins, and `a_source_whose_disk_is_full_holds_up_no_recovery_with_entries_that_it_never_synced` failed without that. This fix has not been attacked in turn.
+By reading, a member that joins on a full disk acknowledges nothing before its earlier writes are synced. The model has no full disks.

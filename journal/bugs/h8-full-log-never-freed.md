@@ -23,4 +23,4 @@ None.
 `short_files_are_not_counted_as_whole_segments_gained`. With both fixes the old test passed 6,000 runs on the same loaded machine.
 
 ## Attacks
-None yet.
+The first case passed at the product's own sizes too, in 9 s. Continuing the last segment was only read: it is not done after damage, and what remains of a torn frame cannot verify.

@@ -16,4 +16,4 @@ A segment that is renamed by hand now counts as missing.
 `other_programs_files_are_left_alone_whatever_their_names`. The case `foreign_log_files_are_deleted` failed before, and passes now.
 
 ## Attacks
-None yet.
+The first case was run again. By reading, a foreign file would still be taken for a spare, and deleted or used, if its name were 16 hexadecimal digits and `.log` and its header's place held only zeros. That was left.

@@ -8,10 +8,12 @@ the last input was overwritten. No damage was reported, two other clients confir
 It is what [R2's fix](r2-damage-taken-for-a-torn-tail.md) leaves. For up to 500 ms after a sync, nothing on the disk says that the frame was whole.
 
 ## Fix
-None tried yet. Two are left to try.
+A part is closed. A frame of one sector cannot be torn, so one whose labels have survived and whose records do not verify now counts as damage. A longer frame, or a whole sector that is overwritten, still passes for a torn write.
+These are left to try.
 
 - A second sync before each acknowledgement, which records how far the log is whole.
 - A recovery in which a disk is empty could refuse to go on by itself while another's log ends in a frame that does not verify. That would miss a frame that has become zeros.
+- A sector of parity with each frame, which would put any one lost sector right, though not a lost block of several.
 
 ## Cost
 None.

@@ -18,8 +18,10 @@ A step of starting that the disk fails is now tried five times, and a segment wi
 The log and bases are at version 2, and stored records and messages at 3. This build reads no earlier build's directories or saves. `cell-<number>` files are no longer written.
 
 ## Tests
-`a_host_refuses_directories_that_are_missing_swapped_or_somebody_elses`, `a_host_refuses_a_record_that_it_cannot_read`, `a_log_of_an_earlier_version_is_refused_and_not_changed`, and
+`a_host_refuses_directories_that_are_swapped_or_somebody_elses`, `a_host_refuses_a_record_that_it_cannot_read`, `a_log_of_an_earlier_version_is_refused_and_not_changed`, and
 `no_single_failed_call_stops_a_start_or_loses_anything`. The case `data_of_an_earlier_build` failed before, and now the host exits with "is in version 1 of the log format".
 
 ## Attacks
-None yet.
+The first case was run again, and three real hosts with their log directories' marks deleted lost nothing. By reading, a retired authority stays in the cluster's configuration, so marks survive a change of keys.
+A sector that the disk kept refusing, at the start of a segment or of the bounds, still stopped the host at every start. It no longer does, unless that header has no backup, as a spare's has not:
+`a_first_sector_that_the_disk_keeps_refusing_does_not_stop_a_start`. That fix has not been attacked in turn.
