@@ -31,3 +31,4 @@ serves another session throughout. Both scripts now print that the module is ref
 Both first scripts were run on a release build, which aborts on a panic, and the first with `upgrade` too. Each module was refused before it reached a host, so a host's own refusal has been seen only in a debug build.
 The case still fails on the unfixed build. With an empty cache and a load average over 100 on 32 cores, a first `statite check` of a JavaScript app took 12 s and a second 0.2 s, `statite dev` then served in 4 s, and the demo ended in 57 s.
 No good module was refused. The solver was not tried, nor many compilers at once, whose memory nothing bounds together.
+With the child's limit on memory raised to 6,000 MiB, the validator's test fails. The compiler's test does not, since its module passes that limit too.

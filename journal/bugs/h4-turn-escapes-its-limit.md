@@ -25,3 +25,4 @@ A call after each of those instructions. It has not been measured.
 
 ## Attacks
 The first script was run on a release build, and the turn failed at its limit. The case still fails on the unfixed build. It would have passed on a machine where the calls are not slow, and now says there that it could not be set up.
+`replay_ends_at_the_limit_that_its_host_chooses` fails if the host's factor is ignored.

@@ -35,3 +35,5 @@ In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_rep
 
 ## Attacks
 The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it, and have not been attacked in turn.
+With 301 inputs waiting on three engines, the source was restarted during the suspension and killed at the resumption. The one at fault was reported, the others were answered, no copy diverged, and
+`statite replay` showed the failure again. Both stories fail if late failures are not sent.
