@@ -148,3 +148,19 @@ fn steady_progress_through_a_backlog_is_service() {
     let silent: Vec<_> = (2..10).map(|fifth| (200 * fifth, 2, fifth - 1, 0)).collect();
     assert!(!is_refused_in_time(&silent), "the app has no outputs");
 }
+
+/// Simulator seed 956, in which waiting for its next hello kept a process unserved for too long after an election.
+#[test]
+fn a_process_that_hears_another_being_served_says_hello_at_once_but_only_once() {
+    let at = |ms| Time::at(Duration::from_millis(ms));
+    let mut client = Client::new(Start::Fresh, ClientSettings::default(), 7, at(0));
+    client.set_hosts_in_range(&[HostId(0)]);
+    client.poll(at(0), &mut Vec::new());
+    let says_hello = |ms| {
+        let mut out = Vec::new();
+        client.handle(at(ms), HostId(0), HostMessage::Emit(emit(1, 0, 0)));
+        client.poll(at(ms), &mut out);
+        !out.is_empty()
+    };
+    assert_eq!([10, 20].map(says_hello), [true, false]);
+}
