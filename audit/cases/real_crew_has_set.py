@@ -7,7 +7,7 @@ cannot be reached. Host 0 was down during the move, and hosts 1 and 2 get their 
 import shutil
 import time
 
-from harness import FormerCrew, Witness, case, demand, expected_to_fail, mixed_cluster, need, sky_of, sleep_until
+from harness import FormerCrew, Witness, case, demand, mixed_cluster, need, sky_of, sleep_until
 
 # In real seconds. The sky is fast, so that a set host is soon far away.
 SETS_S, SPEEDUP = 80, 50
@@ -45,13 +45,11 @@ def check(reach_after_s, more_hosts=0):
 
 
 @case("R25", seconds=115)
-@expected_to_fail("the former crew serves")
 def out_of_reach():
     check(reach_after_s=1)
 
 
 @case("R25", seconds=115)
-@expected_to_fail("the former crew serves")
 def large_sky():
     check(reach_after_s=50_000, more_hosts=70)
 

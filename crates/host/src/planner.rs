@@ -70,13 +70,18 @@ impl Planner {
         });
     }
 
-    pub fn list_hosts(&mut self, session: SessionId, site: SiteName, crew: Vec<HostId>) {
+    pub fn list_hosts(&mut self, session: SessionId, site: SiteName, crew: Vec<HostId>, stopped_at: SkyTime) {
         let (cluster, absent, mailbox) = (self.cluster.clone(), self.absent.clone(), self.mailbox.clone());
         self.worker.run(move || {
-            let mut hosts = cluster.sky.possible_holders(&site, &crew, cluster.sky_time(Instant::now()));
+            let mut hosts =
+                cluster.sky.possible_holders(&site, &crew, stopped_at, cluster.sky_time(Instant::now()));
             hosts.retain(|host| !absent.contains(host));
             mailbox.input(Input::Hosts { session, hosts });
         });
+    }
+
+    pub fn sky_time(&self, at: Instant) -> SkyTime {
+        self.cluster.sky_time(at)
     }
 
     pub fn knows(&self, site: SiteName) -> bool {

@@ -27,6 +27,7 @@ impl Roles {
             gaps: Vec::new(),
             confirmed: Term(0),
             loss_accepted: Term(0),
+            stopped_at: Default::default(),
         });
     }
 

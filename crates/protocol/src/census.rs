@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use statite_sky::SkyTime;
+
 use crate::context::Context;
 use crate::wire::PeerBody;
 use crate::{Action, Crew, Evidence, HostId, SiteName, Time};
@@ -20,6 +22,7 @@ const ANSWER_LIFE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Census {
     site: SiteName,
+    stopped_at: SkyTime,
     /// `None` until the sky has said which hosts could hold the session.
     hosts: Option<Vec<HostId>>,
     /// Rounds are readings of the clock plus this, which no earlier census will have used.
@@ -32,9 +35,18 @@ pub(crate) struct Census {
 }
 
 impl Census {
-    pub fn new(ctx: &mut Context, site: SiteName) -> Self {
+    pub fn new(ctx: &mut Context, site: SiteName, stopped_at: SkyTime) -> Self {
         let (nonce, now) = (ctx.host.random(), ctx.now);
-        Self { site, hosts: None, nonce, since: now, list_at: now, ask_at: now, answers: BTreeMap::new() }
+        Self {
+            site,
+            stopped_at,
+            hosts: None,
+            nonce,
+            since: now,
+            list_at: now,
+            ask_at: now,
+            answers: BTreeMap::new(),
+        }
     }
 
     pub fn on_hosts(&mut self, now: Time, hosts: Vec<HostId>) {
@@ -54,7 +66,8 @@ impl Census {
     pub fn poll(&mut self, ctx: &mut Context, crew: &Crew) {
         if ctx.now >= self.list_at {
             self.list_at = ctx.now + REFRESH_AFTER;
-            ctx.act(Action::ListHosts { session: ctx.session, site: self.site, crew: crew.hosts() });
+            let (session, site, stopped_at) = (ctx.session, self.site, self.stopped_at);
+            ctx.act(Action::ListHosts { session, site, crew: crew.hosts(), stopped_at });
         }
         if !ctx.is_due(self.ask_at) {
             return;

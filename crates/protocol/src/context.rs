@@ -43,6 +43,8 @@ pub(crate) struct Host {
     pub id: HostId,
     pub settings: Settings,
     pub draining: bool,
+    /// As of the last poll. It only widens the choice of hosts that a recovery asks.
+    pub sky_time: statite_sky::SkyTime,
     /// See [`ProbeReply::lacks_a_disk`](crate::wire::ProbeReply::lacks_a_disk).
     pub lacks_a_disk: bool,
     /// How many sessions it is a member of, as of the last poll.
@@ -73,6 +75,7 @@ impl Host {
             id,
             settings,
             draining: false,
+            sky_time: Duration::ZERO,
             lacks_a_disk: false,
             replicas: 0,
             sync_times: SyncTimes::default(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use statite_sky::{HostId, SiteName};
+use statite_sky::{HostId, SiteName, SkyTime};
 
 use crate::{MemberId, Position, Seq, SessionId, Term, wire};
 
@@ -63,6 +63,9 @@ pub struct Crew {
     /// The latest recovery for which an operator has accepted that something may have been lost.
     #[serde(default)]
     pub loss_accepted: Term,
+    /// When the session was last known to be served before its latest recovery. It may have moved on from then.
+    #[serde(default)]
+    pub stopped_at: SkyTime,
 }
 
 impl Crew {
@@ -76,6 +79,7 @@ impl Crew {
             gaps: Vec::new(),
             confirmed: Term(0),
             loss_accepted: Term(0),
+            stopped_at: SkyTime::ZERO,
         }
     }
 

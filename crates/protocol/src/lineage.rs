@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Tombstone;
 use crate::{Crew, Position, Term};
 
 const MOST_GAPS: usize = 16;
@@ -18,6 +19,8 @@ pub struct Evidence {
     pub committed: Position,
     /// It has a base, and is a member of a crew that has a source.
     pub is_running: bool,
+    /// Its tombstone, if the session has been closed.
+    pub ended: Option<Tombstone>,
 }
 
 impl Crew {
@@ -55,7 +58,7 @@ impl Crew {
 
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
     /// another recovery of that log is under way.
-    pub fn is_contradicted_by(&self, Evidence { crew: other, committed, is_running }: &Evidence) -> bool {
+    pub fn is_contradicted_by(&self, Evidence { crew: other, committed, is_running, .. }: &Evidence) -> bool {
         // What was there to be found before the last confirmation has been weighed already.
         let is_settled = committed.term < self.confirmed && !is_running;
         let is_behind = !self.lacks_work_of(other, *committed)
@@ -116,7 +119,7 @@ mod tests {
     }
 
     fn contradicts(other: &Crew, committed: Position, crew: &Crew) -> bool {
-        crew.is_contradicted_by(&Evidence { crew: other.clone(), committed, is_running: false })
+        crew.is_contradicted_by(&Evidence { crew: other.clone(), committed, is_running: false, ended: None })
     }
 
     #[test]

@@ -114,12 +114,20 @@ impl Sky {
         hosts
     }
 
-    /// The hosts that a session could have moved to from `crew`, as far as they can be reached.
+    /// The hosts that a session could have moved to from `crew`, which was last known to serve it at `stopped_at`.
     ///
-    /// In a small sky that is all of them. In a large one it is those that are near the site now, where the session
-    /// would be running, and those that were when the crew last was, to which it would have moved first.
-    pub fn possible_holders(&self, site: &str, crew: &[HostId], now: SkyTime) -> Vec<HostId> {
-        let mut hosts: Vec<_> = match self.site_named(site).filter(|_| self.host_count() > SMALL_SKY) {
+    /// Those that it would have moved to first are always among them. Of the rest, only those that can be reached
+    /// are: in a small sky all, and in a large one those that are near the site now, where the session would be
+    /// running, and those that were when the crew last was.
+    pub fn possible_holders(
+        &self,
+        site: &str,
+        crew: &[HostId],
+        stopped_at: SkyTime,
+        now: SkyTime,
+    ) -> Vec<HostId> {
+        let site = self.site_named(site);
+        let mut hosts: Vec<_> = match site.filter(|_| self.host_count() > SMALL_SKY) {
             None => self.hosts().collect(),
             Some(site) => {
                 let passes = self.windows(site, now.saturating_sub(self.timing.real(LOOK_BACK_S)), now);
@@ -128,10 +136,23 @@ impl Sky {
                 times.flat_map(|time| self.hosts_near(site, time)).collect()
             }
         };
+        hosts.retain(|&host| self.reachable(host, now));
+        hosts.extend(site.into_iter().flat_map(|site| self.first_successors(site, stopped_at.min(now), now)));
         hosts.sort_unstable();
         hosts.dedup();
-        hosts.retain(|&host| self.reachable(host, now));
+        // A session never leaves its own island of links, and the other islands could not answer.
+        hosts.retain(|&host| crew.iter().any(|&it| self.has_host(it) && self.geometry.connected(it, host)));
         hosts
+    }
+
+    /// The hosts that were over the site from `from` on, until all that were there at first had set. A session that
+    /// was served any later has been on some of these, which keep its log or a tombstone.
+    fn first_successors(&self, site: SiteId, from: SkyTime, now: SkyTime) -> Vec<HostId> {
+        let soon = self.windows(site, from, now.min(from.saturating_add(self.timing.real(LOOK_BACK_S))));
+        let first_rise = soon.iter().map(|pass| pass.rise).min().unwrap_or(now).max(from);
+        let all_set = soon.iter().filter(|pass| pass.rise <= first_rise).map(|pass| pass.set).max();
+        let passes = self.windows(site, from, all_set.unwrap_or(now).min(now));
+        passes.iter().map(|pass| pass.host).collect()
     }
 }
 

@@ -171,6 +171,7 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
         gaps,
         confirmed: reformed,
         loss_accepted: reformed,
+        stopped_at: Default::default(),
     };
     let tombstone = wire::encode(&Tombstone { crew, ending: None, progress: None, owner: None });
     store.log.submit(Ticket(1), vec![(SESSION, Write::Retire(tombstone))], Duration::ZERO).unwrap();

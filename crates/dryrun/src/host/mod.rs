@@ -120,6 +120,7 @@ impl Process {
 
     fn poll(&mut self, env: &mut Environment) {
         let mut actions = std::mem::take(&mut self.actions);
+        self.driver.set_sky_time(env.now());
         self.driver.poll(env.time(), &mut actions);
         actions.drain(..).for_each(|action| self.act(env, action));
         self.actions = actions;
@@ -181,8 +182,8 @@ impl Process {
                     Input::Service { session, term, answer: ServiceAnswer::Position(None) },
                 );
             }
-            Action::ListHosts { session, site, crew } => {
-                let hosts = env.setup.sky.possible_holders(&site, &crew, env.now());
+            Action::ListHosts { session, site, crew, stopped_at } => {
+                let hosts = env.setup.sky.possible_holders(&site, &crew, stopped_at, env.now());
                 self.answer(env, Duration::ZERO, Input::Hosts { session, hosts });
             }
             Action::Plan { session, situation } => self.plan(env, session, situation),

@@ -197,6 +197,12 @@ impl Driver {
         self.node.set_disk_failing(self.is_disk_unfit());
     }
 
+    /// Call it before each poll. Disks record when their crew last served, and a recovery asks the hosts that the
+    /// session could have moved to from then on.
+    pub fn set_sky_time(&mut self, time: statite_sky::SkyTime) {
+        self.node.set_sky_time(time);
+    }
+
     /// One of this host's directories is new, and the old one may still come back. No session is called lost for
     /// what the host lacks.
     pub fn note_lacking_disk(&mut self) {

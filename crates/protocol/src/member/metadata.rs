@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::bounds::LogBounds;
 use crate::wire::Tombstone;
 use crate::{BundleHash, Crew, HostId, Index, MemberId, Position, SessionId, SessionSpec, StoredLog};
 
@@ -17,9 +18,7 @@ pub(crate) struct ReplicaMetadata {
     /// The session is closed, so nothing is left to recover.
     pub tombstone: Option<Tombstone>,
     pub versions: Versions,
-    /// The host joined without all that it may have acknowledged under an earlier identity. A log that ends before
-    /// this position is still incomplete.
-    pub whole_from: Position,
+    pub bounds: LogBounds,
 }
 
 impl ReplicaMetadata {
@@ -29,8 +28,16 @@ impl ReplicaMetadata {
 
     /// The newest position that is known to be committed, given the log that is stored with this.
     pub fn committed(&self, log: &StoredLog) -> Position {
-        let is_only_told = self.newest_crew.is_made_by_recovery();
-        if is_only_told { self.committed_crew.min(log.end()) } else { self.committed_crew.max(log.start) }
+        let is_recovered = self.newest_crew.is_made_by_recovery();
+        let crew = if is_recovered { self.committed_crew.min(log.end()) } else { self.committed_crew };
+        crew.max(self.least_end(log))
+    }
+
+    /// A log that ends before this lacks a committed entry. The crew that a recovery has made does not count, since
+    /// its members are told of it before anything is committed.
+    pub fn least_end(&self, log: &StoredLog) -> Position {
+        let crew = Some(self.committed_crew).filter(|_| !self.newest_crew.is_made_by_recovery());
+        self.bounds.committed.max(log.start).max(crew.unwrap_or_default())
     }
 }
 

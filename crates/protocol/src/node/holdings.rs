@@ -1,6 +1,7 @@
 //! What this host can show of a session, and what it must not give up to a crew that holds less.
 
 use super::Node;
+use crate::wire::Tombstone;
 use crate::{Crew, Evidence, Position, SessionId};
 
 impl Node {
@@ -9,13 +10,15 @@ impl Node {
             let (consensus, metadata) = (&member.consensus, member.consensus.metadata());
             let is_running = consensus.hears_leader() && member.base().is_some();
             let committed = metadata.committed(&consensus.log().outline).max(consensus.committed_position());
-            Some(Evidence { crew: metadata.newest_crew, committed, is_running })
+            Some(Evidence { crew: metadata.newest_crew, committed, is_running, ended: None })
         } else if let Some(recovered) = self.recovered_replicas.get(&session) {
             let committed = recovered.metadata.committed(&recovered.log);
-            Some(Evidence { crew: recovered.metadata.newest_crew.clone(), committed, is_running: false })
+            let crew = recovered.metadata.newest_crew.clone();
+            Some(Evidence { crew, committed, is_running: false, ended: None })
         } else {
-            let crew = self.tombstones.get(&session)?.crew.clone();
-            Some(Evidence { committed: crew.since, crew, is_running: false })
+            let tombstone = self.tombstones.get(&session)?;
+            let (crew, ended) = (tombstone.crew.clone(), tombstone.ending.map(|_| tombstone.clone()));
+            Some(Evidence { committed: crew.since, crew, is_running: false, ended })
         }
     }
 
@@ -29,14 +32,16 @@ impl Node {
         end.into_iter().chain([committed]).any(|position| crew.lacks_work_of(&own, position))
     }
 
-    /// Whether this host's crew came back from old disks, and the real one is running with all that it holds. It would
-    /// otherwise follow the site for ever, and take the hosts that the real one needs.
-    pub(super) fn is_superseded_by(&self, later: &Evidence, session: SessionId) -> bool {
-        let own = self.identity(session).and_then(|_| self.evidence(session));
-        later.is_running
-            && later.crew.is_confirmed()
-            && own.is_some_and(|own| !own.crew.is_confirmed() && own.crew.is_contradicted_by(later))
-            && !self.holds_more_than(&later.crew, session)
+    /// The tombstone to leave if this host's crew came back from old disks, and the real one has all that it holds and
+    /// is running or closed. It would otherwise follow the site for ever, and take the hosts that the real one needs.
+    pub(super) fn superseded_by(&self, later: &Evidence, session: SessionId) -> Option<Tombstone> {
+        let own = self.identity(session).and_then(|_| self.evidence(session))?.crew;
+        if own.is_confirmed() || self.holds_more_than(&later.crew, session) {
+            return None;
+        }
+        let has_gone_on = later.is_running && later.crew.is_confirmed() && own.is_contradicted_by(later);
+        let released = Tombstone { crew: later.crew.clone(), ending: None, progress: None, owner: None };
+        later.ended.clone().or(has_gone_on.then_some(released))
     }
 
     /// Whether deleting the session here could delete work that `crew` lacks.

@@ -12,6 +12,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use statite_sky::SkyTime;
+
 use crate::census::Census;
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
@@ -50,6 +52,7 @@ pub(super) struct Recovery {
     /// The newest crew on the asker's disk, and how much of that crew's log it knows to be committed.
     own: (Crew, Position),
     site: SiteName,
+    stopped_at: SkyTime,
     crew: Crew,
     pub census: Option<Census>,
     /// Rounds are readings of the clock plus this, which no earlier process will have used.
@@ -73,6 +76,7 @@ impl Recovery {
             committed: metadata.committed_crew,
             own: (metadata.newest_crew.clone(), metadata.committed(log)),
             site: metadata.spec.site,
+            stopped_at: metadata.bounds.served_at,
             census: None,
             crew: metadata.newest_crew.clone(),
             nonce: ctx.host.random(),
@@ -190,7 +194,7 @@ impl Recovery {
         } else if self.census.is_none()
             && (self.silent_hosts().is_empty() || ctx.is_due(self.since + CENSUS_AFTER))
         {
-            self.census = Some(Census::new(ctx, self.site));
+            self.census = Some(Census::new(ctx, self.site, self.stopped_at));
         }
         let found = self.census.iter().flat_map(Census::evidence).map(|(_, evidence)| &evidence.crew);
         if let Some(newer) = found.filter(|crew| self.may_follow(crew)).max_by_key(|crew| crew.since) {
@@ -258,7 +262,8 @@ impl Recovery {
         let census = self.census.as_ref()?;
         let have_all_answered = census.silent(ctx, &self.crew).is_some_and(|silent| silent.is_empty());
 
-        let Some(best) = best_log(&self.crew, &logs) else {
+        let has_every_commit = |best: &HostId| logs.values().all(|log| log.committed <= logs[best].end);
+        let Some(best) = best_log(&self.crew, &logs).filter(has_every_commit) else {
             // Clients give up for good on hearing this, so no host may be left that could know better.
             let knows_better = |(_, it): (_, &Evidence)| it.is_running || it.crew.since > self.crew.since;
             let are_all_disks_there = have_all_answered && self.hosts_lacking_a_disk(ctx).is_empty();
@@ -278,6 +283,7 @@ impl Recovery {
             outgoing: rename(&self.crew.outgoing),
             learners: Vec::new(),
             reformed: term,
+            stopped_at: self.stopped_at,
             gaps: self.crew.gaps_after_recovery(end, term),
             ..self.crew
         };

@@ -1,7 +1,7 @@
 //! Hosts that a session has left, and that old and empty disks bring together again.
 
-use statite_protocol::wire::{Reason, Response, Resume, State};
-use statite_protocol::{Ending, HostId, Notice, Term};
+use statite_protocol::wire::{self, Reason, Response, Resume, State, Tombstone};
+use statite_protocol::{Ending, HostId, Notice, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
@@ -241,4 +241,73 @@ fn a_recovery_keeps_bases_that_are_newer_than_its_log_until_an_operator_accepts_
     let bar = vec![statite_protocol::ClientId(0)];
     assert_eq!(stage.resume(Resume { accept_loss: true, bar, without_service: false }), Response::Done);
     stage.run_until("they are released", |stage| stage.disks().iter().all(Disk::is_retired));
+}
+
+/// No later crew is running, so only the tombstones can end it.
+#[test]
+fn a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_session_is_closed() {
+    let mut story = moved_on();
+    story.stage.close(true);
+    story.stage.run_until("it is deleted", |stage| REAL.iter().all(|&it| stage.hosts[it].disk.is_retired()));
+    story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    story.stage.wanted = vec![0, 1, 2];
+    story.bring_back_the_founders(Disk::default());
+    story.stage.run(2000);
+    assert!(story.founders_state().is_some_and(|state| state.is_unconfirmed()));
+    story.stage.heal();
+    story.stage.run(10_000);
+    assert!(story.stage.is_deleted(), "{:?}", story.founders_state());
+
+    // The last voters decide who may restore it, and a stale crew must not pass for them.
+    for stored in story.stage.disks().iter().flat_map(|disk| disk.stored(story.stage.spec.id())) {
+        let Stored::Retired { tombstone, .. } = stored else { panic!("a founder keeps the session") };
+        assert_eq!(wire::decode::<Tombstone>(&tombstone).unwrap().crew.hosts(), hosts(&REAL));
+    }
+}
+
+#[test]
+fn a_learners_tombstone_keeps_a_closed_session_from_coming_back() {
+    let mut stage = Stage::without_clients();
+    let away = stage.join(1);
+    stage.hosts[3].transfers_stalled = true;
+    stage.wanted = vec![0, 3, 1];
+    stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
+    stage.run(200);
+    stage.processes[away].cut_off = true;
+    let old = stage.disks();
+    stage.close(true);
+    stage.run_until("it is deleted", |stage| stage.is_deleted());
+    stage.restart_with_disks(old);
+    stage.deaf = Some(3);
+    stage.isolate(3);
+    stage.run_until("the crew is re-formed", |stage| stage.source().is_some());
+    stage.heal();
+    stage.processes[away].cut_off = false;
+    stage.send(away, "after");
+    stage.run(5000);
+    assert!(!stage.processes[away].is_saved(), "the closed session serves again");
+    assert!(stage.is_deleted());
+}
+
+/// The later crew's hosts run for a while without their disks, so nobody can tell that the former one is stale.
+#[test]
+fn a_former_crew_that_has_been_confirmed_leaves_the_later_ones_disks_alone() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    let real = REAL.map(|host| story.stage.hosts[host].disk.clone());
+    REAL.into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story.return_and_send();
+    story.stage.settle(story.away);
+
+    story.stage.wanted = REAL.into();
+    REAL.into_iter().zip(real.clone()).for_each(|(host, disk)| story.stage.restart_with(host, disk));
+    story.stage.run(15_000);
+    for (host, before) in REAL.into_iter().zip(real) {
+        let (disk, last) = (&story.stage.hosts[host].disk, before.entries.last().unwrap());
+        assert!(disk.entries.contains(last) || disk.bases.keys().any(|&base| base >= last.position));
+        assert!(!disk.is_retired() && story.stage.emissions.last().unwrap().1 != host);
+    }
 }

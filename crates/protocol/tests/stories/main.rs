@@ -24,6 +24,7 @@ mod owners;
 mod recovery;
 mod redundancy;
 mod repair;
+mod second_recoveries;
 mod slow_hosts;
 mod stage;
 mod stalls;

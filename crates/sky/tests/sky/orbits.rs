@@ -125,7 +125,29 @@ fn a_recovery_asks_the_hosts_that_took_over_from_its_crew_and_those_over_the_sit
     let over = |time| sky.in_range(SiteId(0), time).iter().map(|window| window.host).collect::<Vec<_>>();
     let crew = &over(then)[..3];
     let left_at = sky.in_range(SiteId(0), then)[2].set;
-    let asked = sky.possible_holders("hornsea", crew, now);
+    let asked = sky.possible_holders("hornsea", crew, now, now);
     assert!([left_at, now].into_iter().flat_map(over).all(|host| asked.contains(&host)));
     assert!(asked.len() < 100, "{} of 1,600 hosts are asked", asked.len());
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_another_shell() {
+    let shell = "{ planes = 32, sats = 50, altitude_km = 550, inclination = 53, min_elevation = 29 }";
+    let sky = sky(&format!("sites = ['hornsea']\nshells = [{shell}, {}]", shell.replace("550", "560")));
+    let over: Vec<_> = sky.in_range(SiteId(0), secs(600.0)).iter().map(|window| window.host).collect();
+    let (first, second): (Vec<_>, Vec<_>) = over.iter().partition(|host| host.0 < 1600);
+    let asked = sky.possible_holders("hornsea", &first[..1], secs(600.0), secs(600.0));
+    assert!(!second.is_empty() && first.iter().all(|host| asked.contains(host)));
+    assert!(asked.iter().all(|host| host.0 < 1600), "no link leads to some of {asked:?}");
+}
+
+#[test]
+fn a_recovery_from_disks_of_another_day_asks_the_hosts_that_took_over_then() {
+    let (sky, then, now) = (reference(), secs(600.0), secs(90_000.0));
+    let over = |time| sky.in_range(SiteId(0), time).iter().map(|window| window.host).collect::<Vec<_>>();
+    let successors = over(sky.in_range(SiteId(0), then)[2].set);
+    let asked = |stopped_at| sky.possible_holders("hornsea", &over(now)[..3], stopped_at, now);
+    let asks_them = |stopped_at| successors.iter().all(|host| asked(stopped_at).contains(host));
+    assert!(asks_them(then) && !asks_them(now));
+    assert!(asked(then).len() < 100, "{} of 1,600 hosts are asked", asked(then).len());
 }

@@ -54,7 +54,7 @@ impl Group {
                 crew.clone(),
                 log,
                 super::Versions::only(spec().bundle),
-                crate::Position::GENESIS,
+                super::LogBounds::default(),
             );
             Replica { host, consensus, ticket: Ticket(0), writes: Vec::new(), reads: Vec::new() }
         };

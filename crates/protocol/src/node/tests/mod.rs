@@ -23,7 +23,7 @@ fn metadata(newest_crew: Crew) -> ReplicaMetadata {
         committed_crew: newest_crew.since,
         newest_crew,
         tombstone: None,
-        whole_from: Position::GENESIS,
+        bounds: Default::default(),
     }
 }
 

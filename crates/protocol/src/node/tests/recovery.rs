@@ -92,6 +92,7 @@ fn held(end: Position, has_base: bool) -> HeldLog {
         is_damaged: false,
         has_base,
         is_incomplete: false,
+        committed: Position::GENESIS,
         awaits_disk: false,
     }
 }

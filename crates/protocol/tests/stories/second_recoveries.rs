@@ -1,0 +1,123 @@
+//! Recoveries that must not settle for a shorter log than some host has shown.
+
+use statite_protocol::wire::State;
+use statite_protocol::{HostId, Notice, Position};
+
+use crate::stage::{Disk, Fate, Pid, Stage, is_raft};
+
+struct Story {
+    stage: Stage,
+    /// Has been cut off since before the last inputs, so it would confirm a log without them.
+    away: Pid,
+    /// From before those inputs.
+    old: [Disk; 3],
+}
+
+/// Host 2 is down, and hosts 0 and 1 have acknowledged the inputs of a client that has since left.
+fn acknowledged_on_two_disks() -> Story {
+    let mut stage = Stage::without_clients();
+    let (away, writer) = (stage.join(1), stage.join(2));
+    stage.run(600);
+    stage.processes[away].cut_off = true;
+    let old = stage.disks();
+    stage.intercept(|from, to, _| if from < 3 && to < 3 { Fate::Deliver } else { Fate::Lose });
+    stage.kill(2);
+    for _ in 0..5 {
+        stage.send(writer, "acknowledged");
+        stage.settle(writer);
+    }
+    stage.quit(writer);
+    stage.run(100);
+    stage.heal();
+    Story { stage, away, old }
+}
+
+impl Story {
+    fn last_entry(&self) -> Position {
+        self.stage.hosts[0].disk.entries.last().unwrap().position
+    }
+
+    /// Lets the hosts join the crew that host 0 re-forms, and sends them none of its log.
+    fn re_form_without_copying(&mut self) {
+        self.stage.intercept(|_, _, body| {
+            if is_raft(body, raft::eraftpb::MessageType::MsgAppend) { Fate::Lose } else { Fate::Deliver }
+        });
+        self.stage.run_until("host 0 has re-formed the crew and leads it", |stage| {
+            stage.noticed(0, |notice| matches!(notice, Notice::Reformed { .. })) && stage.source() == Some(0)
+        });
+        self.stage.run(20);
+    }
+
+    #[track_caller]
+    fn expect_it_lost(mut self) {
+        self.stage.heal();
+        self.stage.processes[self.away].cut_off = false;
+        self.stage.send(self.away, "after");
+        self.stage.run(10_000);
+        assert!(!self.stage.processes[self.away].is_saved(), "it carries on without acknowledged inputs");
+        assert_eq!(self.stage.status(2).unwrap().state, Some(State::Lost));
+    }
+}
+
+#[test]
+fn an_emptied_disk_does_not_count_just_because_it_has_joined_a_recovery() {
+    let mut story = acknowledged_on_two_disks();
+    let [first, _, last] = story.stage.disks();
+    story.stage.restart_with_disks([first, Disk::default(), last]);
+    story.re_form_without_copying();
+    story.stage.restart_with(0, Disk::default());
+    story.expect_it_lost();
+}
+
+#[test]
+fn nor_does_it_let_a_damaged_log_be_passed_over() {
+    let mut story = acknowledged_on_two_disks();
+    let (rotten, [first, _, last]) = (story.last_entry(), story.stage.disks());
+    story.stage.restart_with_disks([first, Disk::default(), last]);
+    story.re_form_without_copying();
+    story.stage.rot(0, rotten);
+    story.expect_it_lost();
+}
+
+#[test]
+fn a_damaged_log_is_not_passed_over_if_its_host_knows_of_a_later_commit() {
+    for (restarts, is_found_late) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut story = acknowledged_on_two_disks();
+        let rotten = story.last_entry();
+        if restarts {
+            story.stage.run(600);
+            story.stage.restart_with(0, story.stage.hosts[0].disk.clone());
+        }
+        story.stage.restart_with(1, story.old[1].clone());
+        story.stage.start(2);
+        if is_found_late {
+            story.re_form_without_copying();
+        }
+        story.stage.rot(0, rotten);
+        story.expect_it_lost();
+    }
+}
+
+/// Every voter's disk is put back, and the learner has restarted too.
+#[test]
+fn a_learner_remembers_across_a_restart_that_more_was_committed() {
+    let mut stage = Stage::without_clients();
+    let (away, writer) = (stage.join(1), stage.join(2));
+    stage.hosts[3].transfers_stalled = true;
+    stage.wanted = vec![0, 3, 1];
+    stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
+    stage.run(200);
+    stage.processes[away].cut_off = true;
+    let old = stage.disks();
+    stage.send_many(writer, "acknowledged", 5);
+    stage.settle(writer);
+    stage.quit(writer);
+    stage.run(1500);
+    stage.restart_with(3, stage.hosts[3].disk.clone());
+    stage.restart_with_disks(old);
+    stage.processes[away].cut_off = false;
+    stage.send(away, "after");
+    stage.run(10_000);
+    assert!(!stage.processes[away].is_saved(), "it carries on without acknowledged inputs");
+    assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead: vec![HostId(3)] }));
+}
