@@ -13,8 +13,8 @@ show which crews have served, and a stale one cannot block the real one's recove
 
 The first fix did without one silent host. That was [R20](r20-one-silent-host.md).
 
-In a sky of more than 64 hosts, only those near the site now, and when the crew last was, are asked. Hosts that are revoked, or that the sky puts out of reach, are never asked. A later crew on those alone is not seen,
-if every host in between has lost its tombstone. Only the choice of hosts is tested in a sky that large.
+In a sky of more than 64 hosts, only those near the site now, and when the crew last was, are asked. So are the hosts that it would have moved to first ([R25](r25-real-crew-has-set.md)). Other hosts that the sky puts out of
+reach are not asked, nor are revoked ones. A later crew on those alone is not seen, if every host in between has lost its tombstone. Only the choice of hosts is tested in a sky that large.
 
 ## Cost
 **Availability.** After a lost majority, a session waits while any host that could hold it is silent, until that answers, is revoked, or an operator resumes with `--accept-loss`. The model shows that there is no
@@ -26,4 +26,9 @@ The crew gains two fields, on the wire and on disk, and there are two new messag
 `audit/cases/former_crew_forks_a_session.py` failed with "both serve the session" and "no effect was applied", and both cases now pass.
 
 ## Attacks
-None yet.
+Three holes were found. A former crew served once the real one had set ([R25](r25-real-crew-has-set.md)). Recoveries waited for ever for hosts of another shell ([R23](r23-recovery-waits-for-another-shell.md)).
+And a former crew of a closed session was never deleted ([R21](r21-former-crew-holds-its-hosts.md)). All three are fixed, and those fixes have not been attacked in turn.
+
+With real processes, three sessions in moving skies of 6 and of 16 hosts reopened within 0.7 s of each of five power cuts, and so did one whose other cell stayed down. These runs came before R25's fix.
+If every disk of the later crew and of the hosts in between is missing, a former crew is still confirmed, and goes on serving when they return. It deletes nothing of theirs:
+`a_former_crew_that_has_been_confirmed_leaves_the_later_ones_disks_alone`. The model's tests still find R1 under the old rule.

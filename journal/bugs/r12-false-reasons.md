@@ -22,4 +22,4 @@ One flag in each client's account.
 Expected to fail: `a_session_with_no_disk_left_is_called_lost`.
 
 ## Attacks
-None yet.
+Only the stories and the simulator were run again. Nothing more was tried against what is open.

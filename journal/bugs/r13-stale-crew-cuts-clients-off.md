@@ -16,4 +16,4 @@ While hosts are silent or ahead, clients of a disputed session hear `recovering`
 `a_client_that_has_met_a_stale_crew_is_still_served_by_the_real_one` and `a_newcomer_is_served_by_the_real_crew_while_a_stale_one_is_in_range`, which were the first cases.
 
 ## Attacks
-None yet.
+Both first cases are here with their demands unchanged. Nothing new was found, in the stories of former crews or in the simulator.

@@ -18,4 +18,10 @@ With only three hosts, the crew has two until an operator runs `session resume -
 The model finds the refusal under the old rule.
 
 ## Attacks
-None yet.
+The fix lost acknowledged inputs in two ways, each with a client that had been away. Both are stories in `second_recoveries.rs`, which failed with "it carries on without acknowledged inputs".
+
+- An emptied disk counted as whole once it had joined a recovery, so a second one passed over the only log with those inputs. It now counts only once it has caught up ([R2](r2-damage-taken-for-a-torn-tail.md)).
+- With one other disk put back, the damaged log was passed over although its host knew of a later commit. Members now write down their commit twice a second, and no log that ends before one is used.
+  That costs a small write that nothing waits for, and fields in the metadata and in the answer to a probe.
+
+These fixes have not been attacked in turn. If the damaged host restarts within about a second of such a commit, that can still go unseen, as in [R19](r19-unseen-rollback.md).

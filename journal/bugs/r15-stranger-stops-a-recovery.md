@@ -19,4 +19,4 @@ Eight bytes in each hello and emission. A restarted headset whose very joining w
 `a_client_that_never_joined_cannot_hold_up_a_recovery_by_its_word_alone` and `a_client_that_joined_after_the_recovered_log_ends_disputes_it`. `audit/cases/stranger_stops_a_recovery.py` now passes.
 
 ## Attacks
-None yet.
+Both first stories are here with their demands unchanged, and the case passes again. Anyone with a token can still join first and lie later, until an operator bars that client.

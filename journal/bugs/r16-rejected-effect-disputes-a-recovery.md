@@ -17,4 +17,4 @@ Two more hashes of each effect, and 32 bytes in the ledger.
 `a_service_may_lack_the_effects_that_failed_and_may_not_have_others_in_their_place`. The first case failed with "the session is disputed", and now passes.
 
 ## Attacks
-None yet.
+The first case and its control pass again. By reading, a service that applied some of the effects that were answered with 500 and not others still causes a dispute, which `--accept-loss --without-service` ends.

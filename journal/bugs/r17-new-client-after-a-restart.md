@@ -22,4 +22,4 @@ The wait.
 Expected to fail: `a_new_client_is_served_after_a_restart_although_the_earlier_ones_have_left`, and the first case.
 
 ## Attacks
-None yet.
+The two histories were gone through again, with a survivor that never restarted too. Nothing on any host tells them apart, and the first case still fails for its reason.

@@ -16,4 +16,4 @@ None.
 `a_session_that_waits_to_be_recovered_does_not_use_up_its_hosts_room`, which was the first case.
 
 ## Attacks
-None yet.
+The first case is here with its demand unchanged. Nothing more was tried.

@@ -21,4 +21,5 @@ Terms after a recovery are larger.
 Expected to fail: `a_rollback_that_only_an_absent_client_saw_is_not_carried_on_from`.
 
 ## Attacks
-None yet.
+The proof holds only if no disk is current. A learner that restarted held more and said nothing, and it now stops the recovery ([R7](r7-learner-released-by-a-recovery.md)).
+Waiting for every client that was connected would turn more of these rollbacks into refusals, and has still not been tried.

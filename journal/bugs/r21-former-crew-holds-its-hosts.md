@@ -16,4 +16,6 @@ None.
 `a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_later_one_is_running`, and `holds_its_hosts` in `audit/cases/former_crew_and_a_silent_host.py`, which failed with "cannot move".
 
 ## Attacks
-None yet.
+A former crew of a closed session was never deleted, since no later crew was running. And one whose three disks were put back served the closed session again, although a learner had its tombstone.
+A census now carries that tombstone, and the stale crew takes it as it is: `a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_session_is_closed` and
+`a_learners_tombstone_keeps_a_closed_session_from_coming_back`. That fix has not been attacked in turn.

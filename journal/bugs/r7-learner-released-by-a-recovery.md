@@ -24,4 +24,8 @@ it stays out of the crew. That happened in 13 of 4,000 simulator seeds, all with
 The simulator checks each deletion, however many disks are damaged (`keeping_last_copies`). It excuses a release that was right when it was sent.
 
 ## Attacks
-None yet.
+A learner that had restarted had forgotten every commit, so a client that was away confirmed a log without them. Members now write down their commit twice a second, and such a learner stops the recovery:
+`a_learner_remembers_across_a_restart_that_more_was_committed`. That fix has not been attacked in turn.
+
+One of 26,000 fresh harsh seeds, 822927 at the time, still reported a deletion. A host with an old disk gave up its log to join a recovery whose only base was on a disk that was emptied just then. Three disks were
+damaged, and what it gave up was too old to carry on from. That is left as it is.

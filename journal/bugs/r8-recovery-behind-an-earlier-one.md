@@ -17,4 +17,5 @@ Hellos and emissions gain a round.
 In the model, `a_second_recovery_may_draw_a_lower_term_than_the_first` finds the race in 12 steps under the old rule.
 
 ## Attacks
-None yet.
+The first case is here with its demand unchanged, and the model's tests find the race under the old rule. Second recoveries that follow a first before it has copied its log did lose inputs, for other reasons:
+see [R14](r14-unreadable-uncommitted-entry.md). Nothing was found against the rounds, in reading them or in 26,000 fresh harsh seeds.
