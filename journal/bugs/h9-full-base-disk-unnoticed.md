@@ -21,4 +21,4 @@ One thread, and on average at most 1.4 MiB/s of reading. A host whose base disk 
 `damage_is_found_although_nothing_reads_the_entries`. The cases `full_base_disk` and `full_base_disks_go_unnoticed` failed before, and pass now.
 
 ## Attacks
-Both cases were run again, and passed. The watcher and the checking of bases were read, and nothing was changed.
+Both cases were run again, and passed. With the watcher's two reports taken out, the two tests on hosts failed. Nothing was changed.
