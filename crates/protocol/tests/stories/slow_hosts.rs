@@ -220,6 +220,18 @@ fn a_drain_ends_on_a_host_that_is_too_slow_only_if_there_is_no_other() {
     }
 }
 
+/// Each is passed over for less time than it takes to try the others.
+#[test]
+fn a_drain_ends_when_each_of_several_spare_hosts_is_too_slow() {
+    let mut stage = Stage::serving();
+    set_turn_micros(&mut stage, [0, 0, 0, 3000, 3000, 3000]);
+    stage.wanted = (0..6).collect();
+    stage.hosts[3..].iter_mut().for_each(|host| host.transfer = 10_000);
+    stage.operate(2, Request::Drain(true));
+    stage.run(30_000);
+    stage.run_until("host 2 has retired", |stage| stage.hosts[2].disk.is_retired());
+}
+
 /// The crew cannot change while a batch runs, and a host that is kept waiting withdraws its offer.
 #[test]
 fn a_backlog_of_long_turns_does_not_hold_up_a_change_of_crew() {
