@@ -23,4 +23,4 @@ In `transfer`: `delta_syncs_end_whether_or_not_their_hashes_fit_the_queue` is th
 The case with real processes, `audit/cases/run H11`, kept its demand in one run, but is a race. No test loses hashes with a connection.
 
 ## Attacks
-None yet.
+The receiver's side was read for waits without an end, and none was found. The case with real processes kept its demand in one more run. Hashes that are lost with a connection still have no test.

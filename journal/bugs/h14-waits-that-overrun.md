@@ -18,7 +18,7 @@ The others have not been traced.
 ## Fix
 1. Calls inside a wait now end 2 s after it. The survey that comes before the wait is still not counted.
 2. A repeat now takes ownership and deletes the earlier attempt. If that attempt's session is still loading, the repeat waits for it.
-4. If no other host in range could take the place of a voter that drains, a learner that is too slow is kept, and votes once it has its base. The crew then has a voter that cannot take over.
+4. If no other host in range could take the place of a voter that drains, a learner that is too slow is kept. So is one that has been passed over once already. It votes once it has its base. The crew then has a voter that cannot take over.
    A *source* that drains still waits for a successor that is hot.
 5. Each step of a start is tried five times, and a segment's bad blocks are read around.
 
@@ -40,4 +40,5 @@ No test shows the last, which has not been reproduced.
 
 ## Attacks
 The overrun of `--wait` was left. The first survey has to wait for silent hosts, or a name could mean a session that it has not seen, and counting it would leave a short wait no time to act.
-The fix of the drain was only read.
+The drain still never ended with three slow spares whose bases took 10 s. Each was passed over for 20 s, so another was always left to try. A learner that is found too slow for a second time is now kept too.
+`a_drain_ends_when_each_of_several_spare_hosts_is_too_slow` waited in vain without that change, which has not been attacked in turn.

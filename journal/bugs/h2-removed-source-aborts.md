@@ -24,4 +24,4 @@ None.
 The simulator does not find this bug by itself. With the fix taken out, 3,000 harsh seeds aborted no host, although some of them lose the source in the middle of a swap. Only the story guards it.
 
 ## Attacks
-None yet.
+No host aborted in 3,000 more harsh seeds, from 770000. The entries that a source now logs while a batch runs were read for the same mistake: they are proposed only from a poll, after a check that it leads.

@@ -40,3 +40,7 @@ S9's new test of forwarding failed 47 times in about 1,500 such runs, because it
 
 ## Attacks
 The changed tests were read against the old ones, and none demands less.
+The change to `give_way` was only read. Beside a live thread that sleeps, the wait is short and nothing changes.
+
+`cuts_wait_for_memory_by_deadline…` gave its bases hours and waited 60 s for each. Beside busy loops it took up to 27 s in 12 runs, and at the throttle's floor it would fail. It now hurries each base once that has been cut,
+and checks the whole order of the cuts, where it checked only the last. It took up to 14 s in 12 such runs. That change has not been checked in turn.

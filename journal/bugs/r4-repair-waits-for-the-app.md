@@ -1,5 +1,5 @@
-Fixed. **R4: repair waited for the app's turns.** During a long turn or an overload, two disks that were emptied 8 s apart lost the session, with spare hosts free.
-Repair under overload still takes over 13 s on a machine that is itself overloaded: see the times below.
+Open. **R4: repair waited for the app's turns.** During a long turn or an overload, two disks that were emptied 8 s apart lost the session, with spare hosts free.
+A change of crew no longer waits, and that loss is fixed. Two ways are left in which a third whole copy takes over 13 s: under overload, and for a learner that was invited before the first long turn.
 
 ## How it showed
 One turn of 15 s, or six sessions with turns of 0.5 s on hosts of one core. Two followers in turn came back empty, and the session was `lost`.
@@ -11,14 +11,15 @@ A base could also be cut only in such a gap.
 ## Fix
 - A change of crew waits 60 ms for a batch, and is then logged ahead of it. The batch takes its index when it ends, from a counter that it shares with the source (`log_end.rs`).
   Telling the copy by a message would not do: a base could be cut in between, and would carry the position of an entry that does not hold its turns.
-- Once a batch has taken over 1 s, a newcomer's log begins at the voters' stored bases, and a repair is sent one of those from a donor's disk, with no cut.
+- Once a batch has run for over 250 ms, or has been under way for 1 s, a newcomer's log begins at the voters' stored bases, and a repair is sent one of those from a donor's disk, with no cut.
   At first only a replacement's log began there. In a real run, a learner that had been invited just before the loss then replaced the voter, and waited 38 s for a cut.
 - The threads that move a repair no longer yield their core every 0.1 ms. Beside apps that never sleep, that left them about 40 MB a second.
 
 One wait is left. If a newcomer's log began before the first long turn was seen, and no copy is idle to be cut, its base comes when a turn ends. It votes meanwhile, and [R5](r5-only-the-source-has-a-base.md) keeps it from counting as a disk.
+Starting such a learner's log again from a stored base has not been tried.
 
 ## Cost
-For a minute after a long turn, a newcomer is sent the log since the oldest of the voters' bases. If the log was never trimmed, it starts from the first turn, and needs a delta sync or a long replay to be hot.
+For a minute after a turn of over 250 ms, a newcomer is sent the log since the oldest of the voters' bases. If the log was never trimmed, it starts from the first turn, and needs a delta sync or a long replay to be hot.
 A repair takes its full share of a core on both hosts. Directives have a new field, and transfers a new kind of request.
 
 ## Tests
@@ -41,5 +42,13 @@ a debug build on 32 cores that were shared with much other work, as the load ave
 The slow runs that were watched had their votes and logs in time, and received their bases at 2 to 30 MB a second. That fits a throttle that takes late probes for a queue, which is T1, but was not proved.
 A higher floor for repairs is the next thing to try.
 
+Two tests show what is open. The story `a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle` is expected to fail.
+`audit/cases/run repair_takes_too_long` is the overload of the last three rows. Its times depend on the machine, so it is reported and decides nothing.
+
 ## Attacks
-None yet.
+`repair_takes_too_long` took 21.6, 18.3 and 14.1 s, under `nice -n -12` at a load average of about 100. Its logs showed a second cause: donors refused cut after cut, as "in a long turn". Turns of 0.5 s that share a core
+keep a cut waiting for over 1 s, but did not count as long, so no stored base could be used. They now count from 250 ms. Two runs then took 6.9, 13.0 and 9.9 s, and 17.2, 11.9 and 8.5 s, so the limit is still missed at times.
+`after_a_turn_of_300_ms_a_learners_log_begins_at_a_stored_base` fails without that change, which has not been attacked in turn.
+
+A learner that was invited before the first long turn does get a cut if one follower is idle. The counter in `log_end.rs` was read against two batches in flight and against cuts, and no race was found.
+A member that has a copy and has lost only its base saves its own, so by reading it too waits for its turn to end. Both first scripts lost no session.

@@ -17,6 +17,8 @@ A source advances its ledger, and so acknowledges, delivers and calls, only as f
 - Raft's commit is unchanged. A voter without a base must still vote, or the crew could not change and it could get no base.
 - A close by force does not wait, since it may be the only way to free a full disk.
 
+A voter that has no base, and has come no nearer to one for 30 s, is replaced if another host is in range.
+
 Damage that nobody has read yet still counts as a sound disk. That is R19.
 
 ## Cost
@@ -36,4 +38,11 @@ no acknowledgement, and then service once the base has come. `an_upgrade_mends_a
 kills the other follower, and waits until the first has that entry.
 
 ## Attacks
-None yet.
+The fix brought in a hang. Two voters whose fetches always failed went on answering, so neither was replaced, and nothing was ever acknowledged again although hosts were free. Such a voter is now replaced after 30 s.
+`voters_that_can_get_no_base_are_replaced_by_hosts_that_can` waited in vain without that change, which has not been attacked in turn. A base that is only queued for so long costs a second one.
+
+With one base left, a move was asked for and the source and a follower were restarted. No acknowledgement, output or effect left until a second base came. A voter that had the bundle of the second of two upgrades,
+and not of the first, did not count. Both are now stories. By reading, a copy that passes two upgrades by a delta sync counts until it has saved its next base, although its disk may lack the first bundle. That was not reproduced.
+
+Of 3,000 harsh seeds from 770000, none acknowledged too early. Seed 770649 failed otherwise, in a recovery with three damaged disks. The two changed tests were read against the old ones, and demand no less but for the bug.
+The first script acknowledged nothing while a base was missing.

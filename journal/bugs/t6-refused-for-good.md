@@ -29,8 +29,13 @@ None.
 `audit/cases/run drawn_skies_strand_sessions` has `refused_for_good` and `not_contained`. Each is expected to fail for as long as any of its draws
 does.
 
-After the changes to repair and recovery, draws 100 and 165 are worse, with 6 sessions refused for good in each, and 77 has none. Why has not been
-traced. Draws 0 to 47 are no worse than at `171906a`, and up to a load of 1 none of them has a refusal.
+One run of a draw says little, since any change to the protocol shuffles it. Draw 100 refuses from 0 to 8 sessions for good at `171906a`, with 8 different seeds, and from 3 to 8 after the changes to repair and recovery.
+Draws 48 to 200 refuse 50 sessions for good at `171906a`, and 54 after them. The 101 of those below a load of 0.8 refuse none for good, but have 14 refusals where they had 3.
+
+Draw 165 is really worse. It loses a host, which raises its load to 1.41. Over 40 seeds it refused 3.5 of its 10 sessions for good, and now refuses 5.2. The cause is [R6](r6-voter-waits-for-its-base.md): at the commit that
+fixed it, taking out the priority of repairs gave 3.7 again. Repairs start all at once and go before the successors' bases. Queueing repairs among themselves is left to try.
+
+Draws 0 to 47 are no worse than at `171906a`, and up to a load of 1 none of them has a refusal.
 
 ## Attacks
 None yet.
