@@ -28,4 +28,4 @@ A learner that had restarted had forgotten every commit, so a client that was aw
 `a_learner_remembers_across_a_restart_that_more_was_committed`. That fix has not been attacked in turn.
 
 One of 26,000 fresh harsh seeds, 822927 at the time, still reported a deletion. A host with an old disk gave up its log to join a recovery whose only base was on a disk that was emptied just then. Three disks were
-damaged, and what it gave up was too old to carry on from. That is left as it is.
+damaged, and what it gave up was too old to carry on from. That is [R24](r24-old-state-given-up-before-the-new.md).

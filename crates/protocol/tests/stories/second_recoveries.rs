@@ -121,3 +121,25 @@ fn a_learner_remembers_across_a_restart_that_more_was_committed() {
     assert!(!stage.processes[away].is_saved(), "it carries on without acknowledged inputs");
     assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead: vec![HostId(3)] }));
 }
+
+/// Known issue R24: a host gives up a log that the crew's cannot continue when it joins, before it has a new base.
+#[test]
+#[should_panic(expected = "no disk is left from which anything can be rebuilt")]
+fn a_host_keeps_its_old_state_until_it_has_been_sent_the_new() {
+    let mut stage = Stage::serving();
+    let [.., old] = stage.disks();
+    let old_end = old.entries.last().unwrap().position;
+    stage.run_until("the log is trimmed", |stage| stage.disks().iter().all(|disk| disk.start > old_end));
+    stage.client_away = true;
+    stage.run(200);
+    let [first, mut second, _] = stage.disks();
+    second.bases.clear();
+    stage.restart_with_disks([first, second, old]);
+    stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = true);
+    stage.run_until("the crew is re-formed", |stage| stage.source().is_some());
+    stage.restart_with(0, Disk::default());
+    stage.run(3000);
+    let disk = &stage.hosts[2].disk;
+    let can_rebuild = !disk.bases.is_empty() || disk.start == Position::GENESIS;
+    assert!(can_rebuild, "no disk is left from which anything can be rebuilt");
+}
