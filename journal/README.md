@@ -4,6 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 describes the code at the commits that it names, in [the words of that time](#old-names). [docs/](../docs) describes the code as it is,
 and [docs/results](../docs/results/README.md) has the latest figures.
 
+[bugs/](bugs/README.md) has one file for each bug, fixed or open.
+
 ## Authority and safety
 
 | Decision | Outcome |

@@ -1,0 +1,32 @@
+# Bugs
+
+One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. The README has [the open ones](../../README.md#known-issues), worst first.
+
+| Letter | Area |
+|---|---|
+| R | Recovery, disks and repair |
+| O | Commands, saves, clients and apps |
+| H | Crashes and hangs |
+| S | Security |
+| K | Checks that pass when they should not, or fail by chance |
+| T | Refusals and waits that the promises forbid |
+
+## What the fixes cost
+
+Each file has its own costs. These are the ones that an operator or an author will meet.
+
+| | Since `171906a` |
+|---|---|
+| Availability | After a lost majority, a recovery waits for every host that could hold the session ([R1](r1-former-crew-forks-a-session.md)). Nothing is acknowledged while fewer than two disks could rebuild the session ([R5](r5-only-the-source-has-a-base.md)). A host serves nobody while it knows that its trust is out of date ([S2](s2-retired-key-after-empty-disk.md)) |
+| Disks | The log, bases and saves are version 2. Earlier ones are refused, and left as they are |
+| Hosts | The protocol and bulk transfers are version 3, and version 2 is not spoken |
+| Headsets | A client repeats its last `confirm` after `opened` ([O18](o18-open-confirms-outputs.md)), keeps at most 65,536 inputs under way ([O15](o15-honest-client-out-of-step.md)), and answers a ping before it takes over a token ([O16](o16-live-headset-displaced.md)). `failed` can follow an acknowledgement ([O19](o19-javascript-handler-fails-after-waiting.md)) |
+| Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)) |
+| Commands | Restoring is `close --save` and then `restore`, and a close that would drop inputs since a save needs a flag ([O2](o2-documented-restore-loses-inputs.md)). A command that acts needs a name or a whole id ([O1](o1-close-wrong-session.md)) |
+
+With no fault, the fixes up to `55dfdee` cost nothing that three pairs of runs could show. These are `baseline.toml`, run alternately on a 32-core machine with nothing else on it. All six passed, with every input served and no refusal.
+
+| | Pause p95, ms | Median latency, ms | Slowest catch-up, s | µs per input |
+|---|---|---|---|---|
+| `171906a` | 6.1, 6.0, 7.6 | 15.3, 15.2, 15.2 | 0.39, 0.30, 0.56 | 160, 142, 146 |
+| `55dfdee` | 6.1, 6.2, 6.2 | 15.3, 15.3, 15.3 | 0.63, 0.50, 0.33 | 151, 147, 149 |
