@@ -26,3 +26,11 @@ def refused_for_good():
 def not_contained():
     missed = [draw for draw, run in dry_runs([30, 69, 180, 189]).items() if run.status]
     demand(not missed, f"overload was not contained in draws {missed}")
+
+
+@case("T11", seconds=20, cores=1)
+@expected_to_fail("repairs crowded out the successors' bases")
+def crowded_out_by_repairs():
+    """One host is lost, and the load stays under 1."""
+    refusals = scenarios.figure(dry_runs([188])[188].output, "refusals")
+    demand(refusals.split(",")[0].strip() == "0", f"repairs crowded out the successors' bases. Refusals: {refusals}")

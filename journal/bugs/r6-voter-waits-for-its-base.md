@@ -15,7 +15,7 @@ A base that a voter lacks, or a learner that is to replace a lost voter, is a *r
 - A member that has a copy and no base saves one before any other session does, and no longer waits for that copy to be hot.
 
 ## Cost
-On a busy link, repairs delay planned bases, so a successor can be hot later. Where a loss overloads the links, that strands more sessions: see [T6](t6-refused-for-good.md). Directives and the transfers' heartbeats have new fields, and the transfers' version is now 3.
+On a busy link, repairs delay planned bases, so a successor can be hot later. Where a loss overloads the links, more sessions are refused ([T11](t11-repairs-crowd-a-link.md)) or stranded ([T6](t6-refused-for-good.md)). Directives and the transfers' heartbeats have new fields, and the transfers' version is now 3.
 
 ## Tests
 Each of these fails without its part of the fix: the stories `a_replacements_base_is_not_queued_behind_planned_ones` and `a_voter_whose_log_is_damaged_saves_a_base_although_its_copy_is_behind`, and
@@ -26,4 +26,4 @@ The first case, `audit/cases/run R6`, passes: every voter asks within 10 s. [R4]
 A voter without a base that drains, as one with a full base disk does, was not taken for lost. So its replacement's base was still queued behind planned ones.
 `the_base_of_a_host_that_replaces_a_draining_voter_without_one_is_not_queued` fails without the change, which has not been attacked in turn. In the first script, every voter asks within 10 s.
 
-The fix makes draw 165 of the dry run worse, as [T6](t6-refused-for-good.md) records. It is kept, since those sessions are refused with their state kept, while a crew that waits for a repair is one disk nearer to a loss.
+The fix makes draws 165, 186 and 188 of the dry run worse, as T6 and T11 record. It is kept, since those sessions are refused with their state kept, while a crew that waits for a repair is one disk nearer to a loss.
