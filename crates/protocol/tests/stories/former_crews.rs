@@ -269,10 +269,7 @@ fn a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_session_is
 fn a_learners_tombstone_keeps_a_closed_session_from_coming_back() {
     let mut stage = Stage::without_clients();
     let away = stage.join(1);
-    stage.hosts[3].transfers_stalled = true;
-    stage.wanted = vec![0, 3, 1];
-    stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
-    stage.run(200);
+    stage.add_lasting_learner(3);
     stage.processes[away].cut_off = true;
     let old = stage.disks();
     stage.close(true);

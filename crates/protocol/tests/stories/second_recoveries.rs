@@ -103,10 +103,7 @@ fn a_damaged_log_is_not_passed_over_if_its_host_knows_of_a_later_commit() {
 fn a_learner_remembers_across_a_restart_that_more_was_committed() {
     let mut stage = Stage::without_clients();
     let (away, writer) = (stage.join(1), stage.join(2));
-    stage.hosts[3].transfers_stalled = true;
-    stage.wanted = vec![0, 3, 1];
-    stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
-    stage.run(200);
+    stage.add_lasting_learner(3);
     stage.processes[away].cut_off = true;
     let old = stage.disks();
     stage.send_many(writer, "acknowledged", 5);

@@ -69,6 +69,14 @@ impl Stage {
         self.wanted_source = None;
     }
 
+    /// It is never sent a base, so it never becomes a voter.
+    pub fn add_lasting_learner(&mut self, host: usize) {
+        self.hosts[host].transfers_stalled = true;
+        self.wanted = vec![0, host, 1];
+        self.run_until("the host is a learner", |stage| stage.status(host).is_some());
+        self.run(200);
+    }
+
     /// Cuts the source's power, and starts it again once another host leads.
     #[track_caller]
     pub fn restart_source(&mut self) {
