@@ -9,6 +9,9 @@ By taking the excuses out. At `171906a` a further 500 ms hides seed 785, and sil
 - The reasons `unreachable` and `recovering` always count as true.
 - Once two disks are damaged, nothing checks that what is left is kept (`world/retention.rs`).
 
+The last is now checked in part: `keeping_last_copies` looks at every deletion. But [R7's fix](r7-learner-released-by-a-recovery.md) added two excuses. A former member that holds something which a recovery cut off
+need not be released, which is looser than before. And the new check passes a release that was right when it was sent.
+
 ## Fix
 None has been made. Left to do: take each excuse out, and treat the seeds that then fail as bugs of the product. The second is also one of
 [T4](t4-no-answer-behind-a-backlog.md)'s exceptions.

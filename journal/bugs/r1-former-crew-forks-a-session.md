@@ -30,7 +30,7 @@ Three holes were found. A former crew served once the real one had set ([R25](r2
 And a former crew of a closed session was never deleted ([R21](r21-former-crew-holds-its-hosts.md)). All three are fixed, and those fixes have not been attacked in turn.
 
 With real processes, three sessions in moving skies of 6 and of 16 hosts reopened within 0.7 s of each of five power cuts, and so did one whose other cell stayed down. These runs came before R25's fix.
-If every disk of the later crew and of the hosts in between is missing, a former crew is still confirmed, and goes on serving when they return. It deletes nothing of theirs:
+If every disk of the later crew and of the hosts in between is missing, a former crew is still confirmed, and goes on serving when they return. That is [R26](r26-former-crew-confirmed-without-the-later-disks.md). It deletes nothing of theirs:
 `a_former_crew_that_has_been_confirmed_leaves_the_later_ones_disks_alone`. The model's tests still find R1 under the old rule.
 
 In one of 22,000 fresh ordinary seeds, 980606 at the time, a recovery waited for an operator without need. After one old disk and several power cuts, a host had begun a recovery of a longer log that nobody joined,

@@ -21,5 +21,7 @@ promise. At `171906a` all 22 failed. A seed that passes is no proof of a fix.
 After the changes to repair and recovery only 930034207 and 930047949 still fail. It is not known whether the others were fixed or merely draw
 something else. If these two drift as well, they must be replaced from a fresh sweep.
 
+Fresh sweeps between the fixes found a few more, none diagnosed: 941004399 waits 2 s behind a paced backlog, 3004497 waits 2.00 s, and 980606 waits for an operator without need.
+
 ## Attacks
 None yet.

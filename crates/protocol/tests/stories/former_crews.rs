@@ -287,8 +287,8 @@ fn a_learners_tombstone_keeps_a_closed_session_from_coming_back() {
 }
 
 /// The later crew's hosts run for a while without their disks, so nobody can tell that the former one is stale.
-#[test]
-fn a_former_crew_that_has_been_confirmed_leaves_the_later_ones_disks_alone() {
+/// Returns what those disks held, once they have been back for some time.
+fn confirmed_while_the_later_disks_were_away() -> (Story, [Disk; 3]) {
     let mut story = moved_on();
     story.stage.quit(story.present);
     let real = REAL.map(|host| story.stage.hosts[host].disk.clone());
@@ -302,6 +302,22 @@ fn a_former_crew_that_has_been_confirmed_leaves_the_later_ones_disks_alone() {
     story.stage.wanted = REAL.into();
     REAL.into_iter().zip(real.clone()).for_each(|(host, disk)| story.stage.restart_with(host, disk));
     story.stage.run(15_000);
+    (story, real)
+}
+
+/// Known issue R26: nothing stops a crew once it has been confirmed.
+#[test]
+#[should_panic(expected = "the former crew goes on serving")]
+fn a_former_crew_stops_when_the_later_ones_disks_return() {
+    let (mut story, _) = confirmed_while_the_later_disks_were_away();
+    story.stage.send(story.away, "after their return");
+    story.stage.run(2000);
+    assert!(!story.stage.processes[story.away].is_saved(), "the former crew goes on serving");
+}
+
+#[test]
+fn a_former_crew_that_has_been_confirmed_leaves_the_later_ones_disks_alone() {
+    let (story, real) = confirmed_while_the_later_disks_were_away();
     for (host, before) in REAL.into_iter().zip(real) {
         let (disk, last) = (&story.stage.hosts[host].disk, before.entries.last().unwrap());
         assert!(disk.entries.contains(last) || disk.bases.keys().any(|&base| base >= last.position));
