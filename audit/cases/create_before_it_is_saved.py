@@ -5,7 +5,7 @@ Two of the three hosts cannot write while the session is founded. All three then
 
 import resource
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, wait
 
 
 def create_and_restart(failing):
@@ -20,11 +20,16 @@ def create_and_restart(failing):
         client = cluster.client("turbine")
         wait(lambda: client.served or client.ending, 20)
         demand(client.served, f"the creation succeeded, and after a restart the session is {cluster.state('turbine')}")
+    else:
+        demand(len(failing) > 1, f"two hosts could write, but the creation failed: {created.text}")
+        if "deleted" not in created.text:
+            cluster.operate("session", "close", "--force", "turbine")
+        again = cluster.attempt("session", "create", "turbine", "--app", app)
+        demand(again.status == 0, f"the creation cannot be repeated: {again.text}")
     return created.text
 
 
-@case("O20")
-@expected_to_fail("the creation succeeded")
+@case("O20", seconds=40)
 def on_one_disk():
     return create_and_restart([1, 2])
 
