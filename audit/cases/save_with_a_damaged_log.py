@@ -1,38 +1,85 @@
 """What is left of a `lost` session can be saved, even if its longest log is damaged.
 
 While one host is down with a whole disk, the other two acknowledge more notes. One of those then loses its disk, and on the
-other a sector in the middle of the log is overwritten.
+other a sector in the middle of the log is overwritten. In one case that disk is the only one left. In another the third host
+has that entry too, and a later one of its own is overwritten, so that only both logs together have everything.
 """
 
 import random
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, disks, machine, need, wait_for
 
 NOTE = "the note that is overwritten"
+BEFORE, LATER, LAST = "a note before the damage", "a note after the damage", "the last note"
+SHARED = "the last note that the third host has"
+FILLERS = [f"note {number}" for number in range(20)]
 
 
-@case("O22", seconds=20)
-@expected_to_fail("cannot be saved")
-def one_sector():
+def overwrite(cluster, host, text):
+    found = [(path, path.read_bytes().find(text.encode())) for path in disks.segments(cluster, host)]
+    path, at = need([each for each in found if each[1] >= 0], "the note is not in the log")[0]
+    with open(path, "r+b") as file:
+        file.seek(at - at % 512)
+        file.write(random.Random(1).randbytes(512))
+
+
+def save_after_damage(is_on_both=False, is_alone=False):
+    """The command's text, and the saved log."""
     cluster = Cluster()
     session, writer = cluster.serve("notes", apps.notes())
     writer.must_be_answered(apps.note("a note that all three have"))
     cluster.wait_until_whole(session)
     source = writer.source
     holder, absent = [host for host in cluster.hosts if host != source]
-    cluster.kill(absent)
-    for text in (NOTE, *map(str, range(20))):
+    if not is_on_both:
+        cluster.kill(absent)
+    for text in (BEFORE, *FILLERS, NOTE, *FILLERS):
+        writer.must_be_answered(apps.note(text))
+    if is_on_both:
+        for text in (LATER, *FILLERS, SHARED):
+            writer.must_be_answered(apps.note(text))
+        wait_for(lambda: disks.holds(cluster.data(absent) / "log", SHARED.encode()), "the third host to have the notes")
+        cluster.kill(absent)
+    for text in (*FILLERS, LAST):
         writer.must_be_answered(apps.note(text))
     time.sleep(1)
     cluster.kill(source, holder)
     cluster.empty(source)
-    found = [(path, path.read_bytes().find(NOTE.encode())) for path in disks.segments(cluster, holder)]
-    path, at = need([each for each in found if each[1] >= 0], "the note is not in the log")[0]
-    with open(path, "r+b") as file:
-        file.seek(at - at % 512)
-        file.write(random.Random(1).randbytes(512))
+    if is_alone:
+        cluster.empty(absent)
+    overwrite(cluster, holder, NOTE)
+    if is_on_both:
+        overwrite(cluster, absent, LATER)
     cluster.start(*cluster.hosts)
     wait_for(lambda: cluster.state(session) == "lost", "the session to be lost")
     saved = cluster.attempt("session", "save", session, "--out", cluster.directory / "saved")
-    demand(saved.status == 0, f"host {absent} has a whole disk, but the session cannot be saved: {saved.text}")
+    demand(saved.status == 0, f"entries can be read, but the session cannot be saved: {saved.text}")
+    replayed = machine.attempt("replay", cluster.directory / "saved")
+    demand(replayed.status == 0, f"the save cannot be replayed: {replayed.text}")
+    demand("No source confirmed" in saved.text, f"the save does not say that it is unconfirmed: {saved.text}")
+    return saved.text, (cluster.directory / "saved" / "turns.log").read_bytes()
+
+
+@case("O22", seconds=20)
+def one_sector():
+    return check_short(*save_after_damage())
+
+
+@case("O22", seconds=20)
+def the_only_disk():
+    return check_short(*save_after_damage(is_alone=True))
+
+
+def check_short(text, log):
+    demand(BEFORE.encode() in log, "the save lacks a note that can be read")
+    demand("left out" in text and LAST.encode() not in log, f"the save does not say what it leaves out: {text}")
+    return text
+
+
+@case("O22", seconds=20)
+def another_host_has_the_entry():
+    text, log = save_after_damage(is_on_both=True)
+    demand(NOTE.encode() in log and LAST.encode() in log, f"the save lacks a note that can be read: {text}")
+    demand("left out" not in text, f"the save has everything, but says otherwise: {text}")
+    return text

@@ -6,6 +6,7 @@
 mod plan;
 mod replay;
 mod restore;
+mod salvage;
 mod save;
 mod summary;
 
@@ -75,6 +76,9 @@ pub struct Saved {
     pub committed: Index,
     /// The term in which the session was last recovered from disks; zero if it never was.
     pub reformed: Term,
+    /// Where the most advanced log ends, if damage kept the save from getting there. It is not stored.
+    #[serde(skip)]
+    pub short_of: Option<Position>,
 }
 
 #[derive(Clone)]

@@ -87,7 +87,7 @@ fn unconfirmed_end(session: &SessionSurvey, through: Position) -> End {
 }
 
 /// The holders, without those of a crew that old disks have brought back. Their logs are another history.
-fn own_crew(session: &SessionSurvey) -> impl Iterator<Item = &(HostId, SessionStatus)> {
+pub(super) fn own_crew(session: &SessionSurvey) -> impl Iterator<Item = &(HostId, SessionStatus)> {
     let all = session.holders.iter().map(|(_, held)| held);
     session.holders.iter().filter(move |(_, held)| !held.is_stale_crew(all.clone()))
 }
@@ -143,6 +143,6 @@ fn joined(surveyed: &SessionSurvey, base: Position, last: Stretch) -> Vec<Vec<St
     ways.map(|way| [way, vec![last]].concat()).collect()
 }
 
-fn stretch(host: HostId, held: &SessionStatus, through: Position) -> Stretch {
+pub(super) fn stretch(host: HostId, held: &SessionStatus, through: Position) -> Stretch {
     Stretch { host, log_start: Position { term: held.log_start_term, index: held.log_start }, through }
 }

@@ -14,6 +14,7 @@ use statite_protocol::{BundleHash, Entry, HostId, Index, Position, SessionId};
 use statite_store::BaseReader;
 
 use super::plan::{COMMIT_TIME, End, Plan, Stretch, newest_end, plans};
+use super::salvage::readable_plans;
 use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved, UNFINISHED, upgrade_file};
 
 /// Bases are replaced and crews move while a save is made, and each attempt asks the hosts again.
@@ -66,7 +67,7 @@ impl Archive {
     ) -> Result<Saved, ArchiveError> {
         operator.set_cell(session.cell);
         let mut outcome = Err(ArchiveError::NoHolder);
-        for _ in 0..ATTEMPTS {
+        for attempt in 1..=ATTEMPTS {
             let end = newest_end(operator, &mut session);
             session = operator.resurvey(&session).unwrap_or(session);
             let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
@@ -79,10 +80,34 @@ impl Archive {
                     return outcome;
                 }
             }
+            if attempt == ATTEMPTS && will_do(end) && !matches!(outcome, Err(ArchiveError::NoHolder)) {
+                return self.salvage(operator, &session, end, &holders)?.map_or(outcome, Ok);
+            }
             thread::sleep(POLL_INTERVAL);
             session = operator.survey()?.get(session.id()).ok_or(ArchiveError::NoHolder)?;
         }
         outcome
+    }
+
+    /// Saves what can be read from all the logs together. A session whose source confirms its end is never saved short,
+    /// since it has the state, and a later save can have all of it.
+    fn salvage(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        end: End,
+        holders: &[HostId],
+    ) -> Result<Option<Saved>, ArchiveError> {
+        let plans = readable_plans(operator, session, end)?;
+        for plan in plans.iter().filter(|plan| plan.end.confirmed == end.confirmed) {
+            let short_of = (plan.end.through < end.through).then_some(end.through);
+            match self.copy(operator, plan, holders).inspect_err(|_| self.remove_files()) {
+                Ok(saved) => return Ok(Some(Saved { short_of, ..saved })),
+                Err(error @ ArchiveError::File { .. }) => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the lock that keeps other saves out of it.
@@ -135,6 +160,7 @@ impl Archive {
             is_last,
             committed,
             reformed: plan.reformed,
+            short_of: None,
         };
         let files: Vec<_> = bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG]).collect();
         files.iter().try_for_each(|name| self.sync(name))?;

@@ -43,11 +43,17 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let mut session = find(operator, &args.session)?;
-    let Saved { host, base, through, confirmed, .. } =
+    let Saved { host, base, through, confirmed, short_of, .. } =
         Archive::at(&args.out).save(operator, &session).into_diagnostic()?;
     let (name, id) = (&args.session, session.id().to_string());
     let mut text =
         format!("Saved {name} ({id}): the base at {base} and the log through {through}, from {host}");
+    if let Some(end) = short_of {
+        text += &format!(
+            "\nThe log goes on to {end}, but no host that answers can read the entry after {through}. The rest \
+             is left out, and may hold inputs that were acknowledged. Keep the hosts' disks if you need those."
+        );
+    }
     if !confirmed {
         text += &format!("\n{UNCONFIRMED}");
     }
@@ -71,7 +77,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         }
     }
     out.print(
-        json!({ "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed }),
+        json!({
+            "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed,
+            "short_of": short_of.map(|end| end.index),
+        }),
         &text,
     );
     Ok(exit::verdict(is_logged || (!confirmed && recorded.is_ok())))

@@ -1,0 +1,83 @@
+//! Piecing a history together when no host can read the whole of its log.
+
+use std::cmp::Reverse;
+
+use statite_admin::{Call, Operator, OperatorError, Reply, SessionSurvey};
+use statite_protocol::wire::SessionStatus;
+use statite_protocol::{HostId, Index, Position};
+
+use super::plan::{End, Plan, Stretch, own_crew, stretch};
+
+/// For each base, the plan that goes as far towards `end` as entries can be read. The most advanced is first.
+pub(super) fn readable_plans(
+    operator: &mut Operator,
+    session: &SessionSurvey,
+    end: End,
+) -> Result<Vec<Plan>, OperatorError> {
+    let mut logs: Vec<_> = own_crew(session).collect();
+    logs.sort_by_key(|(_, held)| Reverse(held.log_end));
+    let mut plans = Vec::new();
+    for (base_host, held) in &logs {
+        let Some(base) = held.base else { continue };
+        let (mut stretches, mut last, mut committed) =
+            (vec![stretch(*base_host, held, base)], base, base.index);
+        while let Some((next, held)) = next_stretch(operator, &logs, last, end.through.index)? {
+            last = next.through;
+            // A log that ends in an earlier term may have entries that were replaced.
+            let known = if held.log_end.term == end.through.term { end.committed } else { held.committed };
+            committed = committed.max(known.min(last.index));
+            stretches.push(next);
+        }
+        let short = End { through: last, confirmed: false, is_last: false, committed };
+        plans.push(Plan {
+            session: session.id(),
+            base_host: *base_host,
+            base,
+            stretches,
+            end: if last == end.through { end } else { short },
+            reformed: session.status().crew.reformed,
+        });
+    }
+    plans.sort_by_key(|plan| Reverse((plan.end.through, plan.base)));
+    Ok(plans)
+}
+
+/// Entries that follow `last`, from the first of `logs` that can read any.
+fn next_stretch<'a>(
+    operator: &mut Operator,
+    logs: &[&'a (HostId, SessionStatus)],
+    last: Position,
+    limit: Index,
+) -> Result<Option<(Stretch, &'a SessionStatus)>, OperatorError> {
+    for (host, held) in logs {
+        let mut after = positions(operator, *host, held, last.index.next())?;
+        after.retain(|position| position.index <= limit);
+        let (Some(first), Some(&through)) = (after.first(), after.last()) else { continue };
+        let next = stretch(*host, held, through);
+        // Only one source writes in each term. Across terms, the log must be seen to have `last`.
+        if first.term == last.term
+            || next.log_start == last
+            || positions(operator, *host, held, last.index)?.first() == Some(&last)
+        {
+            return Ok(Some((next, held)));
+        }
+    }
+    Ok(None)
+}
+
+/// Empty if the host lacks the entry at `from`, or cannot read it.
+fn positions(
+    operator: &mut Operator,
+    host: HostId,
+    held: &SessionStatus,
+    from: Index,
+) -> Result<Vec<Position>, OperatorError> {
+    match operator.call(host, &Call::ReadLog { session: held.session, from }) {
+        Ok(Reply::Entries(entries)) if entries.first().is_some_and(|it| it.position.index == from) => {
+            Ok(entries.iter().map(|entry| entry.position).collect())
+        }
+        Ok(_) => Err(OperatorError::Garbled(host)),
+        Err(OperatorError::Refused { .. }) => Ok(Vec::new()),
+        Err(error) => Err(error),
+    }
+}
