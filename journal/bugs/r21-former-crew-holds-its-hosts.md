@@ -18,4 +18,9 @@ None.
 ## Attacks
 A former crew of a closed session was never deleted, since no later crew was running. And one whose three disks were put back served the closed session again, although a learner had its tombstone.
 A census now carries that tombstone, and the stale crew takes it as it is: `a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_session_is_closed` and
-`a_learners_tombstone_keeps_a_closed_session_from_coming_back`. That fix has not been attacked in turn.
+`a_learners_tombstone_keeps_a_closed_session_from_coming_back`.
+
+That fix deleted a live session. A close by force reached one follower and failed, and the others replaced it and served on. At the next power cut the census found its tombstone, and all three deleted their logs.
+A tombstone that no confirmed log stands behind is now taken only by a crew whose log ends before the tombstone's crew began. `a_power_cut_does_not_delete_a_session_that_outlived_a_failed_close` failed with
+"acknowledged inputs are deleted", and `a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded` shows that a former crew still goes. This last change has not been attacked in turn.
+It has a price: if a session is deleted without a source, all three voters' disks are put back, and its learner is silent until they have re-formed, the session comes back.

@@ -67,7 +67,7 @@ impl Crew {
     }
 
     /// Where the log ended before the recoveries that are not confirmed. Nothing after that has been acknowledged.
-    fn served_end(&self) -> Option<Position> {
+    pub(crate) fn served_end(&self) -> Option<Position> {
         self.gaps.iter().find(|&&(_, term)| term > self.confirmed).map(|&(end, _)| end)
     }
 

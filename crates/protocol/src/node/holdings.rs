@@ -24,7 +24,8 @@ impl Node {
 
     /// Whether joining `crew` would overwrite entries that it lacks, or the proof that there are such entries.
     ///
-    /// The whole log counts, but for what a full disk has never synced. A member is not told of a commit at once, and forgets it when it restarts.
+    /// The whole log counts, but for what a full disk has never synced. A member is not told of a commit at once,
+    /// and forgets it when it restarts.
     pub(super) fn has_more_log_than(&self, crew: &Crew, session: SessionId) -> bool {
         let Some(Evidence { crew: own, committed, .. }) = self.evidence(session) else { return false };
         let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
@@ -41,7 +42,10 @@ impl Node {
         }
         let has_gone_on = later.is_running && later.crew.is_confirmed() && own.is_contradicted_by(later);
         let released = Tombstone { crew: later.crew.clone(), ending: None, progress: None, owner: None };
-        later.ended.clone().or(has_gone_on.then_some(released))
+        // A close by force may have reached only a minority, which this crew replaced before it served on.
+        let is_final =
+            |it: &Tombstone| it.progress.is_some() || own.served_end().is_some_and(|end| end < it.crew.since);
+        later.ended.clone().filter(is_final).or(has_gone_on.then_some(released))
     }
 
     /// Whether deleting the session here could delete work that `crew` lacks.

@@ -1,6 +1,6 @@
 //! Hosts that a session has left, and that old and empty disks bring together again.
 
-use statite_protocol::wire::{self, Reason, Response, Resume, State, Tombstone};
+use statite_protocol::wire::{self, Reason, Request, Response, Resume, State, Tombstone};
 use statite_protocol::{Ending, HostId, Notice, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
@@ -323,4 +323,41 @@ fn a_former_crew_that_has_been_confirmed_leaves_the_later_ones_disks_alone() {
         assert!(disk.entries.contains(last) || disk.bases.keys().any(|&base| base >= last.position));
         assert!(!disk.is_retired() && story.stage.emissions.last().unwrap().1 != host);
     }
+}
+
+/// A close by force reached one follower and failed. The others replaced it, and went on serving.
+#[test]
+fn a_power_cut_does_not_delete_a_session_that_outlived_a_failed_close() {
+    let mut stage = Stage::without_clients();
+    stage.run(600);
+    assert_eq!(stage.operate(2, Request::Discard(stage.spec.id())), Response::Done);
+    stage.run(100);
+    stage.kill(2);
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("it is replaced", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    let client = stage.join(1);
+    stage.send_many(client, "input", 5);
+    stage.expect_exact_service(client);
+    stage.quit(client);
+
+    (0..4).for_each(|host| stage.restart_with(host, stage.hosts[host].disk.clone()));
+    stage.run(5000);
+    assert!(!stage.is_deleted(), "acknowledged inputs are deleted");
+    assert!(stage.source().is_some());
+}
+
+/// The later crew deleted the session without a source, so no log records the close.
+#[test]
+fn a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded() {
+    let mut story = moved_on();
+    let discard = Request::Discard(story.stage.spec.id());
+    REAL.into_iter().for_each(|host| drop(story.stage.operate(host, discard.clone())));
+    story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    story.stage.wanted = vec![0, 1, 2];
+    story.bring_back_the_founders(Disk::default());
+    story.stage.run(2000);
+    assert!(story.founders_state().is_some_and(|state| state.is_unconfirmed()));
+    story.stage.heal();
+    story.stage.run(10_000);
+    assert!(story.stage.is_deleted(), "{:?}", story.founders_state());
 }
