@@ -24,4 +24,5 @@ The fix lost acknowledged inputs in two ways, each with a client that had been a
 - With one other disk put back, the damaged log was passed over although its host knew of a later commit. Members now write down their commit twice a second, and no log that ends before one is used.
   That costs a small write that nothing waits for, and fields in the metadata and in the answer to a probe.
 
-These fixes have not been attacked in turn. If the damaged host restarts within about a second of such a commit, that can still go unseen, as in [R19](r19-unseen-rollback.md).
+A recorded commit made no sound session `lost` in 33 series of three power cuts with one emptied disk (`power_cuts_and_one_emptied_disk_never_make_a_session_lost`).
+If the damaged host restarts within about a second of such a commit, that can still go unseen, as in [R19](r19-unseen-rollback.md).

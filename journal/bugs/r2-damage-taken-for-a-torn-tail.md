@@ -36,7 +36,7 @@ The cases `rot_taken_for_a_torn_tail` and `rot_in_another_sessions_garbage`, on 
 
 ## Attacks
 Real hosts were restarted with a header's sector zeroed or overwritten, a zeroed block, a shortened segment, and spoilt or missing bounds, on one to three hosts. Each served every note, or refused.
-The random tests of damage and of power cuts passed 6,000 cases each. Four holes were found and closed. Those fixes have not been attacked in turn.
+The random tests of damage and of power cuts passed 6,000 cases each. Four holes were found and closed.
 
 - A host that had lost its disk, or part of it, counted as whole as soon as it had joined again. If the best disk was then lost before it caught up, the session was recovered without acknowledged inputs.
   Its metadata now says how far its log must reach: `an_emptied_disk_that_has_joined_again_counts_in_no_recovery_until_it_has_caught_up`.
@@ -46,3 +46,6 @@ The random tests of damage and of power cuts passed 6,000 cases each. Four holes
 - A last frame of one sector cannot be torn, and was taken to be: `a_small_last_frame_that_is_beyond_correction_is_noticed_at_once`.
 
 Each of those tests failed without its fix. The metadata, the header's sector, the bounds, a frame's second label and the `Previous` record changed, within the new versions.
+
+The first two of those fixes were attacked in turn. An emptied disk counted in none of 36 series of recoveries that were cut short (`an_emptied_disk_counts_in_none_of_several_recoveries_that_are_cut_short`).
+Every pair of files then lost its first sector. One pair left a short log that passed for a whole one: zeros in both the newest segment and the bounds, which is open under [R22](r22-damage-to-the-last-frame.md).

@@ -15,11 +15,14 @@ These are left to try.
 - A recovery in which a disk is empty could refuse to go on by itself while another's log ends in a frame that does not verify. That would miss a frame that has become zeros.
 - A sector of parity with each frame, which would put any one lost sector right, though not a lost block of several.
 
+A whole newest segment goes unnoticed in the same way if its first sector and the bounds both become zeros, since it then looks like a spare. Calling every log without bounds incomplete would close that,
+but a full disk gives up its bounds, and would then count in no recovery.
+
 ## Cost
 None.
 
 ## Tests
-`audit/cases/last_frame_is_damaged.py`.
+`audit/cases/last_frame_is_damaged.py`, and `a_newest_segment_that_has_lost_its_first_sector_is_noticed_even_without_the_bounds`, which is expected to fail.
 
 ## Attacks
 None yet.

@@ -140,3 +140,35 @@ fn a_host_keeps_its_old_state_until_it_has_been_sent_the_new() {
     let can_rebuild = !disk.bases.is_empty() || disk.start == Position::GENESIS;
     assert!(can_rebuild, "no disk is left from which anything can be rebuilt");
 }
+
+#[test]
+fn an_emptied_disk_counts_in_none_of_several_recoveries_that_are_cut_short() {
+    for (first_cut, second_cut) in (0..900).step_by(75).flat_map(|it| [(it, 0), (it, 350), (it, 800)]) {
+        let mut story = acknowledged_on_two_disks();
+        let [first, _, last] = story.stage.disks();
+        story.stage.restart_with_disks([first, Disk::default(), last]);
+        story.re_form_without_copying();
+        for wait in [first_cut, second_cut] {
+            story.stage.cut_power();
+            story.stage.run(wait);
+        }
+        story.stage.restart_with(0, Disk::default());
+        story.expect_it_lost();
+    }
+}
+
+/// A recorded commit must never be one that the sound disks lack.
+#[test]
+fn power_cuts_and_one_emptied_disk_never_make_a_session_lost() {
+    for (wait, emptied) in (0..1200).step_by(110).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let mut stage = Stage::serving();
+        stage.run(wait);
+        stage.cut_power();
+        stage.restart_with(emptied, Disk::default());
+        for _ in 0..2 {
+            stage.run(wait);
+            stage.cut_power();
+        }
+        stage.expect_service();
+    }
+}

@@ -468,3 +468,29 @@ proptest! {
         expect_only_truth(&host.lose_power(seed), &history);
     }
 }
+
+/// Zeroes or overwrites the first sector of both files, and demands that a shorter log is not offered as whole.
+fn lose_first_sectors(disk: &MemoryDisk, paths: [&Path; 2], byte: u8) {
+    let disk = disk.after_power_loss(0);
+    paths.into_iter().for_each(|path| change(&disk, path, |bytes| bytes[..SECTOR].fill(byte)));
+    if let Some(Stored::Member { log, incomplete: false, .. }) = Host::start(disk).found.first() {
+        assert_eq!(log.last, Index(40), "a short log passes for a whole one");
+    }
+}
+
+#[test]
+fn no_two_segments_that_have_lost_their_first_sectors_leave_a_short_log_that_passes_for_whole() {
+    let disk = after_a_quiet_moment(host_with(40));
+    let paths = segments(&disk);
+    for (one, other) in paths.iter().flat_map(|one| paths.iter().map(move |other| (one, other))) {
+        [0, 0xff].into_iter().for_each(|byte| lose_first_sectors(&disk, [one, other], byte));
+    }
+}
+
+/// Known issue R22: without the bounds, a newest segment whose first sector is zeros looks like a spare.
+#[test]
+#[should_panic(expected = "a short log passes for a whole one")]
+fn a_newest_segment_that_has_lost_its_first_sector_is_noticed_even_without_the_bounds() {
+    let disk = after_a_quiet_moment(host_with(40));
+    lose_first_sectors(&disk, [&segments(&disk).pop().unwrap(), Path::new("log/statite.bounds")], 0);
+}
