@@ -16,4 +16,4 @@ None.
 `a_recovery_does_not_wait_for_another_shell`, and `beside_hosts_that_no_link_leads_to` in `audit/cases/power_cut_reopens.py`, which failed with "after the power cut the session is unconfirmed".
 
 ## Attacks
-None yet.
+Its cases passed again. By reading, the census keeps every host that is joined to any member of the crew. Nothing else was tried.

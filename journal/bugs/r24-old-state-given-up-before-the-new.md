@@ -2,6 +2,7 @@ Open. **R24: a host gives up its old log before it has a new base.** If the only
 
 ## How it showed
 Harsh simulator seeds 822927 and 770649, on the code of the time, reported that the last copy of an acknowledged input was deleted. That is two seeds in about 30,000.
+Later, seed 31011115 was the only one of 12,000 more to fail, and did so in the same way.
 
 ## Cause
 A host whose log the crew's cannot continue begins a new one when it joins. [R7's fix](r7-learner-released-by-a-recovery.md) asks only that some voter had a base when it was welcomed.

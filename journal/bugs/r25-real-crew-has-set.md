@@ -21,4 +21,5 @@ Both cases of `audit/cases/real_crew_has_set.py` failed with "the former crew se
 `of_an_idle_session_after_other_hosts_have_set_for_good`, in `audit/cases/power_cut_reopens.py`, shows that a plain power cut does not wait for hosts that set before it.
 
 ## Attacks
-None yet.
+On real hosts with an idle session, wall clocks were stepped by an hour: back on one host and on all, forward on all, and back and then right again. Each time a power cut followed, with the clocks put right,
+and the session reopened without waiting for hosts that had set. The cases of both files passed again. A former crew whose disks bear a time that is too late was not tried.

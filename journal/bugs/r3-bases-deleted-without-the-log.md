@@ -25,4 +25,7 @@ Unexplained bases take space until an operator deletes them, or a later start fi
 ## Attacks
 A host that came back with one empty disk exited, where it must catch up, and so held up every recovery that needed its other disk. It now starts, and the tests that demanded the exit were replaced.
 One, two and three real hosts were then started without their log directories, and without their base directories. With one log or up to two base directories missing the session served, and otherwise it waited. It had every note once the directories were back.
-Three rounds of the audit's `unmounted` episode were served. This change has not been attacked in turn.
+Three rounds of the audit's `unmounted` episode were served.
+
+That change was attacked in turn. Real hosts were started twice without two log directories, without three base directories, and with two mixtures. None called the session `lost`, and each served an old note once the directories were back.
+But hosts that catch up on bare mount points are later taken in by their old logs, which loses acknowledged inputs. That is [R27](r27-log-disks-mounted-again.md), and is open.

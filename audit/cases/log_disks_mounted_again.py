@@ -1,0 +1,48 @@
+"""Hosts that have served from bare mount points must not pass their old logs off as whole once the disks are back.
+
+Each host in turn restarts without its log disk, and catches up. A note is acknowledged, and its writer leaves. After a
+power cut the disks are mounted again, and a colleague who has been away comes back. No disk is ever lost.
+"""
+
+import shutil
+import time
+
+from harness import Cluster, apps, case, demand, expected_to_fail
+
+
+def check(is_mounted_again):
+    cluster = Cluster()
+    session, colleague = cluster.serve("notes", apps.notes())
+    writer = cluster.client(session, 1)
+    for client in (writer, colleague):
+        client.must_be_answered(b"hello")
+    colleague.leave()
+    logs = {host: (cluster.data(host) / "log", cluster.directory / f"log-disk-{host}") for host in cluster.hosts}
+    for host, (mounted, unmounted) in logs.items():
+        cluster.kill(host)
+        mounted.rename(unmounted)
+        cluster.start(host)
+        time.sleep(3)
+        cluster.wait_until_whole(session)
+    writer.must_be_answered(apps.note("a note that is acknowledged"))
+    writer.leave()
+    cluster.kill(*cluster.hosts)
+    for mounted, unmounted in logs.values() if is_mounted_again else ():
+        shutil.rmtree(mounted)
+        unmounted.rename(mounted)
+    cluster.start(*cluster.hosts)
+    colleague.come_back()
+    answer = colleague.answer_to(10, apps.note("a new note"))
+    demand(answer or is_mounted_again, "the session did not come back")
+    demand(not answer or apps.note_count(answer) == 2, "the session carried on without an acknowledged note")
+
+
+@case("R27", seconds=45)
+@expected_to_fail("carried on without")
+def on_every_host():
+    check(is_mounted_again=True)
+
+
+@case("R27", seconds=45)
+def control():
+    check(is_mounted_again=False)
