@@ -13,7 +13,9 @@ pub(super) struct Collectors(BTreeMap<ClientId, Time>);
 impl Collectors {
     pub fn new(now: Time, clients: &Clients) -> Self {
         let present = clients.iter().filter(|(_, account)| account.away_since.is_none());
-        let owed = present.filter(|&(client, _)| clients.unconfirmed(client) > 0);
+        let owed = present.filter(|&(client, account)| {
+            clients.unconfirmed(client) > 0 || account.last_late_failure().is_some()
+        });
         Self(owed.map(|(client, _)| (client, now)).collect())
     }
 
@@ -24,8 +26,12 @@ impl Collectors {
 
     pub fn are_done(&mut self, now: Time, clients: &Clients, local_clients: &LocalClients) -> bool {
         for (&client, local_client) in local_clients {
-            if local_client.hello.lacks_outputs(clients, client) {
+            let hello = &local_client.hello;
+            if hello.lacks_outputs(clients, client) {
                 self.0.insert(client, now);
+            } else if hello.may_lack_a_late_failure(clients, client) {
+                // No hello will show that it has arrived, so hellos do not prolong this wait.
+                self.0.entry(client).or_insert(now);
             } else {
                 self.0.remove(&client);
             }

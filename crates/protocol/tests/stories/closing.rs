@@ -334,3 +334,41 @@ fn a_close_does_not_take_a_gap_in_coverage_for_a_clients_silence() {
     stage.run(500);
     assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
 }
+
+/// It has every acknowledgement and output, so its hello cannot show what it lacks.
+#[test]
+fn a_client_hears_of_an_input_that_failed_after_its_turn_before_it_hears_of_the_close() {
+    let mut stage = Stage::without_clients();
+    let [waiting, other] = [1, 2].map(|client| stage.join(client));
+    stage.send(waiting, "begin");
+    stage.expect_exact_service(waiting);
+    stage.run(1000);
+    stage.processes[waiting].cut_off = true;
+    stage.send(other, "abandon");
+    stage.settle(other);
+    stage.close(false);
+    stage.run(1000);
+    stage.processes[waiting].cut_off = false;
+    assert_eq!(stage.final_refusal(waiting), Refusal { reason: CLOSED, saved_through: Seq(1) });
+    assert_eq!(stage.processes[waiting].failed, [1]);
+}
+
+#[test]
+fn a_client_that_has_gone_for_good_holds_up_no_close_through_any_fault() {
+    let faults: [fn(&mut Stage); 4] =
+        [|_| {}, |stage| stage.kill(0), Stage::restart_source, Stage::cut_power];
+    for (fault, last) in faults.into_iter().flat_map(|fault| [(fault, "abandon"), (fault, "trap")]) {
+        let mut stage = Stage::without_clients();
+        let [gone, other] = [1, 2].map(|client| stage.join(client));
+        stage.send(gone, "begin");
+        stage.settle(gone);
+        stage.processes[gone].cut_off = true;
+        // Three traps suspend the session.
+        ["broadcast", last, last, last].into_iter().for_each(|payload| stage.send(other, payload));
+        stage.settle(other);
+        stage.close(false);
+        stage.run(500);
+        fault(&mut stage);
+        assert_eq!(stage.final_refusal(other).reason, CLOSED);
+    }
+}

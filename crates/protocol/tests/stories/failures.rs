@@ -261,3 +261,39 @@ fn a_suspended_session_still_delivers_its_effects() {
     stage.run(100);
     assert_eq!(fates(&mut stage, answer), [true; 5]);
 }
+
+/// Inputs of the first process fail after their turns, and it confirms nothing. The second takes over from the start.
+fn taking_over_after_late_failures(count: usize) -> (Stage, Pid, Pid) {
+    let mut stage = Stage::without_clients();
+    let first = stage.join(1);
+    stage.processes[first].hoards = true;
+    ["begin", "abandon"].repeat(count).into_iter().for_each(|payload| stage.send(first, payload));
+    stage.send(first, "after");
+    stage.settle(first);
+    stage.quit(first);
+    let second = stage.reopen(first, 0, 0);
+    (stage, first, second)
+}
+
+fn repeat_inputs(stage: &mut Stage, first: Pid, second: Pid) {
+    stage.processes[first].inputs.clone().into_iter().for_each(|payload| stage.send(second, payload));
+    stage.settle(second);
+}
+
+#[test]
+fn a_late_failure_is_reported_to_a_process_that_confirms_outputs_before_it_repeats_the_input() {
+    let (mut stage, first, second) = taking_over_after_late_failures(1);
+    stage.run(1000);
+    assert_eq!(stage.processes[second].outputs.len(), 3);
+    repeat_inputs(&mut stage, first, second);
+    assert_eq!(stage.processes[second].failed, [1]);
+}
+
+/// Known issue O19: an account keeps only its latest 64 late failures.
+#[test]
+#[should_panic(expected = "neither handled nor failed")]
+fn every_late_failure_is_reported_however_many_there_are() {
+    let (mut stage, first, second) = taking_over_after_late_failures(65);
+    repeat_inputs(&mut stage, first, second);
+    assert_eq!(stage.processes[second].failed.len(), 65, "an input was neither handled nor failed");
+}
