@@ -53,11 +53,12 @@ fn the_terminal_says_why_it_turns_a_client_away() {
 
     let mut first = open(&token);
     first.expect("moved");
-    for bad in ["nonsense", &token[..200], &operator, &forged.to_string()] {
-        // A key that the terminal does not know is refused for good only once every host has answered in time.
-        let mut codes = (0..20).map(|_| open(bad).expect("error")["code"].clone());
-        assert_eq!(codes.find(|code| code != "unavailable"), Some("bad_token".into()));
+    for bad in ["nonsense", &token[..200], &operator] {
+        assert_eq!(open(bad).expect("error")["code"], "bad_token");
     }
+    // A key that the terminal does not know is refused for good only once every host has answered in time.
+    let mut codes = (0..20).map(|_| open(&forged.to_string()).expect("error")["code"].clone());
+    assert_eq!(codes.find(|code| code != "unavailable"), Some("bad_token".into()));
     first.input(1, b"the forgery displaced nobody");
     assert_eq!(first.expect("acknowledged")["through"], 1);
 
