@@ -313,3 +313,28 @@ fn wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does() 
     let emitted = app.fail_and_resume(Event::Timer { id: 1 }, "out of memory");
     assert_ne!(emitted, "", "the input was neither handled nor failed");
 }
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_input_that_runs_out_fails_alone_in_any_kind_of_promise_job() {
+    let main = "const ready = new Promise((wake) => setTimeout(wake));
+        const vice = () => new Uint8Array(1 << 30);
+        async function* generate() { await ready; yield vice(); }
+        export const input = async (client, payload) => statite.send(client, `${await eval(statite.text(payload))}`);";
+    for code in [
+        "generate().next()",
+        "ready.finally(vice)",
+        "ready.then(() => ({ then: vice }))",
+        "Promise.all([ready.then(vice), ready.then(vice)])",
+        "ready.then(vice).catch(vice)",
+        "(async () => { try { await ready; vice() } finally { vice() } })()",
+        "ready.then(() => { const all = []; for (;;) all.push(new Uint8Array(1 << 16)) })",
+    ] {
+        let mut app = Moving::start(with_main(&BUILT, 16, main));
+        let inputs = ["ready.then(() => 1)", code, "ready.then(() => 3)"];
+        inputs.into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
+        let emitted = app.fail_and_resume(Event::Timer { id: 1 }, "out of memory");
+        assert_eq!(emitted, "1, 3, 2 failed", "{code}");
+        assert_eq!(app.run("4").unwrap(), "4");
+    }
+}
