@@ -25,5 +25,5 @@ An app can have at most half of a host's limit. A host that cannot afford a sess
 
 ## Attacks
 Both first scripts were run on a release build, where hosts held at most 29 and 73 MiB. Admission still accepted a session of over half a host's limit, whose copy could then never be built.
-It is now declined: `a_host_declines_a_session_from_which_it_could_not_cut_a_base` failed without that. This fix has not been attacked in turn.
+It is now declined: `a_host_declines_a_session_from_which_it_could_not_cut_a_base` failed without that. That fix was then only read: the size that it checks leaves out a checkpoint, so a failed turn does not make hosts decline a session.
 By reading, admission still allows several sessions that leave less room than a cut of the largest needs, and the image that a copy takes after a long turn is not charged.

@@ -30,4 +30,4 @@ An operator whose file lacked a cell revoked something while no host answered, a
 and with `revoke` in two runs of five if it was a rival of the same version. The check had asked only the processes in the operator's own address book.
 
 `apply` and `diff` now ask those in the hosts' book. `revoke` and `authority` keep the hosts' sky and addresses whenever they differ, stranded or not, and send nothing if no host has said what is in force.
-`a_file_that_is_ahead_and_lacks_a_cell_does_not_remove_it` printed `Version 3 is in force on 4 hosts` without that, and all eight runs of the attack now keep the session. This fix has not been attacked in turn.
+`a_file_that_is_ahead_and_lacks_a_cell_does_not_remove_it` printed `Version 3 is in force on 4 hosts` without that, and all eight runs of the attack now keep the session. This fix was then only read, and nothing was found.

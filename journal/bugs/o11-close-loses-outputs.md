@@ -26,10 +26,14 @@ One field in a hello. A close takes up to 600 ms longer if a headset does not co
 
 ## Attacks
 
-Three attacks made a close delete outputs that a connected client was waiting for. Their fixes have not been attacked in turn.
+Three attacks made a close delete outputs that a connected client was waiting for.
 
 - A headset that confirms nothing during a long download was dropped by its terminal after 10 s, because every ping waited behind the outputs. It had 150 of 300. The terminal now also pings after each 32 KiB
   (`audit/cases/run close_loses_outputs`).
 - A pause of the whole crew counted as the client's silence (`a_close_does_not_take_a_pause_of_its_hosts_for_a_clients_silence`, with 0 of 48 outputs).
 - So did a gap in coverage (`a_close_does_not_take_a_gap_in_coverage_for_a_clients_silence`, which found it closed). Silence now counts only while the source can serve.
   So a session that is out of range and owes outputs closes only once it is in range again, or by force.
+
+A client that had gone for good with outputs owed held up no close, whether the session was suspended, its source was killed or restarted, or the power was cut
+(`a_client_that_has_gone_for_good_holds_up_no_close_through_any_fault`). By reading, it did so for as long as the source's copy was paused for overload, although such a source still sends outputs.
+Silence now counts then too. That has no test, since a host never pauses its only copy and the stories have one session.

@@ -29,4 +29,4 @@ The case still fails on the unfixed build, with 8 of 8 inputs lost. Three module
 The two with a repeating timer held their input for ever, and their clients' complaints moved the session 40 times in 15 s, as they did during any slow load.
 
 Both are fixed. A client whose inputs are held is now told of congestion, so it does not complain. After 30 s, a load that waits only for timers no longer holds inputs, and they fail with the reason.
-`inputs_wait_unacknowledged_while_the_app_holds_them` now demands that the source stays, and failed without that. These fixes have not been attacked in turn.
+`inputs_wait_unacknowledged_while_the_app_holds_them` now demands that the source stays, and failed without that. These fixes were then only read, and nothing was found. A load that keeps calling its service holds inputs for as long as it does so.

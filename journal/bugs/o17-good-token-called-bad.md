@@ -30,9 +30,11 @@ The existing test of SIGHUP expected `bad_token` for a good token of a new key. 
 ## Attacks
 
 A good token of a new key still got `bad_token` when no host answered, and also when the only hosts up had missed that key. The token of an unknown key is now `unavailable` unless every host in range refuses it
-(`hosts_that_missed_a_new_key_do_not_end_its_tokens`, which got `bad_token` before). A token that names a known key and lacks its signature is refused without asking. This has not been attacked in turn.
+(`hosts_that_missed_a_new_key_do_not_end_its_tokens`, which got `bad_token` before). A token that names a known key and lacks its signature is refused without asking. This was then only read, and nothing was found.
 
 When several hosts' clocks were fast together, a terminal followed their time and ended good tokens as expired. Its own clock must now show the expiry too
-(`hosts_that_agree_on_a_wrong_time_do_not_end_a_token_that_is_good_by_the_clients_clock`, which failed on `needs_new_token` before). That has not been attacked in turn either.
+(`hosts_that_agree_on_a_wrong_time_do_not_end_a_token_that_is_good_by_the_clients_clock`, which failed on `needs_new_token` before). That too was only read.
 
 Two tests had demanded `bad_token` for an unknown key with no host to ask, and now demand `unavailable`. One of them also forges a known key's signature, and demands `bad_token` for that.
+
+`the_terminal_says_why_it_turns_a_client_away` had come to allow `unavailable` for damaged tokens and an operator's credential too. It again demands `bad_token` for those at once.

@@ -1,4 +1,4 @@
-Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed, unless they await a promise that the app keeps, and the timer's callback that would resolve it fails.
+Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed, unless they await a promise that the app keeps, and the timer's callback that would resolve it fails, or over 64 of one client's inputs fail before it can be told.
 
 ## How it showed
 By reading, after [O13](o13-javascript-inputs-lost-while-loading.md). An app has `const ready = …`, which waits for a timer, and its `input` begins with `await ready`. One input then throws in the timer's turn,
@@ -20,7 +20,9 @@ Delaying the acknowledgement was rejected, since a handler may wait for a later 
 **Still open:**
 - A timer's callback that fails before it resolves a promise which the app keeps. The handlers that await it are not garbage, so their inputs, and later ones, are reported only by an upgrade. The session is suspended with the reason.
   What is left to try is to reject a promise whose executor set the timer.
-- Only a client's latest 64 late failures are kept, and a close does not wait for them to arrive. Inputs beyond 16,384 unfinished ones are not tracked. These were found by reading.
+- Only a client's latest 64 late failures are kept, so an upgrade that abandons more reports only those (`every_late_failure_is_reported_however_many_there_are`, expected to fail).
+  What is left to try is a hello that says which reports have come, so that they can be sent a few at a time. A close could then wait for proof too: it now only repeats them for 400 ms.
+- Found by reading: inputs beyond 16,384 unfinished ones are not tracked, and after two failures in a row a later answer may run before the one that is retried.
 
 ## Cost
 What a handler did before it failed in a later turn is not undone. While inputs are unfinished, neither is what a callback did before it threw, and an interval that throws is no longer stopped by that.
@@ -34,6 +36,17 @@ In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_rep
 `wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does` shows what is open, and is expected to fail.
 
 ## Attacks
-The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it, and have not been attacked in turn.
+The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it.
 With 301 inputs waiting on three engines, the source was restarted during the suspension and killed at the resumption. The one at fault was reported, the others were answered, no copy diverged, and
 `statite replay` showed the failure again. Both stories fail if late failures are not sent.
+
+Attacking those lost a late failure in two ways. Both are fixed, and these fixes have not been attacked in turn.
+
+- A process that had taken over a token confirmed outputs before it had repeated the input, and was then told only that the input was saved
+  (`a_late_failure_is_reported_to_a_process_that_confirms_outputs_before_it_repeats_the_input`).
+- A client that was cut off for a second was told of a close, and never of the failure (`a_client_hears_of_an_input_that_failed_after_its_turn_before_it_hears_of_the_close`).
+  Such a close now takes 2 s longer.
+
+The retry held when memory ran out in a generator, a `finally`, a `catch`, a thenable and `Promise.all`, with each turn on another engine and the images compared
+(`wasm_toolchain_an_input_that_runs_out_fails_alone_in_any_kind_of_promise_job`). By reading, the terminal, the headset's library and the audit's client all take `failed` after `acknowledged`.
+The audit's check of histories still demands the other order, which is right for its apps.

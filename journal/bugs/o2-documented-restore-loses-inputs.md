@@ -39,7 +39,7 @@ the session deleted. The first case now has 2,134 of 2,134 inputs.
 ## Attacks
 
 `close --save` was killed at a random moment, had its source restarted, and was raced with a plain `save` and a plain `close`, 12 times each under load. Every restore had all that was acknowledged.
-Three other attacks succeeded. Their fixes have not been attacked in turn.
+Three other attacks succeeded. Their fixes were then only read, and nothing more was found.
 
 - **A save without a source, a recovery, more inputs, and a plain close** deleted those inputs. Such a save now leaves an empty file on the operator's machine, and a close that finds it keeps the session
   (`a_close_keeps_inputs_that_came_after_a_save_which_no_source_logged`, which printed `job is closed`).

@@ -26,4 +26,4 @@ In `crates/cli/tests/operator/commands.rs`, `a_restore_with_an_older_cluster_fil
 
 Both first cases were run again, and the bug did not show. With the hosts frozen for a second, `token` went by an old file and named the wrong cell
 (`a_token_waits_for_hosts_that_are_slow_to_say_that_its_cluster_file_is_old`). It now asks the hosts over a site first, and if none of eight answers in 500 ms, up to 128 for 3 s.
-With no host in reach it still goes by its file, as its help says, and takes 3.5 s. This fix has not been attacked in turn.
+With no host in reach it still goes by its file, as its help says, and takes 3.5 s. This fix was then only read, and nothing was found.

@@ -45,7 +45,7 @@ Expected to fail, for 1, 3 and 4: `a_host_that_missed_the_retirement_and_reaches
 
 ## Attacks
 
-Three holes were found. Each has a test in `leak.rs` that failed before its fix, and the fixes have not been attacked in turn.
+Three holes were found. Each has a test in `leak.rs` that failed before its fix, and the fixes were then only read, with nothing found.
 
 - An idle host that was frozen through every step never found out, and went on trusting the old key beside hosts that knew better. A host now calls its neighbours every 5 s, and at once when it has been frozen
   (`a_host_that_was_frozen_through_every_step_finds_out_without_a_restart`).

@@ -27,4 +27,4 @@ A full port now answers a caller with a Retry, where it was silent.
 
 A stranger with 300 addresses did no harm, nor did one at the client's or the hosts' own address at the first rate. At the client's address and three times that rate, it stranded the session again: it replaced each handshake within a second,
 and a caller at the same address was always turned away. Such a caller now takes the place of one chosen at random, among those that wait or else those that are 300 ms old.
-The case `from_the_clients_address` was refused as `unreachable` without that, and passes with it. This has not been attacked in turn.
+The case `from_the_clients_address` was refused as `unreachable` without that, and passes with it. This was then only read, and nothing was found.
