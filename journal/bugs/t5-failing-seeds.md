@@ -22,6 +22,8 @@ After the changes to repair and recovery only 930034207 and 930047949 still fail
 something else. If these two drift as well, they must be replaced from a fresh sweep.
 
 Fresh sweeps between the fixes found a few more, none diagnosed: 941004399 waits 2 s behind a paced backlog, 3004497 waits 2.00 s, and 980606 waits for an operator without need.
+Five of 11,000 later ordinary seeds failed, and none broke a safety promise. After one fault, 32002272 waits 2 s, and 32002544, 32002672 and 32003134 have a client refused.
+In 34001283 a recovery is never confirmed, although a second process with its client's token is connected. None has a diagnosis.
 
 ## Attacks
 None yet.
