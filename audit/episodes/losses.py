@@ -46,7 +46,7 @@ def rotten_garbage(world):
     scene, crew = world.scene, world.await_whole()
     for host in set(world.everyone) - set(crew):
         world.ask_to_drain(host, "0s")
-    other = scene.create()
+    other = scene.create(memory_mib=world.ground.options.state_mib + 64)
     mark = world.write(other)
     scene.settle(other)
     scene.finish(other)
