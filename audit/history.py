@@ -361,8 +361,10 @@ def judge(out):
     by_promise = defaultdict(list)
     for name, story in stories.items():
         for promise, text in story.wrong:
-            by_promise[f"{name}: {promise}"].append(text)
-    wrong = [f"{what} ({len(texts)} times): {texts[0]}" for what, texts in by_promise.items()]
+            # One disaster's breach must not hide another's.
+            disaster = text.partition(":")[0] if text.startswith("in ") else ""
+            by_promise[f"{name}: {promise}", disaster].append(text)
+    wrong = [f"{what} ({len(texts)} times): {texts[0]}" for (what, _), texts in by_promise.items()]
     verdict = {
         "seed": run["seed"],
         "wrong": wrong + [f"{kind}: {fields}" for _, kind, *fields in happened if kind in ("crashed", "probe failed")],
