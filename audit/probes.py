@@ -3,6 +3,7 @@
 import random
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import skies
 from client import Client
@@ -12,7 +13,7 @@ from record import Record
 
 class Probes:
     def __init__(self, ground):
-        self.ground, self.deployment = ground, ground.deployment
+        self.ground, self.deployment, self.clients = ground, ground.deployment, []
         self.record = Record(ground.out / "probes.jsonl")
 
     def expect(self, what, got, wanted):
@@ -20,7 +21,18 @@ class Probes:
 
     def client(self, session, number=0, terminal=0, issuer=None):
         token = (issuer or self.deployment).token(session, number)
-        return Client(number, token, self.ground.addresses[terminal], self.record)
+        self.clients.append(Client(number, token, self.ground.addresses[terminal], self.record))
+        return self.clients[-1]
+
+    def close(self, session):
+        """A close waits for connected clients to take their outputs, so they go on reading meanwhile."""
+        with ThreadPoolExecutor(1) as pool:
+            closing = pool.submit(self.deployment.operate, "session", "close", session)
+            while not closing.done():
+                for client in self.clients:
+                    client.connection and client.step()
+                time.sleep(0.005)
+            closing.result()
 
     def wait(self, client, is_done=lambda client: False, seconds=6):
         deadline = time.time() + seconds
@@ -47,7 +59,7 @@ class Probes:
             self.expect(f"an app told to {vice}", (sorted(client.failed), client.acknowledged), ([2], 3))
             if vice != "trap":
                 client.disconnect("done", 99)
-                self.deployment.operate("session", "close", session)
+                self.close(session)
 
         self.wait(serve(client, b"audit: trap", b"audit: trap", b"waits"), seconds=0.5)
         self.expect("a third failure", (client.refusal, client.acknowledged), ("suspended", 5))
@@ -88,12 +100,13 @@ class Probes:
         self.expect("an input over the limit", self.wait(oversized).ending, "bad_message")
 
         self.wait(first, seconds=0.1)
-        self.deployment.operate("session", "close", session)
+        self.close(session)
         self.expect("a closed session", self.wait(first).ending, "closed")
 
     def crowd(self):
         session, first = self.used_session("crowd")
         twin = Client(0, first.token, first.terminal, self.record)
+        self.clients.append(twin)
         twin.served, twin.confirmed = True, first.confirmed
         twin.offered = twin.acknowledged = first.acknowledged
         self.wait(twin, lambda client: client.source is not None)
@@ -106,7 +119,7 @@ class Probes:
         self.expect("a seventeenth client", [client.refusal for client in crowd], [None] * 15 + ["too_many_clients"])
         crowd[0].disconnect("on purpose", 99)
         self.expect("and once another has left", self.wait(crowd[-1], lambda client: client.served).served, True)
-        self.deployment.operate("session", "close", session)
+        self.close(session)
 
     def hoarder(self):
         session, client = self.used_session("hoarder")
@@ -119,7 +132,7 @@ class Probes:
         client.confirm_at = 0
         self.wait(client, lambda client: not client.inputs, seconds=15)
         self.expect("and is served once it confirms", (client.acknowledged, client.ending), (40_001, None))
-        self.deployment.operate("session", "close", session)
+        self.close(session)
 
     def replay(self):
         saved = self.ground.out / "saved"

@@ -542,3 +542,43 @@ The kernel's own killer of processes was not used.
 
 Seeds 322001 to 322008: `new_key`, `interrupted_close`, the disasters at random, `changes` with one cell and two, `memory`, `roaming`, `hostile` and `links`. Nothing was wrong.
 In 322003 a restarted terminal with a wrong clock refused its clients (T7). The audit's client now repeats its last `confirm` after `opened`, as the protocol has come to ask.
+
+### While fixes landed
+
+Each batch ran on a debug build, and was aimed at the newest fixes. The audit's network was at most 0.6 s behind.
+
+| Commit | Seeds | Aimed at | Verdict |
+|---|---|---|---|
+| `b4e4be3` | 323000 to 323011 | Repair, damaged and missing disks, commands | Nothing wrong. Three steady runs were late, by up to 9 s. One of those seeds was then run on `171906a` and `2e194e7` side by side, and neither was late |
+| `2e194e7` | 324000 to 324011, 324100 to 324103, 324111 to 324114 | Recovery | **Wrong:** a former crew served while one host was silent (R20, 324111), and kept its hosts (R21, 324100). A creation succeeded and was lost (O20, 324006). R17 in 324002, R19 in 324003 |
+| `3b6f041` | 325000 to 325013 | Full disks, clocks, memory, 256 MiB | 325011 **left inputs unserved**, at a load average of 260. Side by side at one of 560, that seed and 325013 did so on both `171906a` and `938b603` |
+| `938b603` | 326000 to 326004 | Damage, and faults at random | **Wrong:** damage to a last frame lost acknowledged inputs (R22, 326000) |
+| `7a76e2d` | 327000 to 327006 | Recovery, with up to 14 hosts | Nothing wrong. But a case written against the fix had a former crew serve once the real one had set (R25) |
+| `8c8143f` | 328000 to 328008, 328101 to 328103 | Empty directories, closes | **Wrong:** a `lost` session with a damaged log could not be saved (O22). `rotten_log` had not demanded that, and now does. `status` succeeded without a majority (O12, 328004) |
+
+### `bfa1e0c`, the whole check
+
+`everything.py --seed 330000 --jobs 8`, on a debug build, with load averages of 90 to 290. The audit's network was at most 0.64 s behind. Its 63 runs had 57 disasters.
+No run had an output with two values, a lost input, a repeated effect or a divergence.
+
+| Seeds | Verdict |
+|---|---|
+| 330054, 330061 | **Wrong:** a new client was refused after a plain restart (R17) |
+| 330054, and 330056 as late | **Wrong:** a former crew was not deleted, and in the first the session could not move to its hosts (R21) |
+| 330058 | **Wrong:** `status` succeeded while only one host ran (O12) |
+| 330018, 330027 to 330032 | **Inputs were left unserved.** These seven ran beside the cases, at the highest load. Every such session was still being served in its run's last 0.3 s |
+| 330009 | Broke down. A close now waits for a connected client that does not read, and the probes' clients did not read while the command ran. They do now, under the same limit of 10 s |
+| 330062 | Nothing wrong, but most of its time went in a mistake of the audit's, which gave a second session too little memory |
+| The other 50 | Nothing wrong |
+
+26 of the 62 that ended were late. Three had 256 MiB at the reference load with no wait for repair: none was wrong, and all were late.
+
+### `1b57278` and `4d6219f`
+
+- **All the cases, at `1b57278`:** 107 kept their demand, 18 failed as they are marked to, and 12 were advisory. None failed otherwise.
+- **Former crews, at `1b57278`,** seeds 331000 to 331003: R21 showed again in 331001 and 331002, and R17 in 331002.
+- **The runs that had not ended well, at `4d6219f`,** with their own seeds and load averages of 25 to 130. The seven served every input, and three of them were late. That points to the machine, and does not undo the first result.
+  330009 broke down again as it was, and passed once its clients read. 330062 had nothing wrong.
+- **Fresh seeds, at `4d6219f`,** 332000 to 332003: nothing wrong. The cases of O20 and O22 now pass, and that of R22 still fails.
+
+The same reading covered the one change that others made to the audit's client, `98da99b`: it repeats only a `confirm` that it really sent, which is as strict.
