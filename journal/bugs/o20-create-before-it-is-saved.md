@@ -8,15 +8,18 @@ A founder answers before its record is synced. The command waited only for a sou
 
 ## Fix
 The command succeeds only once a source reports a commit, as `session restore` already did. After 30 s without one it fails, and names the session and its hosts.
-If all three founders answer, and none has restarted or has a commit or a client, it deletes the session, so that the name is free and the command can be repeated.
-Otherwise the session may be in use, so it is kept, and the message says how to close it.
+The session may still start, so it is kept, and the message says how to close it.
+The first fix deleted it if no founder showed a commit or a client. That lost an acknowledged input (see below), and was taken out.
 
 ## Cost
-A creation waits for one commit. One that cannot commit now takes 30 s, and fails.
+A creation waits for one commit. One that cannot commit now takes 30 s, and fails, and its name is taken until the session is closed.
 
 ## Tests
 `audit/cases/create_before_it_is_saved.py`, in which two hosts cannot write during the creation. Without the fix it failed with "the creation succeeded". It now also repeats the failed creation.
-The seed that first showed the bug was not run again.
+Seed 324006 now passes.
 
 ## Attacks
-None yet.
+The first fix could delete a session that had acknowledged an input. With a fourth host silent, seconds pass between the command's look at the founders and the deletion.
+In `starts_as_the_command_gives_up` the disks come back in that time, and it failed with "a session with an acknowledged input was deleted". The command now deletes nothing. That change has not been attacked in turn.
+
+`on_one_disk` fails on a build without the fix, and `control` passes on it. Seed 324006 passed on a machine with a load of about five times its cores, and made 25 creations. An app that takes over 30 s to compile was not tried.

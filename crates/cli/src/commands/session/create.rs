@@ -9,8 +9,7 @@ use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use serde_json::json;
 use statite_admin::{Call, NewSession, Operator, Reply, SessionSurvey, Survey};
 use statite_client::{CellId, ProcessId};
-use statite_protocol::wire::{Role, SessionStatus};
-use statite_protocol::{Index, MemberId, SessionId, SessionSpec, SiteId, SiteName};
+use statite_protocol::{Index, MemberId, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
 use crate::commands::deploy::{movable, movable_bundle};
@@ -65,14 +64,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let has_committed =
         |operator: &mut Operator| operator.source_of(id).ok().filter(|(_, it)| it.committed > Index(0));
     if operator.within(STARTING_TIME, has_committed).is_none() {
-        let next = match withdraw(operator, &spec) {
-            true => "It has been deleted, so this command can be repeated".into(),
-            false => format!(
-                "It may yet start. If it does not, run `statite session close --force {id}`, and repeat this command"
-            ),
-        };
+        // It is not deleted: it could start, and acknowledge an input, between any look and the deletion.
         bail!(
-            "{} ({id}) was not seen to reach two hosts' disks within {} s; check {}. {next}",
+            "{} ({id}) was not seen to reach two hosts' disks within {} s; check {}. It may yet start. If it does \
+             not, run `statite session close --force {id}`, and repeat this command",
             args.name,
             STARTING_TIME.as_secs(),
             list(crew.map(|host| host.in_cell(cell)))
@@ -84,19 +79,6 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         &text,
     );
     Ok(ExitCode::SUCCESS)
-}
-
-/// Deletes a session that has not started, which frees its name. Returns false unless every founder shows that it holds
-/// nothing to lose: one that is silent, or has restarted, may have served a client.
-fn withdraw(operator: &mut Operator, spec: &SessionSpec) -> bool {
-    let Some(session) = operator.survey().ok().and_then(|survey| survey.get(spec.id())) else { return false };
-    let is_unused = |held: &SessionStatus| {
-        held.committed == Index(0) && held.clients == 0 && held.role != Role::Recovered
-    };
-    let answers = |founder: &MemberId| session.holders.iter().any(|(host, _)| *host == founder.host());
-    spec.founders.iter().all(answers)
-        && session.holders.iter().all(|(_, held)| is_unused(held))
-        && operator.discard(&session).is_ok_and(|discarded| !discarded.may_serve)
 }
 
 /// Call it after a survey, which brings the operator's configuration up to date.
