@@ -8,7 +8,7 @@ has that entry too, and a later one of its own is overwritten, so that only both
 import random
 import time
 
-from harness import Cluster, apps, case, demand, disks, machine, need, wait_for
+from harness import Cluster, apps, case, demand, disks, machine, need, wait, wait_for
 
 NOTE = "the note that is overwritten"
 BEFORE, LATER, LAST = "a note before the damage", "a note after the damage", "the last note"
@@ -51,8 +51,12 @@ def save_after_damage(is_on_both=False, is_alone=False):
     overwrite(cluster, holder, NOTE)
     if is_on_both:
         overwrite(cluster, absent, LATER)
+    return restart_and_save(cluster, session)
+
+
+def restart_and_save(cluster, session, state="lost"):
     cluster.start(*cluster.hosts)
-    wait_for(lambda: cluster.state(session) == "lost", "the session to be lost")
+    wait_for(lambda: cluster.state(session) == state, f"the session to be {state}")
     saved = cluster.attempt("session", "save", session, "--out", cluster.directory / "saved")
     demand(saved.status == 0, f"entries can be read, but the session cannot be saved: {saved.text}")
     replayed = machine.attempt("replay", cluster.directory / "saved")
@@ -83,3 +87,57 @@ def another_host_has_the_entry():
     demand(NOTE.encode() in log and LAST.encode() in log, f"the save lacks a note that can be read: {text}")
     demand("left out" not in text, f"the save has everything, but says otherwise: {text}")
     return text
+
+
+@case("O22", seconds=20)
+def the_other_log_was_deposed():
+    """The only whole copy of the entry is on a former source, whose log ends in entries that were replaced.
+
+    It stays cut off from the other hosts, or a recovery would use its copy.
+    """
+    cluster = Cluster(has_network=True)
+    session, writer = cluster.serve("notes", apps.notes())
+    for text in (BEFORE, *FILLERS, NOTE, *FILLERS):
+        writer.must_be_answered(apps.note(text))
+    deposed = writer.source
+    holder, emptied = [host for host in cluster.hosts if host != deposed]
+    wait_for(lambda: disks.holds(cluster.data(deposed) / "log", NOTE.encode()), "the source to have the note")
+    cluster.part(deposed)
+    writer.send(apps.note(LATER))
+    # On a busy machine its lease may end first. The save must have everything then too.
+    wait(lambda: disks.holds(cluster.data(deposed) / "log", LATER.encode()), 5)
+    cluster.kill(deposed)
+    for text in (*FILLERS, LAST):
+        writer.must_be_answered(apps.note(text))
+    cluster.kill(holder, emptied)
+    cluster.empty(emptied)
+    overwrite(cluster, holder, NOTE)
+    text, log = restart_and_save(cluster, session, "recovering")
+    demand(NOTE.encode() in log and LAST.encode() in log, f"the save lacks a note that can be read: {text}")
+    return text
+
+
+@case("O22", seconds=40)
+def the_longest_log_has_no_base():
+    """That log has been cut at a base which is now gone. The other is whole, but ends before it starts."""
+    cluster = Cluster(tables="[protocol]\nleast_log_mib = 1")
+    session, writer = cluster.serve("notes", apps.notes())
+    writer.must_be_answered(apps.note(BEFORE))
+    source = writer.source
+    holder, absent = [host for host in cluster.hosts if host != source]
+    wait_for(lambda: disks.holds(cluster.data(absent) / "log", BEFORE.encode()), "the third host to have the note")
+    writer.must_be_answered(*map(apps.note, FILLERS))
+    cluster.kill(absent)
+    writer.must_be_answered(*map(apps.note, FILLERS * 10))
+
+    def is_cut():
+        writer.must_be_answered(*[bytes(60000)] * 20)
+        return cluster.members(session).get(holder, {}).get("log_start", 0) > 200
+
+    wait_for(is_cut, "the log to be cut")
+    writer.must_be_answered(apps.note(LAST))
+    cluster.kill(source, holder)
+    cluster.empty(source)
+    for base in (cluster.data(holder) / "bases").glob("*.base"):
+        base.unlink()
+    return check_short(*restart_and_save(cluster, session))

@@ -18,7 +18,15 @@ Such a save takes 8 s or more, since the ordinary attempts come first, and reads
 
 ## Tests
 `audit/cases/save_with_a_damaged_log.py`. `one_sector` failed without the fix, with "cannot be saved". Each case now also replays the save, and checks which notes it has and what the command says.
-`another_host_has_the_entry` failed with "no host that answers holds a base" until hosts reported the earlier base. `the_only_disk` has no other copy. The seeds that first showed the bug were not run again.
+`another_host_has_the_entry` failed with "no host that answers holds a base" until hosts reported the earlier base. `the_only_disk` has no other copy. Seeds 328101 to 328103 now pass, and each restores a `lost` session.
 
 ## Attacks
-None yet.
+Two holes were found and closed. Neither change has been attacked in turn.
+
+- A save that borrowed an entry from a deposed source went on in that log, into entries that had been replaced, and left out acknowledged inputs that could be read.
+  `the_other_log_was_deposed` ended at 47@1 of 69@2. A log that ends in an earlier term is now followed only until a later one goes on from it. That costs a call for each entry borrowed.
+- If the longest log had lost its base, and no other log reached its start, nothing was saved, although an older log was whole. `the_longest_log_has_no_base` failed with "no host that answers holds a base". The older log is now saved.
+
+The first three cases fail on a build without the fix. By reading only: each joint is in one term or is seen in the next log, so a save is one history; a stale crew's logs are left out;
+a save is confirmed only if it reaches the position that a source confirmed; and only saves and `session show` read the earlier base, while recovery uses `has_base`, which heeds damage.
+If the damaged entry is the last of its term in the longest log, the joint cannot be shown, and the save stops short, possibly in entries that were replaced. It says that it is short and unconfirmed.

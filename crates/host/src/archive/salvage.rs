@@ -59,7 +59,28 @@ fn next_stretch<'a>(
             || next.log_start == last
             || positions(operator, *host, held, last.index)?.first() == Some(&last)
         {
-            return Ok(Some((next, held)));
+            let through = rejoins(operator, logs, held, &after)?.unwrap_or(through);
+            return Ok(Some((Stretch { through, ..next }, held)));
+        }
+    }
+    Ok(None)
+}
+
+/// The first of `borrowed` from which a log that ends in a later term than `lender` goes on. The rest must be left, since
+/// it may have been replaced, and nothing would follow it.
+fn rejoins(
+    operator: &mut Operator,
+    logs: &[&(HostId, SessionStatus)],
+    lender: &SessionStatus,
+    borrowed: &[Position],
+) -> Result<Option<Position>, OperatorError> {
+    for (host, held) in logs.iter().filter(|(_, held)| held.log_end.term > lender.log_end.term) {
+        for &last in borrowed.iter().filter(|it| it.index >= held.log_start) {
+            let Some(&first) = positions(operator, *host, held, last.index.next())?.first() else { continue };
+            if first.term == last.term || stretch(*host, held, first).log_start == last {
+                return Ok(Some(last));
+            }
+            break;
         }
     }
     Ok(None)

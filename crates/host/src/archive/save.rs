@@ -80,7 +80,7 @@ impl Archive {
                     return outcome;
                 }
             }
-            if attempt == ATTEMPTS && will_do(end) && !matches!(outcome, Err(ArchiveError::NoHolder)) {
+            if attempt == ATTEMPTS && will_do(end) {
                 return self.salvage(operator, &session, end, &holders)?.map_or(outcome, Ok);
             }
             thread::sleep(POLL_INTERVAL);
