@@ -4,6 +4,9 @@ Open. **R22: damage to a log's last frame is taken for a torn write.** If the ot
 `audit/disasters.py --still --stories rotten_log rotten_garbage unmounted --seed 326000`, at `938b603`, once in 7 rounds. Two hosts acknowledged inputs and lost power. One disk was emptied, and on the other
 the last input was overwritten. No damage was reported, two other clients confirmed the shorter log, and four turns had two values. The writer came back and was ended as `out_of_step`.
 
+`audit/disasters.py --still --stories rotten_log --seed 328102` had the same signs in one run of two, with the one-sector rule below in place. No damage was reported, and the recovery lacked the last two inputs,
+which had been acknowledged together 8 ms before the hosts were killed.
+
 ## Cause
 It is what [R2's fix](r2-damage-taken-for-a-torn-tail.md) leaves. For up to 500 ms after a sync, nothing on the disk says that the frame was whole.
 
