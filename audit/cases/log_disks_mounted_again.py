@@ -1,13 +1,14 @@
 """Hosts that have served from bare mount points must not pass their old logs off as whole once the disks are back.
 
-Each host in turn restarts without its log disk, and catches up. A note is acknowledged, and its writer leaves. After a
+Each host in turn restarts without its log disk, and catches up, with an operator's help if it asks for that.
+A note is acknowledged, and its writer leaves. After a
 power cut the disks are mounted again, and a colleague who has been away comes back. No disk is ever lost.
 """
 
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 
 def check(is_mounted_again):
@@ -21,7 +22,11 @@ def check(is_mounted_again):
     for host, (mounted, unmounted) in logs.items():
         cluster.kill(host)
         mounted.rename(unmounted)
-        cluster.start(host)
+        cluster.start(host, may_refuse=True)
+        if not cluster.is_running(host):
+            # As its message says to do for a disk that is lost.
+            next((cluster.data(host) / "bases").glob("*.owner")).unlink()
+            cluster.start(host)
         time.sleep(3)
         cluster.wait_until_whole(session)
     writer.must_be_answered(apps.note("a note that is acknowledged"))
@@ -30,7 +35,7 @@ def check(is_mounted_again):
     for mounted, unmounted in logs.values() if is_mounted_again else ():
         shutil.rmtree(mounted)
         unmounted.rename(mounted)
-    cluster.start(*cluster.hosts)
+    cluster.start(*cluster.hosts, may_refuse=is_mounted_again)
     colleague.come_back()
     answer = colleague.answer_to(10, apps.note("a new note"))
     demand(answer or is_mounted_again, "the session did not come back")
@@ -38,7 +43,6 @@ def check(is_mounted_again):
 
 
 @case("R27", seconds=45)
-@expected_to_fail("carried on without")
 def on_every_host():
     check(is_mounted_again=True)
 

@@ -10,7 +10,7 @@ The store made the missing directory, and deleted every base whose session the l
 A base is deleted at the start only if a tombstone shows that the session ended, or released the host at or after that base. Any other is kept, named in the host's log and counted in `statite_unexplained_data`.
 While anything is unexplained, or the log is empty or incomplete, no bundle that was found at the start is swept.
 
-A host exits if its two directories were not used together (R9). With one of them missing or empty it starts, warns and catches up, and its answers keep a recovery from calling a session `lost`.
+A host exits if its two directories were not used together (R9). It also exits if only the log is missing ([R27](r27-log-disks-mounted-again.md)). With the base directory missing or empty it starts, warns and catches up, and its answers keep a recovery from calling a session `lost`.
 The first attempt took an empty directory for a new disk. That deleted nothing, but when two hosts started on bare mount points, the audit's `unmounted` episode saw clients told `lost`. The second made the host exit.
 
 The other case, in which an unconfirmed recovery from older logs deleted newer bases, was fixed with recovery, in `member/bases.rs`.

@@ -52,6 +52,11 @@ impl Directories {
             let [log, bases] = paths;
             return Err(HostError::UnpairedDirectories { log, bases });
         }
+        // It may be a bare mount point. If the host voted from there, the real log would later pass for a whole one.
+        if let [None, Some(mark)] = marks {
+            let [path, bases] = paths;
+            return Err(HostError::MissingLog { path, mark: bases.join(mark.to_string()) });
+        }
         Ok(Self { paths, process, marks, _locks: locks })
     }
 
@@ -68,25 +73,21 @@ impl Directories {
         }
     }
 
-    /// The directory that has no mark although the other has, and the file of that other mark.
-    pub fn unmarked_half(&self) -> Option<(&Path, PathBuf)> {
-        let (new, used, mark) = match self.marks {
-            [None, Some(mark)] => (0, 1, mark),
-            [Some(mark), None] => (1, 0, mark),
-            _ => return None,
-        };
-        Some((&self.paths[new], self.paths[used].join(mark.to_string())))
+    /// The file of the log's mark, if the base directory has none.
+    pub fn unpaired_mark(&self) -> Option<PathBuf> {
+        let [Some(mark), None] = self.marks else { return None };
+        Some(self.paths[0].join(mark.to_string()))
     }
 
-    /// Returns whether one directory is new, and the other misses something that its partner held. The new one may be
-    /// a bare mount point, so it is marked only at a start that finds nothing missing.
+    /// Returns whether the base directory is new, and the log misses something that the last one held. The new one
+    /// may be a bare mount point, so it is marked only at a start that finds nothing missing.
     pub fn settle_half(
         &self,
         file: &ClusterFile,
         store: &Store,
         stored: &[Stored],
     ) -> Result<bool, HostError> {
-        let Some((new, mark)) = self.unmarked_half() else { return Ok(false) };
+        let Some(mark) = self.unpaired_mark() else { return Ok(false) };
         let lacks_bases = |it: &Stored| matches!(it, Stored::Member { log, bases, .. } if bases.is_empty() && log.start != Position::GENESIS);
         if store.unexplained.is_empty() && !stored.iter().any(lacks_bases) {
             return self.mark(file).map(|()| false);
@@ -94,7 +95,7 @@ impl Directories {
         tracing::warn!(
             "{} is new, although this host's other directory is in use; is its disk mounted? The host will catch up \
              where it can. If the disk is lost for good, delete {} and restart",
-            new.display(),
+            self.paths[1].display(),
             mark.display()
         );
         Ok(true)
@@ -104,7 +105,7 @@ impl Directories {
     pub fn mark(&self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random() };
-        let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
+        let model = self.marks[0].unwrap_or(new);
         for (n, path) in self.paths.iter().enumerate().filter(|&(n, _)| self.marks[n].is_none()) {
             let name = Mark { used_for: USES[n], ..model }.to_string();
             on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;

@@ -32,6 +32,8 @@ pub enum HostError {
     OtherCluster { path: PathBuf, mark: String },
     #[error("{} is given for the {wanted}, but was used for the {found}; correct `log_directory` and `base_directory`", path.display())]
     OtherUse { path: PathBuf, found: &'static str, wanted: &'static str },
+    #[error("{} is missing or new, although this host's base directory is in use; mount its disk or correct the path. If that disk is lost for good, delete {}", path.display(), mark.display())]
+    MissingLog { path: PathBuf, mark: PathBuf },
     #[error("{} and {} were not used together; bring back the directory that goes with one of them", log.display(), bases.display())]
     UnpairedDirectories { log: PathBuf, bases: PathBuf },
     #[error("the sky has {count} hosts, numbered from 0, so there is no host {id}")]

@@ -90,6 +90,11 @@ fn a_host_with_one_empty_directory_catches_up() {
         let config = fleet.configs[0].clone();
         let lost = if is_the_log { &config.log_directory } else { &config.base_directory };
         fs::rename(lost, fleet.directory.path().join("aside")).unwrap();
+        if is_the_log {
+            let marks =
+                contents(&config).into_keys().filter(|it| it.extension().is_some_and(|it| it == "owner"));
+            marks.for_each(|mark| fs::remove_file(mark).unwrap());
+        }
         fleet.boot(HOST);
         fleet.settled();
         drop(fleet.take(HostId(1)));
@@ -102,6 +107,8 @@ fn a_log_that_an_operator_has_given_up_is_not_taken_back() {
     let mut fleet = stopped_fleet();
     let (config, aside) = (fleet.configs[0].clone(), fleet.directory.path().join("aside"));
     fs::rename(&config.log_directory, &aside).and_then(|()| fs::create_dir(&config.log_directory)).unwrap();
+    expect_refusal(&config, "is missing or new");
+
     let (marks, bundles): (Vec<_>, Vec<_>) =
         contents(&config).into_keys().partition(|it| it.extension().unwrap() == "owner");
     fs::remove_file(&marks[0]).unwrap();
