@@ -6,7 +6,7 @@ The session moves from hosts 0 to 2 to hosts 3 to 5. Host 0 was down meanwhile, 
 import shutil
 import time
 
-from harness import FormerCrew, case, demand, wait, wait_for
+from harness import FormerCrew, case, demand, expected_to_fail, wait, wait_for
 
 
 def move_on_without_a_client():
@@ -53,6 +53,14 @@ def control():
     lose_two_disks(is_the_third_down=False)
 
 
+def demand_a_way_back(load):
+    cluster = load.cluster
+    cluster.thaw(3, 4, 5)
+    wait_for(lambda: load.clients[0].is_served(3), "the real crew to serve again")
+    has_moved = wait(lambda: cluster.attempt("session", "move", load.session, "--to", 0, "--wait", "5s").status == 0, 40, every=1)
+    demand(has_moved, f"the session cannot move to host 0, and is held by hosts {sorted(cluster.members(load.session))}")
+
+
 @case("R21", seconds=60)
 def holds_its_hosts():
     load = move_on_without_a_client()
@@ -60,7 +68,48 @@ def holds_its_hosts():
     cluster.freeze(3, 4, 5)
     revive_the_former_crew(cluster)
     time.sleep(10)
-    cluster.thaw(3, 4, 5)
-    wait_for(lambda: load.clients[0].is_served(3), "the real crew to serve again")
-    has_moved = wait(lambda: cluster.attempt("session", "move", load.session, "--to", 0, "--wait", "5s").status == 0, 40, every=1)
-    demand(has_moved, f"the session cannot move to host 0, and is held by hosts {sorted(cluster.members(load.session))}")
+    demand_a_way_back(load)
+
+
+def drain(cluster, hosts, *flags):
+    for host in hosts:
+        cluster.attempt("host", "drain", host, *flags)
+
+
+def revive_after_a_recovery():
+    """The log has been trimmed, and recovered once. Host 2 comes back empty, and drains make the former crew hand over."""
+    load = FormerCrew(keeps_position=False)
+    cluster, former, later = load.cluster, (0, 1, 2), (3, 4, 5)
+    load.clients[0].must_be_served(*[bytes(60_000)] * 400)
+    wait_for(lambda: all(each["log_start"] for each in cluster.show(load.session)["holders"]), "the log to be trimmed", every=0.3)
+    cluster.start(*later)
+    drain(cluster, later, "--wait", "0s")
+    cluster.restart(*former)
+    wait_for(lambda: load.clients[0].is_served(3), "the first recovery")
+    cluster.wait_until_whole(load.session)
+    cluster.kill(*later)
+    cluster.freeze(1)
+    shutil.copytree(cluster.data(1), cluster.directory / "old-1")
+    cluster.thaw(1)
+    load.move_on()
+
+    cluster.freeze(*later)
+    cluster.kill(1, 2)
+    cluster.empty(1, 2)
+    (cluster.directory / "old-1").rename(cluster.data(1))
+    cluster.start(*former)
+    drain(cluster, former, "--wait", "0s")
+    time.sleep(10)
+    drain(cluster, former, "--undo")
+    demand_a_way_back(load)
+    for client in load.clients:
+        client.leave()
+    cluster.kill(*cluster.hosts, "t0")
+
+
+@case("R21", seconds=140)
+@expected_to_fail("cannot move")
+def after_an_earlier_recovery():
+    # Whether the former crew makes a base of its own in time is a race, which it has won three times in four.
+    for _ in range(3):
+        revive_after_a_recovery()
