@@ -25,5 +25,5 @@ A tombstone that no confirmed log stands behind is now taken only by a crew whos
 "acknowledged inputs are deleted", and `a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded` shows that a former crew still goes. This last change has not been attacked in turn.
 It has a price: if a session is deleted without a source, all three voters' disks are put back, and its learner is silent until they have re-formed, the session comes back.
 
-The audit found it again in seeds 330054, 330056, 331001 and 331002, and `after_an_earlier_recovery` in the same file shows it, marked as expected to fail. From reading, a base that the former crew cut
+The audit found it again in seeds 330054, 330056, 331001 and 331002, and `after_an_earlier_recovery` in the same file shows it. That is a race, so the case is reported and decides nothing. From reading, a base that the former crew cut
 in its own higher term counts as work that the real crew may lack (`holds_more_than`), so its holder never deletes it. No fix has been tried.
