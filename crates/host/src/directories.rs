@@ -53,7 +53,9 @@ impl Directories {
             return Err(HostError::UnpairedDirectories { log, bases });
         }
         // It may be a bare mount point. If the host voted from there, the real log would later pass for a whole one.
-        if let [None, Some(mark)] = marks {
+        if let [None, Some(mark)] = marks
+            && holds_more_than_a_mark(&paths[1])?
+        {
             let [path, bases] = paths;
             return Err(HostError::MissingLog { path, mark: bases.join(mark.to_string()) });
         }
@@ -101,12 +103,13 @@ impl Directories {
         Ok(true)
     }
 
-    /// Marks those that are new. The host may have stopped between the two.
+    /// Marks those that are new. The host may stop between the two, so the bases' goes first: beside an unmarked base
+    /// directory, any earlier log would be accepted.
     pub fn mark(&self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random() };
-        let model = self.marks[0].unwrap_or(new);
-        for (n, path) in self.paths.iter().enumerate().filter(|&(n, _)| self.marks[n].is_none()) {
+        let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
+        for (n, path) in self.paths.iter().enumerate().rev().filter(|&(n, _)| self.marks[n].is_none()) {
             let name = Mark { used_for: USES[n], ..model }.to_string();
             on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;
         }
@@ -136,6 +139,10 @@ fn own_mark(paths: &[PathBuf; 2], n: usize, process: ProcessId) -> Result<Option
 fn marks_in(directory: &Path) -> Result<Vec<Mark>, StoreError> {
     let paths = on_disk(directory, || RealDisk.list(directory))?;
     Ok(paths.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
+}
+
+fn holds_more_than_a_mark(directory: &Path) -> Result<bool, StoreError> {
+    Ok(on_disk(directory, || RealDisk.list(directory))?.iter().filter(|path| path.is_file()).count() > 1)
 }
 
 fn lock(path: &Path) -> Result<fs::File, HostError> {

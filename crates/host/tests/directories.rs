@@ -103,6 +103,17 @@ fn a_host_with_one_empty_directory_catches_up() {
 }
 
 #[test]
+fn a_host_that_was_killed_between_its_first_two_marks_starts() {
+    let mut fleet = Fleet::start(still_sky(3));
+    drop(fleet.take(HOST));
+    let config = fleet.configs[0].clone();
+    let mark = contents(&config).into_keys().find(|it| it.starts_with(&config.base_directory)).unwrap();
+    fleet.wipe(HOST);
+    fs::create_dir_all(&config.base_directory).and_then(|()| fs::write(mark, "")).unwrap();
+    fleet.boot(HOST);
+}
+
+#[test]
 fn a_log_that_an_operator_has_given_up_is_not_taken_back() {
     let mut fleet = stopped_fleet();
     let (config, aside) = (fleet.configs[0].clone(), fleet.directory.path().join("aside"));
