@@ -38,6 +38,12 @@ On a core that it shares with a thread that never sleeps, background work now ho
 
 S9's new test of forwarding failed 47 times in about 1,500 such runs, because it allowed a connection one second. It now waits for it, and is among the 600.
 
+Two of the log's newer tests failed by chance as well, and both causes are fixed.
+
+- `a_flipped_bit_anywhere…` took every earlier segment to be four sectors long. One that was begun before a spare was ready is shorter. It now flips bits as far as the file goes.
+- `a_flipped_bit_leaves_the_last_state…` was right. Until the bounds are first written, one flipped bit in a spare's blank header was taken for a lost segment, and every session was marked incomplete.
+  All 12 failures had their bit in a header. Such a header now counts as blank: `a_flipped_bit_in_a_spare_is_no_lost_segment…` fails without that. This change has not been attacked.
+
 ## Attacks
 The changed tests were read against the old ones, and none demands less.
 The change to `give_way` was only read. Beside a live thread that sleeps, the wait is short and nothing changes.

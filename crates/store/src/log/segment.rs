@@ -134,7 +134,8 @@ impl Header {
         let words: [u64; 10] = std::array::from_fn(|n| u64::from_le_bytes(bytes.as_chunks().0[n]));
         let [magic, version, number, salt, sector, previous_salt, previous_end, _, allocated, _] = words;
         let is_checksum = |n: usize| words[n] == xxh3_64(&bytes[..8 * n]);
-        if words == [0; 10] {
+        // A header has hundreds of bits set, so one that has flipped in a spare does not make it a lost segment.
+        if words.iter().map(|word| word.count_ones()).sum::<u32>() <= 1 {
             Err(NoHeader::Blank)
         } else if magic != MAGIC || !is_checksum(7) {
             Err(NoHeader::Damaged)

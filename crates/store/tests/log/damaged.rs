@@ -127,7 +127,8 @@ fn a_flipped_bit_anywhere_costs_nothing_even_in_the_last_frame() {
     let disk = host_with(18).disk.after_power_loss(0);
     let (last, end) = find(&disk, &marker(1, 18));
     for path in segments(&disk) {
-        let len = if path == last { end + 330 } else { 4 * SECTOR };
+        // A segment that was begun before a spare was ready is only as long as its frames.
+        let len = if path == last { end + 330 } else { contents(&disk, &path).len().min(4 * SECTOR) };
         for offset in (0..len).filter(|offset| offset % SECTOR < 120 || offset % 16 == 0) {
             let disk = disk.after_power_loss(0);
             change(&disk, &path, |bytes| bytes[offset] ^= 1 << (offset % 8));
@@ -138,6 +139,20 @@ fn a_flipped_bit_anywhere_costs_nothing_even_in_the_last_frame() {
     }
     assert!(disk.corrupt_marker(&marker(1, 18)) > 0);
     expect_for_good(disk, |host| assert_eq!(host.entries(session(0), 1), notes(1, 1..=18)));
+}
+
+/// The bounds are first written a moment after the first segment.
+#[test]
+fn a_flipped_bit_in_a_spare_is_no_lost_segment_even_before_the_bounds_are_written() {
+    let disk = after_a_quiet_moment(host_with(2));
+    disk.remove(Path::new("log/statite.bounds")).unwrap();
+    let spare = Path::new("log/0123456789abcdef.log");
+    disk.create(spare).unwrap();
+    change(&disk, spare, |bytes| {
+        bytes.resize(SEGMENT, 0);
+        bytes[26] = 1;
+    });
+    assert_eq!(state(&Host::start(disk), 0), (2, false));
 }
 
 #[test]
