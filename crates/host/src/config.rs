@@ -30,6 +30,10 @@ pub struct HostConfig {
     pub log_directory: PathBuf,
     /// Where bases and bundles are kept.
     pub base_directory: PathBuf,
+    // In one run each of source-loss.toml, sharing took 15 GiB of disk in place of 27, and the pause's p95 was
+    // 6.4 ms in place of 7.2 and 115. It is off because a neighbour can read a retired session's bytes, and a
+    // host with its own disk gains nothing. Turn it on where hosts of one cluster share a disk. See
+    // journal/a-scrapyard.md.
     /// Share one pool of unwanted files with the hosts whose directories have the same parent as these. The
     /// pool is a directory there, named `scrapyard`. Its files hold old sessions' bytes, so those hosts must
     /// all be of this cluster.
@@ -41,6 +45,9 @@ pub struct HostConfig {
     #[serde(default = "default_file_pool_mib")]
     #[serde(alias = "scrap_mib")]
     pub file_pool_mib: u64,
+    // In one pair of runs, a limit of 8 took the control's p95 from 33.7 to 24.3 ms. It is off because it holds
+    // more memory (73.5 GiB in place of 70.1), and helps only where freeing stalls the machine. Set it on a
+    // virtual machine with free page reporting. See journal/freeing-memory.md.
     /// The highest rate at which apps' memory is returned to the system. The default is no limit. Set it on a
     /// virtual machine that stalls when memory is freed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -71,6 +78,10 @@ pub struct Bind {
     pub live: SocketAddr,
     /// UDP, for bases and bundles.
     pub bulk: SocketAddr,
+    // It lets a monitor see a full or failing disk and a host that is shut out. That gain was not measured. It
+    // is off because anyone who reaches the port can read it and load it. Turn it on wherever hosts are
+    // monitored, at an address that only the monitor reaches. See journal/idle-connections.md and
+    // journal/bugs/s8-metrics-exhaust-descriptors.md.
     /// TCP, for `/metrics` and `/health`. They ask for no credential, and are off by default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics: Option<SocketAddr>,
@@ -103,6 +114,9 @@ pub struct Limits {
 pub struct Tuning {
     /// Messages to clients are cut to about this size, so that each is one datagram.
     pub datagram_bytes: usize,
+    // In single runs, 0.5 ms took the cost from 56 to 33 µs an input, and the median latency from 2.26 to 3.85
+    // ms above the floor. It is zero because an input and a fence pay the wait at each step, and the pause
+    // comes before cost. Set it where cores matter more than latency. See journal/batching.md.
     /// The least time between two rounds of the thread that serves all sessions. Whatever arrives
     /// meanwhile shares one wake-up, one sync and one packet to each peer.
     #[serde(with = "humantime_serde")]

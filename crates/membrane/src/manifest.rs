@@ -55,6 +55,9 @@ impl Command {
     }
 }
 
+// Each grant gives an app one kind of host call, so there is no gain to measure. All are off so that an app can
+// do only what its manifest shows. Turn on those that the module imports, which `statite check` names. See
+// journal/javascript.md, and journal/same-everywhere.md for what the clock costs an idle session.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Capabilities {

@@ -8,6 +8,9 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// The most that bases are written at, all together.
     pub base_bytes_per_second: u64,
+    // The host's `share_file_pool`, which has the figures. It saves disk and stalls, and is off because
+    // neighbours can read the pooled bytes. Turn it on where hosts of one cluster share a disk. See
+    // journal/a-scrapyard.md.
     /// Whether unwanted files are pooled with those of stores in neighbouring directories.
     pub shares_file_pool: bool,
     /// How much of them is kept to be overwritten, in each pool.

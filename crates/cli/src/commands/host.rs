@@ -48,6 +48,8 @@ pub struct Args {
     /// What to log: a level, and exceptions by source, as in `info,app=off`
     #[arg(long, env = "STATITE_LOG", default_value = "info", value_name = "FILTER")]
     log: Targets,
+    // It lets the lab strike at exact points and cut a host's power, so there is no gain to measure. It is off
+    // because it can discard writes. Only the lab should turn it on. See journal/lab.md.
     /// Inject faults as ordered by the lab on standard input
     #[arg(long, hide = true)]
     fault_injector: bool,

@@ -28,6 +28,9 @@ pub struct Args {
     /// The directory for report.html, report.json, handovers.csv and the rest
     #[arg(long, value_name = "DIR", default_value = "out")]
     out: PathBuf,
+    // It lets a run be checked again afterwards, and by another checker. That gain was not measured. It is off
+    // because of the disk that it takes. Turn it on to look into a failed promise. See
+    // journal/bugs/k7-unproved-safety-failures.md.
     /// Also keep everything that clients sent and got, as docs/record.md describes. It takes more
     /// disk than the inputs and outputs themselves
     #[arg(long)]

@@ -32,6 +32,9 @@ pub struct Args {
     /// How many seeds to run at once [default: one per core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    // It reaches faults and orders of inputs that plain seeds never draw. How many more bugs that finds was not
+    // measured. It is off so that a plain seed goes on naming the same run. Turn it on as well after a change
+    // to recovery, repair or the store. See journal/bugs/h2-removed-source-aborts.md.
     /// Draw more kinds of damage to disks, and long turns, and give hosts several inputs between two polls
     #[arg(long)]
     harsh: bool,

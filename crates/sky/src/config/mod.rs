@@ -36,9 +36,16 @@ pub struct SkyConfig {
     pub link_mbit: f64,
     /// The capacity between one host and one site, each way.
     pub ground_mbit: f64,
+    // In the forecast for the reference shell, two of a crew share a plane for 58% of the time in place of 95%.
+    // It is off because a hop then costs 1.94 bases in place of 1.73. Turn it on where one fault could take a
+    // whole plane, and links have room. See journal/placement.md.
     /// Placement keeps one member of a crew outside the plane of the other two. With this it tries to
     /// put all three in different planes, which takes more bases and some longer hops.
     pub spread_planes: bool,
+    // On a loaded machine, the median pause of crossing.toml's far handovers was 123.5 ms plain, 63.2 prepared
+    // and 13.8 forwarded. The default is plain because forwarders have to be deployed, and the reference shell
+    // gains nothing from either. Turn it on where `statite plan` forecasts a pause over 10 ms: forwarded if the
+    // site can have a forwarder, and otherwise prepared. See journal/far-handovers.md.
     /// What is done for a handover between hosts that are far apart in the mesh.
     pub far_handovers: FarHandovers,
     /// The speeds and engines of hosts.

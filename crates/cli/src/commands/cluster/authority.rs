@@ -25,6 +25,9 @@ pub enum Step {
     },
     /// Permanently stop trusting the first key. --key must name the second
     Retire {
+        // It shuts the old key out without waiting for renewals. There is no gain to measure. It is off because
+        // that also shuts out honest hosts and clients. Use it after a leak. See
+        // journal/bugs/s2-retired-key-after-empty-disk.md.
         /// Retire it even if that disconnects hosts or clients. Use this if the key has leaked
         #[arg(long)]
         force: bool,

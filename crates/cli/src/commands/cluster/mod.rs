@@ -41,6 +41,8 @@ enum Action {
     Show,
     /// Replace the cluster file with the newest version that any host has
     Pull {
+        // It goes back to the hosts' version. There is no gain to measure. It is off because edits that were
+        // never applied are lost. Use it when they are not wanted. See journal/configuration.md.
         /// Replace it even if that discards edits
         #[arg(long)]
         force: bool,
@@ -54,6 +56,8 @@ enum Action {
     Apply {
         /// The edited file [default: the cluster file]
         file: Option<PathBuf>,
+        // It removes a site or hosts that are still in use. There is no gain to measure. It is off because
+        // their sessions stop. Use it when that is intended. See journal/bugs/o10-apply-skips-its-checks.md.
         /// Apply it even if that leaves sessions with no hosts to serve them. They are kept, and served again once the
         /// change is undone
         #[arg(long)]

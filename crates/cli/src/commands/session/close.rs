@@ -37,9 +37,15 @@ pub struct Args {
     /// Save it once its turns have stopped, and before anything is deleted. The directory must be new or empty
     #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["force", "discard_unsaved"])]
     save: Option<PathBuf>,
+    // It closes without another save. There is no gain to measure. It is off because it deletes acknowledged
+    // inputs that the save lacks. Use it when that save will not be restored. See
+    // journal/bugs/o2-documented-restore-loses-inputs.md.
     /// Delete it although it has taken inputs since it was last saved
     #[arg(long)]
     discard_unsaved: bool,
+    // It ends a session that cannot close by itself. There is no gain to measure. It is off because it destroys
+    // what is still owed. Use it once all that is wanted has been saved. See
+    // journal/bugs/o11-close-loses-outputs.md.
     /// Discard pending outputs and effects, and whatever has not been saved. This works even if the session has no source
     #[arg(long)]
     force: bool,

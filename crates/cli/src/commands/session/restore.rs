@@ -43,10 +43,15 @@ pub struct Args {
     /// One of the cluster file's sites [default: the original's]
     #[arg(long)]
     site: Option<String>,
+    // It restores without waiting for lost hosts. There is no gain to measure. It is off because the session
+    // could then run twice. Use it once those disks are known to be gone. See journal/restoring.md.
     /// Restore although the original, or a session restored from it, cannot be reached. If it ever runs again, both sessions will
     /// serve clients and call the outside service, so first make sure that its hosts' disks never return
     #[arg(long)]
     original_will_never_run: bool,
+    // It restores from a save that nothing can confirm. There is no gain to measure. It is off because the app
+    // could get a wrong answer. Use it once the service's own record agrees with the save. See
+    // journal/bugs/o7-restore-drops-answers.md.
     /// Restore an unconfirmed save that ends with effects which may never have been committed. If the original made others
     /// under their keys, these are not applied, and the app is given the answers to those
     #[arg(long)]

@@ -28,15 +28,23 @@ Examples:
 )]
 pub struct Args {
     session: String,
+    // It ends a recovery's wait. There is no gain to measure. It is off because acknowledged inputs may be
+    // lost. Use it when the hosts or clients that are awaited will not return. See
+    // journal/confirming-a-recovery.md.
     /// Accept that the recovered log may lack inputs that were acknowledged
     #[arg(long)]
     accept_loss: bool,
     /// Permanently refuse these clients. Every client that has contradicted the recovered log must be named
     #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
     bar: Vec<u32>,
+    // It resumes although the service is silent or disagrees. There is no gain to measure. It is off because
+    // effects could then be skipped. Use it after comparing the service's record by hand. See
+    // journal/bugs/r16-rejected-effect-disputes-a-recovery.md.
     /// Do not ask the outside service how many effects it has applied. New effects may then reuse keys that it has seen
     #[arg(long, requires = "accept_loss")]
     without_service: bool,
+    // It resumes without waiting for the copy's hosts. There is no gain to measure. It is off because the
+    // session could then run twice. Use it once those disks are known to be gone. See journal/restoring.md.
     /// Resume although a session that was restored from this state cannot be reached. If that ever runs again, both
     /// will serve clients and call the outside service
     #[arg(long)]
