@@ -1,6 +1,8 @@
 Open. **K8: the lab's relay can fall behind, and the verdict blames the hosts.** Its lateness is only a figure in the report.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 In one run of 18 sessions under faults, the relay's two live threads were 34 ms late at p99 and dropped 31,571 packets, with nearly half of the cores
 idle. With `lab.live_threads=6` it was 0.3 ms late and dropped none, and the control's p95 fell from 125 to 19 ms. That is one run of each.
 

@@ -2,6 +2,8 @@ Fixed. **S8: requests for metrics used up a host's descriptors,** until it could
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `audit/cases/metrics_exhaust_descriptors.py` asks as fast as it can, with 40 connections open.
 
 ## Cause
