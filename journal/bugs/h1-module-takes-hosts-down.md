@@ -1,6 +1,8 @@
 Fixed. **H1: one module took down every host that compiled it**, again after each restart, with all of their other sessions.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `module_aborts_hosts.py` has 70,000 globals, on which Cranelift panics. `compiling_exhausts_hosts.py` has 10,000 locals across 45,000 blocks, for which it needs gigabytes. A third case
 needs no compiler: calls that each return 1,000 values make the validator's stack grow by 2,000 bytes for each byte of code.
 

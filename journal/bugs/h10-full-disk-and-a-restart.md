@@ -1,6 +1,8 @@
 Fixed. **H10: one full log disk and a restart of another host stopped the session**, with every host up.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Nothing was served for 45 s, with two spare hosts in reach, until room was made.
 
 ## Cause

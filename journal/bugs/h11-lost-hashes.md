@@ -1,6 +1,8 @@
 Fixed. **H11: page hashes that did not fit a queue were dropped.** The delta sync then waited for ever, and so did every later transfer from its donor.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A host that had been frozen made several delta syncs of 4,000 MiB at once. Each one's hashes take 7.8 MiB, and the queue to a peer holds 8 MiB.
 
 ## Cause

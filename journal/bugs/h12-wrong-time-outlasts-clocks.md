@@ -2,6 +2,8 @@ Fixed. **H12: a time on which wrong clocks had once agreed outlasted them.** Hos
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `clock_jump_locks_out.py` and `clocks_right_again.py`, in `audit/cases`, make several clocks wrong together for a few seconds.
 
 ## Cause

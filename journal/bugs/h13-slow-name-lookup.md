@@ -1,6 +1,8 @@
 Fixed. **H13: a name lookup of 0.4 s blocked every effect.**
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 The service was named by a DNS name that took 0.4 s to look up. It was up, and got none of five effects.
 
 ## Cause

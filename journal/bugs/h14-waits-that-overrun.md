@@ -1,6 +1,8 @@
 Open. **H14: six hangs, each seen once or twice or found by reading.** Some are fixed, and none is known to lose data.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 1. `--wait` overruns on `session close` and `session move`.
 2. A restore that was cut short cannot be repeated under its name.
 3. At 10% loss, one input of 64 KiB made no progress and caused 16 handovers.

@@ -1,6 +1,8 @@
 Fixed. **H2: one lost source could abort a second host.** A source whose own sync committed its removal went on to log its last batch, and the host aborted with all of its sessions.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 The source dies during a swap of voters, and the voter that is being removed wins the election and completes the swap. If its disk is slower than
 the round trip, its own sync commits its removal. A batch's report in the same round of the live thread then met "only a leader appends new entries".
 

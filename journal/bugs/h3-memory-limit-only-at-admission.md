@@ -1,6 +1,8 @@
 Fixed. **H3: a host's memory limit held only at admission.** An app could grow past it, and so could the outputs of an app that was being replayed.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `growth_passes_host_limit.py`: one input took hosts of 512 MiB to 1,300. `replay_hoards_outputs.py`: replaying an app of 64 KiB took hosts of 256 MiB to 760.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **H4: host calls escaped a turn's time limit**, and the turn outlived its session. A copy that had diverged could loop for as long as it was kept.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `turn_escapes_its_limit.py`: 200 calls of `asset_read` in a row, each with a name of 48 MiB, ran for seconds under a limit of 250 ms. A longer turn still used a core after its session was closed.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **H5: one session's long turn stopped every save of a base on its host**, and could take up the slots for seeding too.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `long_turn_stops_all_saves.py`: while one session ran a legal turn of 100 s, a healthy session's log was not trimmed on that host.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **H6: a timer that was always due starved every input.** A tick that fell behind, or `setTimeout(step, 0)`, stopped the session's inputs for good.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `timer_starves_inputs.py`: with ticks of 12 ms every 10 ms, no input was served in 40 s.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **H7: one input wedged a command for good**, if the program reached its failing part only in a later turn. That is fixed unless the failing part is on the same line as the long one.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `command_wedged_by_unread_input.py` sends `dump` and `quit` in one input. The first turn ends at 1 MiB of output and is committed. Every later turn exited, however often the session was resumed.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **H8: a full log that was mostly garbage never freed itself** once restarts had used up its reserve.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `a_disk_that_something_else_keeps_full_is_freed_after_any_number_of_restarts` timed out 3 times in 1,270 (K1). With three restarts, each of which logged a trim, it happened every time.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **H9: a full base disk was never noticed.** The host stayed healthy and a voter without a base, and two such hosts stopped a session while a good one was idle.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Nothing was served for 30 s after the source set. `/health` was 200 on both full hosts.
 
 ## Cause

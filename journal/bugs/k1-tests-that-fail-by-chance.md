@@ -1,6 +1,8 @@
 Fixed. **K1: seven tests failed now and then.** Two of them were showing bugs of the product.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Two tests in `net/tests/forwarding.rs` failed on a busy machine. So did `a_disk_that_something_else_keeps_full…`, 3 times in 1,270. `a_fault_hits_one_process…` and `a_machine_whose_lab_was_killed…`
 assumed a placement. `far_handovers_go_through…` and `a_draining_host_stops…` failed when starved.
 

@@ -1,6 +1,8 @@
 Fixed. **K2: `cargo test` failed on two cores.**
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Tests that run the lab exited with 2: "its reference run has not started; this machine is too busy". In the most starved runs a session "does not answer".
 
 ## Cause

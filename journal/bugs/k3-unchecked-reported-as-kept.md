@@ -2,6 +2,8 @@ Fixed. **K3: the checker reported promises as kept that it had not checked.** A 
 inputs unserved, promise 6 with no final state compared, and promise 11 with a refusal that never ended.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 By reading `crates/check`, and then with records of a session that never reopens.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **K4: the simulator excuses more than docs/promises.md lists.** So a sweep that passes says less than that page claims.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 By taking the excuses out. At `171906a` a further 500 ms hides seed 785, and silences of 3.7 and 9.5 s pass in seeds 2344 and 2311.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **K5: tests were made easier when they failed, and were never put back.** Four are now back, of which one passes.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 By reading the changes to tests, which [the audit's page](../audit.md) lists.
 
 ## Cause

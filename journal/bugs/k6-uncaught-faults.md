@@ -2,6 +2,8 @@ Open. **K6: faults in relaying, crossing, upgrading and restoring passed the pro
 has still never been mutated, and the fuzzing is out of date.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Of 21 faults that were made by hand, eight passed. Five of those were kept as patches.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **K7: some runs failed a safety check, and the explanations were never proved.** Each may have been the lab or the network, or may hide a bug.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 | Run | Promise | Explanation given |
 |---|---|---|
 | `dense` at `d58db16`, and [scaled down](../cells.md) | 4 and 6 | The run ended while sessions still had a backlog |

@@ -2,6 +2,8 @@ Fixed. **O10: `cluster apply` compared a file with itself if its version was ahe
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 An operator raised `version` by hand, or edited a version that had reached no host. The cases are `audit/cases/apply_skips_checks.py` and `apply_skips_its_checks.py`.
 
 ## Cause

@@ -2,6 +2,8 @@ Fixed. **O11: a close told a connected headset `closed` with half of its outputs
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 A headset on a link of 1 Mbit/s was downloading 3 MB. The case is `audit/cases/close_loses_outputs.py`.
 
 ## Cause

@@ -2,6 +2,8 @@ Open. **O12: `status` said "serving" while nothing could commit,** and `close --
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 Writes failed on both followers, and clients were refused for 18 s. The case is `audit/cases/status_says_serving.py`. The second part was found by reading.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **O13: JavaScript with a top-level `await` acknowledged inputs that it never handled.** One queued input that threw lost the others, and every later one.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `js_inputs_lost_while_loading.py` sends three inputs while `main.js` waits for a timer, and the second throws. All eight inputs were acknowledged, and none was answered or reported as failed.
 
 ## Cause

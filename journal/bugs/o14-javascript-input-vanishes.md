@@ -1,6 +1,8 @@
 Fixed. **O14: JavaScript at its memory limit dropped an acknowledged input.** No failure was reported.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `js_input_vanishes_at_memory_limit.py` fills small sessions until one has acknowledged more inputs than it has answered or failed.
 
 ## Cause

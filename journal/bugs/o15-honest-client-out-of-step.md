@@ -1,6 +1,8 @@
 Fixed. **O15: an honest headset was refused for good as `out_of_step`** after its link faded behind a backlog of outputs.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A headset sent 4,000 inputs a second over a link whose way down lagged by 0.8 s, and then faded. The app sent it 5 MB meanwhile. It came back, followed the protocol, and was refused.
 
 ## Cause

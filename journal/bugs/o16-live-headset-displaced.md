@@ -1,6 +1,8 @@
 Fixed. **O16: a live headset was ended for good as `displaced`**, by its own dead connection, or by an `open` that was itself refused.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 - While the hosts were out of reach, a headset opened at one terminal, lost that link, and opened at another. When the hosts came back, the dead connection could claim the token second, and win.
 - At one terminal, any `open` with the same token ended the connection that was being served, even if the session then refused it as `out_of_step` or the token had expired.
 

@@ -2,6 +2,8 @@ Fixed. **O17: a good token got the final `bad_token`,** after a cell was added o
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `new_cell_bad_token.py`, `one_wrong_clock_ends_clients.py` and `retired_token_told_to_retry.py`, in `audit/cases`.
 
 ## Cause

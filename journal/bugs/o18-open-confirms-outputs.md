@@ -1,6 +1,8 @@
 Fixed. **O18: `open` silently confirmed outputs**, so a client could not resume from its last confirmation.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A client had confirmed and saved output 10, and held 20 in memory. It reconnected with those 20, later restarted from what it had saved, and was refused as `out_of_step`.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed, unless they await a promise that the app keeps, and the timer's callback that would resolve it fails, or over 64 of one client's inputs fail before it can be told.
 
 ## How it showed
+Found by a tester of an earlier fix.
+
 By reading, after [O13](o13-javascript-inputs-lost-while-loading.md). An app has `const ready = …`, which waits for a timer, and its `input` begins with `await ready`. One input then throws in the timer's turn,
 or runs out of memory, time or stack. An upgrade, too, dropped waiting handlers and told nobody.
 

@@ -2,6 +2,8 @@ Open. **O2: the documented way to restore lost inputs.** Save, close and restore
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 Under 1,000 inputs a second, the restored session lacked 1,077 of 3,088 acknowledged inputs. It said so only after the original had been deleted.
 The case is `audit/cases/documented_restore_loses_inputs.py`.
 

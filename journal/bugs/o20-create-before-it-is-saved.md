@@ -1,6 +1,8 @@
 Fixed. **O20: `session create` succeeded for a session that a restart loses.** If a crew restarted before two of its disks held the founding, the session was `lost` for good, although its creation had exited with 0.
 
 ## How it showed
+Found by the independent check of the promises.
+
 `audit/attacks.py --plan crews --seed 324006`, at `2e194e7`. Every host was killed during a creation, and one disk was emptied. The command printed the session's id, and its first client was ended as `lost`.
 
 ## Cause

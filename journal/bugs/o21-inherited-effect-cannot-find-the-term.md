@@ -2,6 +2,8 @@ Open. **O21: a restored session's effects can wait for ever on a service that do
 
 ## How it showed
 
+Found by a tester of an earlier fix.
+
 It was found by reading the fix of O6. The service rejects old terms, puts no number in `Statite-Stale-Term`, and keeps no position. The original has called it after a recovery that the restore
 did not know of: the original was recovered later and still owed effects, or it was out of reach.
 

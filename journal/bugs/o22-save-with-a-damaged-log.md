@@ -1,6 +1,8 @@
 Fixed. **O22: a `lost` session could not be saved if its longest log was damaged,** even though another host had a whole, older one. The next step of the advised way out, a forced close, then deleted what was left.
 
 ## How it showed
+Found by the independent check of the promises.
+
 `audit/disasters.py --still --stories rotten_log`, seeds 328101 to 328103, at `8c8143f`. Each time `session save` ended with "entry 170 is in a damaged part of the log", or the like.
 At `171906a` such a session could be saved, since the host had dropped its log from the damage on ([R2](r2-damage-taken-for-a-torn-tail.md)).
 

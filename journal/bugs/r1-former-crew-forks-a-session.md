@@ -1,6 +1,8 @@
 Fixed. **R1: a session ran twice.** Hosts that it had left re-formed their former crew from one kept, one emptied and one old disk, and a client that had been away confirmed it.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Both crews served, and over 800 turns had two values. `session show` presented the stale crew. A service that keeps a position rejected every effect of the real one. A closed session could come back in the same way.
 
 ## Cause

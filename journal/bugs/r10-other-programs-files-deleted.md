@@ -1,6 +1,8 @@
 Fixed. **R10: a host deleted other programs' `*.log` files** in its log directory.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `turbine-service.log`, `statite.log` and `empty.log` were gone after one start.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **R11: an intact session ended its clients for good as `lost`,** on the word of a host that it had left.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 That host found its two former peers empty. From then on, any 1.8 s without service ended the clients, and `session show` advised a forced close.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **R12: false reasons.** Three of its cases are fixed. With no disk left, or no usable base in a crew that has a source, clients are still told to keep trying.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Clients heard `unreachable` or `recovering` for ever with no base or no disk left. After any recovery a mistaken client was told `lost`. An ordinary election was called `recovering`.
 
 ## Cause

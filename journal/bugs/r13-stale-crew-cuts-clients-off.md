@@ -1,6 +1,8 @@
 Fixed. **R13: a client that had heard of a stale crew ignored the real one for good,** and was told that less was saved than is.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Two stories.
 
 ## Cause

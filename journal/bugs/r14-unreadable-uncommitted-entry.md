@@ -1,6 +1,8 @@
 Fixed. **R14: one unreadable entry that was never committed left a session lost or stalled,** although two sound disks held all that was acknowledged.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Two stories, and seeds of the harsh simulator.
 
 ## Cause

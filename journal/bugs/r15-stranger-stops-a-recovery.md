@@ -1,6 +1,8 @@
 Fixed. **R15: any token holder stopped a recovery for everyone,** by claiming an input though it never joined, or by naming ever higher terms.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A session stayed disputed, or deposed each new source. One hello could lift the term to 2^59.
 
 ## Cause

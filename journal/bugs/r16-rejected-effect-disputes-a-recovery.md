@@ -1,6 +1,8 @@
 Fixed. **R16: one effect that a gateway answered with 500 made a later harmless restart `disputed`,** and no flag helped.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `audit/cases/rejected_effect_disputes_recovery.py`.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **R17: after a plain restart of two hosts, a session whose earlier clients have left refuses new ones until an operator accepts a loss.**
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `audit/cases/new_client_after_restart.py`.
 
 ## Cause

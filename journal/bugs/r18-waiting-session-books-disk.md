@@ -1,6 +1,8 @@
 Fixed. **R18: each session that waited for a recovery booked about 640 MiB of log disk,** so its hosts declined other work.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A story.
 
 ## Cause

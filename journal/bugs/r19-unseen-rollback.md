@@ -1,6 +1,8 @@
 Open. **R19: a rollback that no present client sees, and three other admitted risks.** If two or more of a crew's disks are put back while the only client that saw more is away, another client confirms the older log.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 The documents admitted these. A story now shows the first.
 
 ## Cause

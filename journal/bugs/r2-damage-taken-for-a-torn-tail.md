@@ -1,6 +1,8 @@
 Fixed. **R2: one flipped bit in the log was taken for a torn tail.** A host dropped all that followed, for every session, and offered the short log as whole, so a session carried on without acknowledged inputs.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 With one host down and the source lost, a session carried on with 0 of 200 acknowledged inputs. A flip in a deleted session's bytes on two hosts made a live session `lost`.
 
 ## Cause

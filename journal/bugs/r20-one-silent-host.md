@@ -1,6 +1,8 @@
 Fixed. **R20: a former crew served while the only host that knows better was down.** It takes two emptied disks in the real crew, old disks in a former one, a client that was away, and a service that keeps no position.
 
 ## How it showed
+Found by the independent check of the promises.
+
 `audit/disasters.py --still --stories forgetful_crew --seed 324111`, at `2e194e7`. The former crew served from older state, and 861 outputs and effects had two values. It went on serving after
 the silent host had returned with the later log, and a client of the real crew was ended as `out_of_step`.
 

@@ -1,6 +1,8 @@
 Open. **R21: a former crew kept its hosts from the real one.** One that re-formed while the real crew was out of reach served nobody, but it never dissolved, and the session could not move to its hosts. It still does if the session was recovered before, and the former crew has made a base of its own.
 
 ## How it showed
+Found by the independent check of the promises.
+
 `audit/disasters.py --still --stories hidden_crew`, seeds 324100 and 324101, at `2e194e7`. With every host back, `session show` listed two sources, and `session move --to` failed for all of 30 s.
 
 ## Cause

@@ -1,6 +1,8 @@
 Open. **R22: damage to a log's last frame is taken for a torn write.** If the other disk that held that frame is lost too, and its client is away, the session carries on without acknowledged inputs.
 
 ## How it showed
+Found by the independent check of the promises.
+
 `audit/disasters.py --still --stories rotten_log rotten_garbage unmounted --seed 326000`, at `938b603`, once in 7 rounds. Two hosts acknowledged inputs and lost power. One disk was emptied, and on the other
 the last input was overwritten. No damage was reported, two other clients confirmed the shorter log, and four turns had two values. The writer came back and was ended as `out_of_step`.
 

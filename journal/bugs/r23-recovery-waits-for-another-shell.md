@@ -1,6 +1,8 @@
 Fixed. **R23: in a sky of several shells, no recovery ever ended.** It waited for hosts that no link leads to, so every power cut needed an operator.
 
 ## How it showed
+Found by a tester of an earlier fix.
+
 By a case that was aimed at [R1's fix](r1-former-crew-forks-a-session.md), which brought it in.
 
 ## Cause

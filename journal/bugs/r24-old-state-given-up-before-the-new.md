@@ -1,6 +1,8 @@
 Open. **R24: a host gives up its old log before it has a new base.** If the only disk with a base is then lost, not even the older state can be saved. It takes three damaged disks, after which the session is refused as lost in any case.
 
 ## How it showed
+Found by the simulator.
+
 Harsh simulator seeds 822927 and 770649, on the code of the time, reported that the last copy of an acknowledged input was deleted. That is two seeds in about 30,000.
 Later, seed 31011115 was the only one of 12,000 more to fail, and did so in the same way.
 

@@ -1,6 +1,8 @@
 Fixed. **R25: a former crew served once the real one had set.** The real crew had all its disks, but found no successor. Old disks brought a former crew back, a client that was away confirmed it, and it carried on without acknowledged inputs.
 
 ## How it showed
+Found by a tester of an earlier fix.
+
 By a case that was aimed at what [R1's fix](r1-former-crew-forks-a-session.md) leaves out, at `7a76e2d`. The former crew served without some 2,200 acknowledged inputs, in a sky of 6 hosts and in one of 76.
 
 ## Cause

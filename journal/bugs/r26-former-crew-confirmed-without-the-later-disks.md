@@ -1,6 +1,8 @@
 Open. **R26: a former crew serves if every trace of the later one is missing, and goes on when that returns.** It carries on without acknowledged inputs. The later crew's disks are kept.
 
 ## How it showed
+Found by a tester of an earlier fix.
+
 By an attack on [R1's fix](r1-former-crew-forks-a-session.md). All three hosts of the real crew ran with empty disks for a while, old disks brought a former crew back, and a client that had been away confirmed it.
 The same can happen if the later crew is out of reach, and every host in between has lost its tombstone ([R25](r25-real-crew-has-set.md)).
 

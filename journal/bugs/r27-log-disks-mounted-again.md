@@ -1,6 +1,8 @@
 Fixed. **R27: hosts that had served from bare mount points offered their old logs as whole once the disks were mounted again.** If that happened to a majority of a crew at one restart, with the writer away, acknowledged inputs were lost although no disk was.
 
 ## How it showed
+Found by a tester of an earlier fix.
+
 By a case that was aimed at [R3's fix](r3-bases-deleted-without-the-log.md). Each host in turn restarted without its log disk, and caught up. A note was acknowledged, the power was cut, and the disks were mounted.
 A client that had been away confirmed the old logs, and the session carried on without the note.
 

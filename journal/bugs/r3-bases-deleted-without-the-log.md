@@ -1,6 +1,8 @@
 Fixed. **R3: one start without the log disk deleted every base.** After an unmounted disk or a changed path, the session was lost although every disk was intact.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Three hosts started once without their log directories. When those came back, no host had a base.
 
 ## Cause

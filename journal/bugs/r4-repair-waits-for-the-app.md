@@ -2,6 +2,8 @@ Open. **R4: repair waited for the app's turns.** During a long turn or an overlo
 A change of crew no longer waits, and that loss is fixed. Two ways are left in which a third whole copy takes over 13 s: under overload, and for a learner that was invited before the first long turn.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 One turn of 15 s, or six sessions with turns of 0.5 s on hosts of one core. Two followers in turn came back empty, and the session was `lost`.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **R5: inputs were acknowledged while only the source had a base.** Two followers came back empty and voted again at once, and the loss of the source then lost everything.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Three hosts, 256 MiB of state and links of 180 Mbit/s. Each follower in turn was emptied and restarted. Inputs went on being acknowledged while both bases were on their way.
 
 ## Cause

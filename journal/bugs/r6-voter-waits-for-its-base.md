@@ -1,6 +1,8 @@
 Fixed. **R6: a replacement voter waited up to 90 s before it asked for its base.** It queued behind other sessions' planned bases, and the crew had only two whole copies meanwhile.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A dry run of 13 sessions, whose successors' bases need a thin link for half of the time. One follower is lost.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **R7: a recovery had the only copy of acknowledged inputs deleted.** It released a learner that held more than the voters' old disks.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A story, and 93 of 6,000 disaster seeds once the simulator looked for it. With older logs and current bases, the members also deleted their newer bases.
 
 ## Cause

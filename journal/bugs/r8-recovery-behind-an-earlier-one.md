@@ -1,6 +1,8 @@
 Fixed. **R8: a second recovery served from older state while its client still took acknowledgements from the lost history.** It needed disks put back to before an earlier recovery, and a lower term.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 In 5 of 16 trials of a story.
 
 ## Cause

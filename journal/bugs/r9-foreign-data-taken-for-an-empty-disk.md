@@ -1,6 +1,8 @@
 Fixed. **R9: a host started on an earlier build's data as if the disk were empty.** It later deleted the session's bundle. Another host's directory was treated in the same way.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A host started on a directory that `9228d0c` wrote, and showed no session.
 
 ## Cause

@@ -2,6 +2,8 @@ Open. **S2: a host with an empty disk trusted the retired key again.** It did no
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `audit/cases/retired_key_after_empty_disk.py` replaces the key, and restarts one host with an empty disk and its first cluster file.
 
 ## Cause

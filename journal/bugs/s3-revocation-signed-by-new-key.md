@@ -2,6 +2,8 @@ Fixed. **S3: a host that missed `authority add` ignored later revocations.** It 
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `audit/cases/revocation_signed_by_new_key.py` adds a key and revokes with it while one host is down.
 
 ## Cause

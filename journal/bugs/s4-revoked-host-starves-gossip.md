@@ -2,6 +2,8 @@ Fixed. **S4: a revoked host kept its own revocation from a host that had been do
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `a_revoked_host_cannot_keep_its_revocation_from_a_host_that_was_down` makes the revoked host the first to answer.
 
 ## Cause

@@ -1,6 +1,8 @@
 Fixed. **S5: a link among an app's assets put the operator's files into its bundle.** The app then sent `cluster.key` to its client.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 `asset_link_leaves_project.py` links `manuals/page.txt` to `../../cluster.key`, and the client receives the key.
 
 ## Cause

@@ -2,6 +2,8 @@ Fixed. **S6: a rival version undid `authority add`.** Hosts that had been renewe
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 In `audit/cases/rival_version_drops_new_key.py`, a second operator applies a later version, signed without knowing of the new key.
 
 ## Cause

@@ -2,6 +2,8 @@ Fixed. **S7: one stranger held all of a host's handshakes.** With 4 Mbit/s it ke
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `audit/cases/stranger_blocks_handshakes.py` keeps 256 handshakes open from one address, and answers Retries.
 
 ## Cause

@@ -2,6 +2,8 @@ Fixed. **S9: a forwarder could forge messages to a host that had just started.**
 
 ## How it showed
 
+Found by the independent review of `171906a`.
+
 `a_forwarder_cannot_forge_a_message_to_a_host_that_has_just_started` sends an envelope with no seal through a second host.
 
 ## Cause

@@ -2,6 +2,8 @@ Open. **T1: a few milliseconds of jitter starve bases.** With 5 ms of jitter on 
 0.4, with no packet dropped.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Six small sessions cross one link, or three parallel ones, that they need for under half of the time. With 0.3 ms of jitter nobody is refused. With 5
 ms most are. This is the likeliest cause of the plane pass's 321 refusals.
 

@@ -2,6 +2,8 @@ Open. **T10: planned handovers pause for over 10 ms at p95.** They do on the far
 `overload` and the fleet.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 In the runs of [the results](../../docs/results/README.md). In three alternating pairs of the farm, `2a20481` paused for 14.6, 6.6 and 6.4 ms, and
 `171906a` for 14.0, 17.0 and 10.1. Only the last pair had the machine to itself.
 

@@ -1,6 +1,8 @@
 Open. **T11: after the loss of a host, repairs crowd a thin link, and sessions are refused at their next handover.** The fix of [R6](r6-voter-waits-for-its-base.md) brought this in. Nothing is lost.
 
 ## How it showed
+Found by a tester of an earlier fix.
+
 `statite dry-run --draw 188` has a load of 0.78, and of 0.98 once a host is lost. It now has 9 refusals, the longest for 40 s, and had none at `171906a`. With 12 other seeds it has 6 to 10 each, and had one in all.
 Draw 186, at a load of 0.69 after its loss, has refusals with 7 of 12 seeds, and had them with 2.
 

@@ -1,6 +1,8 @@
 Open. **T2: many donors flood a link, and repair makes it worse.** Sessions are refused with no fault at a load of 0.27.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 32 small sessions in 16 cells cross one link with time to spare. Their donors start together and keep its queue full. Members beyond the link are
 passed over as silent, and are seeded again over the same link. It resembles the fleet's four refusals.
 

@@ -1,6 +1,8 @@
 Fixed. **T3: a source that was too slow counted as catching up for 60 s.** Inputs waited for over 30 s, with no handover and no refusal.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 A session is moved to a host that interprets, and a second later its inputs rise to twice what that host can run. Two faster hosts are in range
 throughout. It fits the waits of 17 s in `slow-sky.toml`.
 

@@ -2,6 +2,8 @@ Open. **T4: behind a backlog, a fault is followed by neither service nor a refus
 docs/promises.md makes to promise 10, which has none.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 Every host is frozen for 15 s under a steady load, and the source is killed just after the session has reopened.
 
 ## Cause

@@ -2,6 +2,8 @@ Open. **T5: 22 seeds of the simulator miss the limits on service.** After at mos
 is refused.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 docs/promises.md lists 13. Nine more came from 100,000 fresh seeds: 930034207, 930047949, 930049849, 930055619, 930057189, 930059278, 930063192,
 930088755 and 930089644. None breaks a safety promise.
 

@@ -2,6 +2,8 @@ Open. **T6: sessions are refused for good, with their state out of reach.** In s
 contained.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 With `statite dry-run --draw N` at `171906a`:
 
 | Draw | Load | Refused for good | Of those, out of reach | State never refused |

@@ -2,6 +2,8 @@ Open. **T7: clients are refused after one failed turn, during an upgrade of 256 
 11 allows none of these refusals. Nothing is lost.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 The first is admitted in docs/promises.md. The others are the audit's seeds 85037 and 81029.
 
 ## Cause

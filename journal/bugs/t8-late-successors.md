@@ -2,6 +2,8 @@ Open. **T8: successors are hot too late.** Promise 13 was missed 96 times in the
 pass.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 In the runs of [the results](../../docs/results/README.md). Among slow hosts one successor took 55 s.
 
 ## Cause

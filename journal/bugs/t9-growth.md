@@ -2,6 +2,8 @@ Open. **T9: link bytes and disk grow by more than 10% over 300 handovers.** `lon
 `long-haul.toml` by 1.16 in disk.
 
 ## How it showed
+Found by the independent review of `171906a`.
+
 In the runs of [the long haul](../long-haul.md). `long-haul.toml` has never been run at full size.
 
 ## Cause
