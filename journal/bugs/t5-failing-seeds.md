@@ -18,8 +18,8 @@ at `171906a`, where all of them fail.
 None.
 
 ## Tests
-`audit/cases/run known_failing_seeds` is expected to fail for as long as any of the seeds misses those limits, and fails the run if one breaks another
-promise. At `171906a` all 22 failed. A seed that passes is no proof of a fix.
+Two stories in `elections.rs` are expected to fail, and do not depend on what a seed draws. `audit/cases/run known_failing_seeds` runs the seeds, and
+decides nothing. At `171906a` all 22 failed. A seed that passes is no proof of a fix.
 After the changes to repair and recovery only 930034207 and 930047949 still fail. It is not known whether the others were fixed or merely draw
 something else. If these two drift as well, they must be replaced from a fresh sweep.
 

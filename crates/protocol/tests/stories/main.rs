@@ -13,6 +13,7 @@ mod crossing;
 mod damage;
 mod disputes;
 mod effects;
+mod elections;
 mod failures;
 mod fence;
 mod former_crews;
