@@ -226,7 +226,7 @@ class Scene:
         """A save that has been replayed, and whether it is confirmed. None if it could not be made."""
         directory = self.out / self.unique("save")
         status, printed = self.run("session", "save", session, "--out", directory)
-        if status:
+        if status and not printed.get("short_of"):
             return None
         status, replayed = self.run("replay", directory, "--engine", self.engines)
         self.expect("no divergence", status == 0, f"{directory.name} does not replay: {replayed}")

@@ -58,10 +58,17 @@ def restart_and_save(cluster, session, state="lost"):
     cluster.start(*cluster.hosts)
     wait_for(lambda: cluster.state(session) == state, f"the session to be {state}")
     saved = cluster.attempt("session", "save", session, "--out", cluster.directory / "saved")
-    demand(saved.status == 0, f"entries can be read, but the session cannot be saved: {saved.text}")
+    demand(saved.text.startswith("Saved"), f"entries can be read, but the session cannot be saved: {saved.text}")
+    is_short = "left out" in saved.text
+    demand(saved.status == is_short, f"the save exits with {saved.status}: {saved.text}")
     replayed = machine.attempt("replay", cluster.directory / "saved")
     demand(replayed.status == 0, f"the save cannot be replayed: {replayed.text}")
     demand("No source confirmed" in saved.text, f"the save does not say that it is unconfirmed: {saved.text}")
+    if is_short:
+        cluster.operate("session", "close", session, "--force")
+        restored = cluster.attempt("session", "restore", "copy", "--from", cluster.directory / "saved")
+        demand(restored.status == 0, f"the short save cannot be restored: {restored.text}")
+        demand("left out" in restored.text, f"the restore does not say that the save is short: {restored.text}")
     return saved.text, (cluster.directory / "saved" / "turns.log").read_bytes()
 
 

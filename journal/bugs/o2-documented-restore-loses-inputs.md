@@ -1,4 +1,4 @@
-Open. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two. What is left needs a save with no source, and then a plain close from another machine.
+Open. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two. What is left needs a save from hosts that never reach the session again, and then a plain close from another machine.
 
 ## How it showed
 
@@ -50,6 +50,11 @@ Three other attacks succeeded. Their fixes were then only read, and nothing more
 - **Two saves at once each replaced the other's note** for as long as they asked, and a plain save could cancel an awaited one. A note that asks for as much now satisfies a request
   (`commands_that_log_their_saves_at_once_do_not_undo_each_other`, in which both stayed `Pending`).
 
-**Still open:** in the first of these, a plain close *from another machine* deletes the inputs, as it would those of a session that was never saved.
-`a_close_from_another_machine_keeps_inputs_that_came_after_a_save_which_no_source_logged` is expected to fail. Left to try: the hosts that gave the save store a mark, and pass it to the next source before they are released.
-That cannot cover hosts that never reach a source again. Only a flag on every close could.
+- **The first of these, with the close from another machine,** still deleted the inputs. The hosts that hold the session now store that it was saved, and tell its next confirmed source, which logs that (`node/saves.rs`).
+  They are not released before then, and a close that finds one of them still waiting logs it itself. `a_close_from_another_machine_keeps_inputs_that_came_after_a_save_which_no_source_logged` printed `job is closed` before.
+  The stories `a_save_without_a_source_is_logged_by_the_next_one_and_outlives_the_host_that_gave_it` and `a_host_that_was_replaced_is_not_released_before_its_save_is_logged` lose that host before the close.
+  It costs a request, two messages between hosts, a field in a replica's metadata and status, and one sync for such a save.
+
+**Still open:** every host that answered the save stays out of reach from then until a plain close from another machine, while the others serve on.
+`a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns` is expected to fail. All that the close can reach is then exactly as if that host had been lost and no save had been made, and in that history deleting is what was asked for.
+To refuse in both, a close would need a flag for every session that has ever lost a host. The save says that it has not been logged, and how to close the session.

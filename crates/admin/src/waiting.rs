@@ -39,4 +39,18 @@ impl Operator {
         };
         self.within(time, is_logged).is_some()
     }
+
+    /// Has the session's holders remember a save until a source has logged it. Returns whether any has that on disk.
+    pub fn remember_save(&mut self, session: &SessionSurvey, time: Duration) -> bool {
+        let (call, mut pending, mut is_stored) =
+            (Call::Node(Request::RememberSave(session.id())), session.processes(), false);
+        self.within(time, |operator| {
+            let replies = operator.call_each(&pending, &call);
+            is_stored |= replies.iter().any(|reply| matches!(reply, Ok(Reply::Node(Response::Done))));
+            let mut replies = replies.iter();
+            pending.retain(|_| matches!(replies.next(), Some(Ok(Reply::Node(Response::Pending)))));
+            pending.is_empty().then_some(())
+        });
+        is_stored
+    }
 }

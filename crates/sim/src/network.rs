@@ -96,7 +96,7 @@ impl Topic {
             | PeerBody::CensusReply { .. }
             | PeerBody::Release { .. } => Self::RecoveryProbes,
             PeerBody::Forwarded(_) => Self::Entries,
-            PeerBody::Bookings(_) => Self::Other,
+            PeerBody::Bookings(_) | PeerBody::Saved | PeerBody::SaveLogged => Self::Other,
             _ => Self::Joining,
         }
     }

@@ -260,9 +260,7 @@ fn a_close_keeps_inputs_that_came_after_a_save_which_no_source_logged() {
     assert_eq!(fleet.inputs_in("last"), 5);
 }
 
-/// Known issue O2: only the machine that made such a save knows of it.
 #[test]
-#[should_panic(expected = "inputs were deleted")]
 fn a_close_from_another_machine_keeps_inputs_that_came_after_a_save_which_no_source_logged() {
     let (fleet, _service) = used_after_a_save_without_a_source();
     fs::create_dir(fleet.path("other")).unwrap();

@@ -76,8 +76,7 @@ pub struct Saved {
     pub committed: Index,
     /// The term in which the session was last recovered from disks; zero if it never was.
     pub reformed: Term,
-    /// Where the most advanced log ends, if damage kept the save from getting there. It is not stored.
-    #[serde(skip)]
+    /// Where the most advanced log ends, if damage kept the save from getting there.
     pub short_of: Option<Position>,
 }
 

@@ -75,7 +75,7 @@ impl Archive {
                 outcome = Err(ArchiveError::Unconfirmed);
             }
             for plan in plans(&session, end).into_iter().filter(|plan| will_do(plan.end)) {
-                outcome = self.copy(operator, &plan, &holders).inspect_err(|_| self.remove_files());
+                outcome = self.copy(operator, &plan, &holders, None).inspect_err(|_| self.remove_files());
                 if matches!(outcome, Ok(_) | Err(ArchiveError::File { .. })) {
                     return outcome;
                 }
@@ -101,8 +101,8 @@ impl Archive {
         let plans = readable_plans(operator, session, end)?;
         for plan in plans.iter().filter(|plan| plan.end.confirmed == end.confirmed) {
             let short_of = (plan.end.through < end.through).then_some(end.through);
-            match self.copy(operator, plan, holders).inspect_err(|_| self.remove_files()) {
-                Ok(saved) => return Ok(Some(Saved { short_of, ..saved })),
+            match self.copy(operator, plan, holders, short_of).inspect_err(|_| self.remove_files()) {
+                Ok(saved) => return Ok(Some(saved)),
                 Err(error @ ArchiveError::File { .. }) => return Err(error),
                 Err(_) => {}
             }
@@ -140,7 +140,13 @@ impl Archive {
         }
     }
 
-    fn copy(&self, operator: &mut Operator, plan: &Plan, holders: &[HostId]) -> Result<Saved, ArchiveError> {
+    fn copy(
+        &self,
+        operator: &mut Operator,
+        plan: &Plan,
+        holders: &[HostId],
+        short_of: Option<Position>,
+    ) -> Result<Saved, ArchiveError> {
         let (base, host) = (plan.base, plan.stretches.last().expect("a plan has a stretch").host);
         let Trace::Held { spec, .. } = operator.inspect(host, plan.session)? else {
             return Err(ArchiveError::Changed(host));
@@ -160,7 +166,7 @@ impl Archive {
             is_last,
             committed,
             reformed: plan.reformed,
-            short_of: None,
+            short_of,
         };
         let files: Vec<_> = bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG]).collect();
         files.iter().try_for_each(|name| self.sync(name))?;

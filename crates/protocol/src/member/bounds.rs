@@ -23,6 +23,8 @@ pub(crate) struct LogBounds {
     pub whole_from: Position,
     /// At this time the session had not yet left this crew.
     pub served_at: SkyTime,
+    /// An operator has saved the session, and the log is not known to say so.
+    pub has_unlogged_save: bool,
 }
 
 pub(super) struct BoundsKeeper {

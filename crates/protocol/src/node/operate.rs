@@ -52,6 +52,7 @@ impl Node {
             Request::Bar { session, client } => return self.bar(now, session, client),
             Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade),
             Request::LogSaving { session, saving } => return self.log_saving(now, session, saving),
+            Request::RememberSave(session) => return self.remember_save(now, session),
         };
         done.map_or_else(Response::Refused, |()| Response::Done)
     }

@@ -29,9 +29,9 @@ impl Node {
         }
         if tombstone.owner.replace(owner) != Some(owner) {
             let ctx = &mut self.host.at(now, session);
-            self.unsynced_tombstone = Some(ctx.write(Write::Retire(wire::encode(tombstone))));
+            self.unsynced_record = Some(ctx.write(Write::Retire(wire::encode(tombstone))));
             ctx.sync_within(Duration::ZERO);
         }
-        if self.unsynced_tombstone.is_some() { Response::Pending } else { Response::Done }
+        if self.unsynced_record.is_some() { Response::Pending } else { Response::Done }
     }
 }

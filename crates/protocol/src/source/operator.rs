@@ -4,7 +4,7 @@ use super::Source;
 use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Resume, Role, State};
-use crate::{ClientId, Closure, HostId, Owner, Saving, SessionId, Time, Upgrade};
+use crate::{ClientId, Closure, HostId, Index, Owner, Saving, SessionId, Time, Upgrade};
 
 impl Source {
     pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
@@ -55,6 +55,16 @@ impl Source {
     pub fn log_saving(&mut self, member: &Member, saving: Saving) -> bool {
         let open = self.pipeline.as_mut().zip(member.ledger());
         open.is_some_and(|(pipeline, committed)| pipeline.log_saving(saving, committed))
+    }
+
+    /// The same for a save of which nothing is known. An operator who is closing the session may have let go of all saves.
+    pub fn log_save(&mut self, member: &Member) -> bool {
+        let Some(committed) = member.ledger() else { return false };
+        match committed.saving {
+            Saving::Through(_) | Saving::Awaited => true,
+            Saving::Unwanted if committed.closure != Closure::Open => true,
+            Saving::Never | Saving::Unwanted => self.log_saving(member, Saving::Through(Index(0))),
+        }
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {

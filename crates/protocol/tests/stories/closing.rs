@@ -372,3 +372,61 @@ fn a_client_that_has_gone_for_good_holds_up_no_close_through_any_fault() {
         assert_eq!(stage.final_refusal(other).reason, CLOSED);
     }
 }
+
+fn remember_save(stage: &mut Stage, host: usize) {
+    let request = Request::RememberSave(stage.spec.id());
+    stage.run_until("the save is remembered", |stage| stage.operate(host, request.clone()) == Response::Done);
+}
+
+#[track_caller]
+fn expect_close_to_keep_a_later_input(stage: &mut Stage, pid: Pid) {
+    stage.send(pid, "after the save");
+    stage.settle(pid);
+    stage.close(false);
+    stage.run(15_000);
+    assert_eq!(stage.state(), Some(State::Unsaved), "inputs were deleted");
+}
+
+#[test]
+fn a_save_without_a_source_is_logged_by_the_next_one_and_outlives_the_host_that_gave_it() {
+    for giver in 0..3 {
+        let mut stage = Stage::without_clients();
+        let pid = stage.join(1);
+        (0..3).for_each(|host| stage.kill(host));
+        stage.start(giver);
+        remember_save(&mut stage, giver);
+        stage.kill(giver);
+        (0..3).for_each(|host| stage.start(host));
+        stage.run_until("it is logged", |stage| stage.status(giver).is_some_and(|it| !it.has_unlogged_save));
+        stage.kill(giver);
+        expect_close_to_keep_a_later_input(&mut stage, pid);
+    }
+}
+
+/// Host 2 gives a save while it is cut off, and is replaced.
+fn saved_from_a_host_that_is_cut_off() -> (Stage, Pid) {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.isolate(2);
+    remember_save(&mut stage, 2);
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("it is replaced", |stage| stage.voters(0).is_some_and(|it| !it.contains(&2)));
+    (stage, pid)
+}
+
+#[test]
+fn a_host_that_was_replaced_is_not_released_before_its_save_is_logged() {
+    let (mut stage, pid) = saved_from_a_host_that_is_cut_off();
+    stage.heal();
+    stage.run_until("it is released", |stage| stage.status(2).is_none());
+    stage.kill(2);
+    expect_close_to_keep_a_later_input(&mut stage, pid);
+}
+
+/// Known issue O2: no host that can be reached knows of the save.
+#[test]
+#[should_panic(expected = "inputs were deleted")]
+fn a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns() {
+    let (mut stage, pid) = saved_from_a_host_that_is_cut_off();
+    expect_close_to_keep_a_later_input(&mut stage, pid);
+}

@@ -74,17 +74,23 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let saved =
         archive.map(|archive| stop_and_save(operator, &mut session, &archive, args.wait)).transpose()?;
     let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
+    let is_remembered = session.holders.iter().any(|(_, held)| held.has_unlogged_save);
     let saving = match &saved {
         Some(saved) => saved.as_ref().map(|saved| Saving::Through(saved.through.index)),
         None if args.discard_unsaved => Some(Saving::Unwanted),
         // Nothing is known to be saved by it.
-        None => unlogged.exists().then_some(Saving::Through(Index(0))),
+        None => (is_remembered || unlogged.exists()).then_some(Saving::Through(Index(0))),
     };
     let may_close = match saving {
         Some(saving) => operator.log_saving(&mut session, saving, args.wait),
         None => saved.is_none(),
     };
-    let is_closed = may_close && through_source(operator, &mut session, false, args.wait);
+    let mut is_closed = may_close && through_source(operator, &mut session, false, args.wait);
+    // A host may have reported a save between the note and the close. It cannot undo a note that follows the close.
+    if args.discard_unsaved && may_close && session.state() == Some(&State::Unsaved) {
+        is_closed = operator.log_saving(&mut session, Saving::Unwanted, args.wait)
+            && through_source(operator, &mut session, false, args.wait);
+    }
     if is_closed || (may_close && args.discard_unsaved) {
         unlogged.forget();
     }

@@ -15,7 +15,7 @@ use statite_protocol::wire::{Request, State};
 use statite_protocol::{ClientId, MemberId, Position, Progress, Seq, SessionId};
 
 use super::create::{ensure_name_is_free, site_in_force};
-use super::save::UNCONFIRMED;
+use super::save::{UNCONFIRMED, left_out};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
@@ -124,6 +124,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
         "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
         "unanswered_effects": state.unanswered_effects(), "after_the_save": missing,
+        "short_of": state.saved.short_of.map(|end| end.index),
     });
     out.print(json, &text);
     Ok(exit::verdict(durable))
@@ -240,6 +241,7 @@ fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>) -> S
     for (client, (first, last)) in missing.iter().flat_map(|missing| &missing.clients) {
         lines.push(format!("  client {}: inputs {first} to {last}", client.0));
     }
+    lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
     if let unanswered @ 1.. = state.unanswered_effects() {
         lines.push(format!(

@@ -8,17 +8,18 @@ use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_admin::Operator;
 use statite_host::archive::{Archive, Saved};
-use statite_protocol::{Index, Saving};
+use statite_protocol::{Position, Saving};
 
 use super::find;
 use super::unlogged_save::UnloggedSave;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 
-/// How long a session is given to log that it has been saved, if it was just seen to commit and if not.
+/// How long a session is given to log that it has been saved, or its hosts to store that.
 const LOGGING_TIME: Duration = Duration::from_secs(10);
-const BRIEFLY: Duration = Duration::from_secs(1);
 
+const REMEMBERED: &str = "The session has not logged this save yet. The hosts that answered will tell its next source, \
+                          and a close then keeps what came later. If they may not return, close it only with --save";
 const UNLOGGED: &str =
     "The session has not logged this save. If it runs again, use only `session close --save` to close it";
 
@@ -29,7 +30,8 @@ pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hos
 #[derive(clap::Args)]
 #[command(
     after_help = "It works in any state, as long as one host that holds the session answers. The session
-runs on, so to restore it with nothing lost, use `statite session close --save` instead.
+runs on, so to restore it with nothing lost, use `statite session close --save` instead. Exits with 1 if damage to
+the logs has cut the save short, or the session has not learnt of it.
 
 Examples:
   statite session save turbine-7 --out saved && statite replay saved --engine pulley"
@@ -49,28 +51,20 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let mut text =
         format!("Saved {name} ({id}): the base at {base} and the log through {through}, from {host}");
     if let Some(end) = short_of {
-        text += &format!(
-            "\nThe log goes on to {end}, but no host that answers can read the entry after {through}. The rest \
-             is left out, and may hold inputs that were acknowledged. Keep the hosts' disks if you need those."
-        );
+        text += &format!("\n{} Keep the hosts' disks if you need those.", left_out(through, end));
     }
     if !confirmed {
         text += &format!("\n{UNCONFIRMED}");
     }
-    // An unconfirmed save may be of another history, so nothing counts as saved by it.
-    let (saving, time) = match confirmed {
-        true => (Saving::Through(through.index), LOGGING_TIME),
-        false => {
-            (Saving::Through(Index(0)), if session.source().is_some() { BRIEFLY } else { Duration::ZERO })
-        }
-    };
     // First, since this command may be cut short. Without a confirmation, the log that takes the note may be a stale one.
     let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
     let recorded = unlogged.record();
-    let is_logged = operator.log_saving(&mut session, saving, time);
-    match (is_logged, &recorded) {
-        (true, _) if confirmed => unlogged.forget(),
-        (true, _) => {}
+    let is_logged =
+        confirmed && operator.log_saving(&mut session, Saving::Through(through.index), LOGGING_TIME);
+    let is_remembered = is_logged || operator.remember_save(&session, LOGGING_TIME);
+    match (is_remembered, &recorded) {
+        _ if is_logged => unlogged.forget(),
+        (true, _) => text += &format!("\n{REMEMBERED}"),
         (false, Ok(())) => text += &format!("\n{UNLOGGED} from any other machine"),
         (false, Err(error)) => {
             text += &format!("\n{UNLOGGED}, since no record can be kept here either: {error}")
@@ -83,5 +77,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         }),
         &text,
     );
-    Ok(exit::verdict(is_logged || (!confirmed && recorded.is_ok())))
+    let is_known = is_logged || (!confirmed && (is_remembered || recorded.is_ok()));
+    Ok(exit::verdict(is_known && short_of.is_none()))
+}
+
+pub fn left_out(through: Position, end: Position) -> String {
+    format!(
+        "The log goes on to {end}, but no host that answered could read the entry after {through}. The rest is left \
+         out, and may hold inputs that were acknowledged."
+    )
 }
