@@ -7,10 +7,10 @@ other the sector with the note has been overwritten. Its writer has left, and a 
 import random
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, need
+from harness import Cluster, apps, case, demand, disks, need
 
 NOTE = "the last note, which is acknowledged"
-# The damage is seen if the holder lives for some hundreds of milliseconds more, as it may on a busy machine.
+# If the holder lives for some hundreds of milliseconds more, as it may on a busy machine, its bounds show the damage too.
 ATTEMPTS = 5
 
 
@@ -46,7 +46,6 @@ def check(is_damaged):
 
 
 @case("R22", seconds=60)
-@expected_to_fail("carried on without")
 def one_sector():
     for _ in range(ATTEMPTS):
         check(is_damaged=True)

@@ -27,6 +27,8 @@ pub fn segment(data: &[u8]) {
     file.extend(xxh3_64(&file).to_le_bytes());
     file.extend(0_u64.to_le_bytes());
     file.extend(xxh3_64(&file).to_le_bytes());
+    file.resize(SECTOR, 0);
+    file.extend([0, xxh3_64_with_seed(&[0; 8], 0)].map(u64::to_le_bytes).concat());
     for body in pieces {
         file.resize(file.len().next_multiple_of(SECTOR), 0);
         file.extend(xxh3_64_with_seed(body, file.len() as u64).to_le_bytes());
@@ -79,7 +81,7 @@ pub fn segments() -> Vec<Vec<u8>> {
         disk.open(&path).and_then(|from| from.read_at(0, &mut file)).expect("the disk is sound");
         let bodies = file
             .chunks(SECTOR)
-            .skip(1)
+            .skip(2)
             .filter_map(|frame| frame[12..].get(PARITY_AND_LABEL..usize::from(frame[8])));
         let bodies: Vec<_> = bodies.collect();
         [&[0; 56], SEPARATOR, &bodies.join(SEPARATOR)].concat()

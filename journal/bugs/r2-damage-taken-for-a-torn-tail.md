@@ -20,7 +20,7 @@ Frames are synced one after another, so only the last write can be torn. Any oth
 Marking every session on any damage would have been simpler, and would have refused a live session for a flip in another's garbage.
 
 What is left:
-- More than 13 bytes lost from the last frames, within about 500 ms of their being written, can leave the same bytes as a torn write. The disk then counts as a slightly old one ([R22](r22-damage-to-the-last-frame.md)). Closing that takes a second sync before every acknowledgement.
+- More than 13 bytes lost from the last frames could leave the same bytes as a torn write, until [R22](r22-damage-to-the-last-frame.md) was fixed.
 - A larger loss, or one of the last frames before a restart, makes every session that the host then held incomplete, whosever they were. On two hosts of a crew that also restart together, the session is refused and must be saved and restored.
 - A segment counts as missing if its first sector is lost together with the backup of its header, which is in the next segment or the bounds. If that sector is all zeros, the file is reused as a spare.
 
@@ -50,4 +50,4 @@ The random tests of damage and of power cuts passed 6,000 cases each. Four holes
 Each of those tests failed without its fix. The metadata, the header's sector, the bounds, a frame's second label and the `Previous` record changed, within the new versions.
 
 The first two of those fixes were attacked in turn. An emptied disk counted in none of 36 series of recoveries that were cut short (`an_emptied_disk_counts_in_none_of_several_recoveries_that_are_cut_short`).
-Every pair of files then lost its first sector. One pair left a short log that passed for a whole one: zeros in both the newest segment and the bounds, which is open under [R22](r22-damage-to-the-last-frame.md).
+Every pair of files then lost its first sector. One pair left a short log that passed for a whole one: zeros in both the newest segment and the bounds, which was fixed under [R22](r22-damage-to-the-last-frame.md).

@@ -1,4 +1,4 @@
-Open. **R22: damage to a log's last frame is taken for a torn write.** If the other disk that held that frame is lost too, and its client is away, the session carries on without acknowledged inputs.
+Fixed. **R22: damage to a log's last frame was taken for a torn write.** If the other disk that held that frame was lost too, and its client was away, the session carried on without acknowledged inputs.
 
 ## How it showed
 Found by the independent check of the promises.
@@ -10,24 +10,31 @@ the last input was overwritten. No damage was reported, two other clients confir
 which had been acknowledged together 8 ms before the hosts were killed.
 
 ## Cause
-It is what [R2's fix](r2-damage-taken-for-a-torn-tail.md) leaves. For up to 500 ms after a sync, nothing on the disk says that the frame was whole.
+It is what [R2's fix](r2-damage-taken-for-a-torn-tail.md) left. For up to 500 ms after a sync, nothing on the disk said that the frame was whole.
+A whole newest segment went unnoticed in the same way if its first sector and the bounds both became zeros, since it then looked like a spare.
 
 ## Fix
-A part is closed. A frame of one sector cannot be torn, so one whose labels have survived and whose records do not verify now counts as damage. A longer frame, or a whole sector that is overwritten, still passes for a torn write.
-These are left to try.
+Once a frame is durable, a second write and sync puts a *receipt* beside the segment's header, and only then is the frame reported (`store/src/log/receipt.rs`).
+A power cut tears only what lies beyond the receipt, so sessions reopen by themselves as before. Anything that is missing before it is damage.
 
-- A second sync before each acknowledgement, which records how far the log is whole.
-- A recovery in which a disk is empty could refuse to go on by itself while another's log ends in a frame that does not verify. That would miss a frame that has become zeros.
-- A sector of parity with each frame, which would put any one lost sector right, though not a lost block of several.
+- A last segment without a receipt counts as cut short, so damage can only ever add doubt. There are two copies, and one lost sector of 512 bytes costs nothing.
+- Before a new segment's first frame is reported, the receipt of the one before says that the log goes on. A lost newest segment then shows without the bounds.
+- A restart writes the receipt for frames that it finds beyond it, because the host offers those to others from then on.
 
-A whole newest segment goes unnoticed in the same way if its first sector and the bounds both become zeros, since it then looks like a spare. Calling every log without bounds incomplete would close that,
-but a full disk gives up its bounds, and would then count in no recovery.
+The first fix was a rule that a frame of one sector cannot be torn. It missed longer frames and overwritten labels, and has been removed.
+
+Nothing with one sync is as sound. Whatever one write puts on the disk, a power cut can leave any part of it out, and damage can remove the same part afterwards. Parity or a second copy only makes that part larger.
+Refusing whenever a last frame does not verify would stop sessions after ordinary power cuts, and still miss a frame of zeros.
+The receipt could have been the bounds file, but a copy of a running host's directory would then look damaged, and a full disk gives that file up.
 
 ## Cost
-None.
+Each frame takes two syncs, one after the other, and the first of a segment takes three. That is on the path of every acknowledgement and every fence. A segment has 512 bytes less for frames.
+If the newest segment loses both receipts, as with its whole first block, all of the host's sessions count as incomplete. The log's layout changed, within version 2.
 
 ## Tests
-`audit/cases/last_frame_is_damaged.py`, and `a_newest_segment_that_has_lost_its_first_sector_is_noticed_even_without_the_bounds`, which is expected to fail.
+`audit/cases/last_frame_is_damaged.py`, and in `crates/store/tests/log`: `a_last_frame_of_any_length_is_missed_at_once_whether_it_is_zeroed_or_overwritten`, `so_is_a_frame_that_a_restart_found_whole_after_its_write_was_cut_short`,
+`a_last_frame_from_the_submitter_is_missed_at_once` and `a_newest_segment_that_has_lost_its_first_sector_is_noticed_even_without_the_bounds`. All failed without the fix.
+The random tests in `crashes.rs` demand that no power cut makes a session incomplete.
 
 ## Attacks
 None yet.

@@ -1,7 +1,7 @@
 //! A small file that says where the log begins, and how far it has reached.
 //!
 //! Each segment names the one before, which exposes a loss in the middle. Without this file, a lost oldest segment
-//! would look reclaimed, and a lost end would look as if it had never been written.
+//! would look reclaimed. The [receipts](super::receipt) expose a lost end, unless they were put back with it.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;

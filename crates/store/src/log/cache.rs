@@ -60,9 +60,9 @@ impl Cache {
 impl Sorted {
     fn read(disk: &dyn Disk, segment: &Segment) -> io::Result<Self> {
         let (header, mut contents) = (segment.header, Aligned::default());
-        segment::read(&*disk.open(&segment.path)?, header.sector..segment.end, &mut contents)?;
-        let mut sorted = Self { header, verified: header.sector, entries: HashMap::new() };
-        for (span, records) in header.frames(header.sector, &contents) {
+        segment::read(&*disk.open(&segment.path)?, header.first_frame()..segment.end, &mut contents)?;
+        let mut sorted = Self { header, verified: header.first_frame(), entries: HashMap::new() };
+        for (span, records) in header.frames(header.first_frame(), &contents) {
             sorted.verified = span.bytes.end;
             for (session, record) in records {
                 if let Record::Append(run) | Record::Carried(run) = record {

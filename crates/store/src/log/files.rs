@@ -36,7 +36,7 @@ impl Files {
             }
             backups.extend(Header::backed_up_in(&bytes));
             match Header::decode(&bytes) {
-                Ok(header) => files.segments.push(Segment { path, header, end: header.sector }),
+                Ok(header) => files.segments.push(Segment { path, header, end: header.first_frame() }),
                 Err(NoHeader::Version(version)) => return Err(StoreError::Version { path, version }),
                 Err(NoHeader::Blank) => files.blank.push(path),
                 Err(NoHeader::Damaged) => files.unknown.push(path),
@@ -67,7 +67,7 @@ impl Files {
                 let size = file.size().at(path)?.min(segment::MAX_BYTES);
                 damage::read_what_is_readable(&*file, size, &mut bytes).at(path)?;
                 if !header.surviving_frames(0, &bytes).is_empty() {
-                    self.segments.push(Segment { path: paths.remove(n), header, end: header.sector });
+                    self.segments.push(Segment { path: paths.remove(n), header, end: header.first_frame() });
                     return Ok(());
                 }
             }

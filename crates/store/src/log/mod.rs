@@ -1,8 +1,8 @@
 //! One write-ahead log for all of a host's sessions, so that they share each sync.
 //!
 //! A batch goes through the [`queue`] to the [`writer`], which puts it in a frame of a [`segment`],
-//! syncs, and enters it in the [`catalog`]. The [`reader`] finds entries through the catalog, the
-//! [`cleaner`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
+//! syncs it and then its [`receipt`], and enters it in the [`catalog`]. The [`reader`] finds entries through the
+//! catalog, the [`cleaner`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
 //!
 //! Where io_uring is allowed, the [`submitter`] writes most frames in the place of the writer.
 //!
@@ -32,6 +32,7 @@ mod head;
 mod parity;
 mod queue;
 mod reader;
+mod receipt;
 mod recent;
 mod record;
 mod recovery;

@@ -1,9 +1,9 @@
 //! Reopening: applies every frame that can be read, oldest first, and tells damage from a torn write.
 //!
 //! Each frame is synced before the next is begun, so only the log's very last write can be torn. A frame that does
-//! not verify is damaged if anything shows that the log went on: a later frame, the next segment's header, or the
-//! [`bounds`](super::bounds). A few wrong bytes are [put right](super::parity). Any other loss is a
-//! [gap](super::gaps).
+//! not verify is damaged if anything shows that the log went on: a later frame, the next segment's header, the
+//! [`receipt`] or the [`bounds`](super::bounds). A few wrong bytes are [put right](super::parity). Any other loss
+//! is a [gap](super::gaps).
 
 use std::path::{Path, PathBuf};
 use std::{io, iter, thread};
@@ -16,7 +16,7 @@ use super::catalog::Catalog;
 use super::files::Files;
 use super::record::{self, Record};
 use super::segment::{self, Segment, SegmentNumber, Span};
-use super::{damage, reserve};
+use super::{damage, receipt, reserve};
 use crate::StoreError;
 use crate::disk::{ALIGNMENT, Aligned, Disk, File};
 use crate::error::At;
@@ -31,6 +31,8 @@ pub(crate) struct Recovered {
     pub(super) bounds: Bounds,
     /// Whether anything was corrupt or missing, beyond what an ordinary crash leaves.
     pub(super) damaged: bool,
+    /// Whether frames may be missing after the last that was read.
+    lacks_end: bool,
     files: Files,
     corrections: Vec<Correction>,
 }
@@ -52,10 +54,10 @@ struct Contents {
 
 impl Recovered {
     pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
-        let bounds = Bounds::read(disk, directory).at(directory)?;
-        let mut files = Files::list(disk, directory, bounds.unwrap_or_default())?;
+        let bounds = Bounds::read(disk, directory).at(directory)?.unwrap_or_default();
+        let mut files = Files::list(disk, directory, bounds)?;
         let segments = std::mem::take(&mut files.segments);
-        let mut log = Self { bounds: bounds.unwrap_or_default(), files, ..Self::default() };
+        let mut log = Self { bounds, files, ..Self::default() };
 
         if segments.first().is_some_and(|first| (1..first.header.number).contains(&log.bounds.oldest)) {
             log.lose(directory, "its oldest segment is missing");
@@ -67,7 +69,7 @@ impl Recovered {
             let end = log.replay(segment, &mut contents.bytes, stated_end, gap.take())?;
             is_cut = (contents.bytes.len() as u64) < segment.header.allocated
                 || contents.refused_until > end
-                || segment.header.is_spoilt(end, contents.bytes.get(end as usize..).unwrap_or_default());
+                || receipt::find(&segment.header, &contents.bytes).is_none_or(|synced| synced > end);
             match stated_end {
                 Some(stated) => gap = (stated != end).then_some((segment.header.number, end)),
                 None if next.is_some() => log.lose(&segment.path, "the next segment is missing"),
@@ -77,9 +79,8 @@ impl Recovered {
         })?;
 
         let end = log.catalog.segments.back().map_or((0, 0), |last| (last.header.number, last.end));
-        // Only the bounds can say that a file without a header was not the newest segment.
-        let may_lack_a_segment = bounds.is_none() && !log.files.unknown.is_empty() && !segments.is_empty();
-        if is_cut || end < log.bounds.end || may_lack_a_segment {
+        log.lacks_end = is_cut || end < log.bounds.end;
+        if log.lacks_end {
             log.lose(directory, "its end is missing");
             // A number that is left out keeps the gap in sight, should the host stop again at once.
             log.catalog.least_number = end.0.max(log.bounds.end.0).saturating_add(2);
@@ -115,13 +116,14 @@ impl Recovered {
         self.catalog.segments.push_back(segment.clone());
         self.damaged |= !header.is_whole_in(bytes);
         let limit = stated_end.map_or(bytes.len(), |end| bytes.len().min(end as usize));
-        let (mut at, mut end, mut may_be_torn) = (header.sector, header.sector, false);
+        let (mut at, mut end, mut may_be_torn) = (header.first_frame(), header.first_frame(), false);
+        let synced = stated_end.or(receipt::find(header, bytes));
         while (at as usize) < limit {
             // A torn write can be put right too, if it lacks only a few bytes. That is no sign of a bad disk.
             let mut is_torn = false;
             if at == end && header.verify(at, &bytes[at as usize..]).is_none() {
                 let wrong_bits = self.correct(segment, bytes, at);
-                is_torn = wrong_bits > 1 && stated_end.is_none() && (header.number, at) >= self.bounds.end;
+                is_torn = wrong_bits > 1 && synced.is_some_and(|synced| at >= synced);
                 self.damaged |= wrong_bits > 0 && !is_torn;
             }
             let Some((len, body)) = header.verify(at, &bytes[at as usize..]) else {
@@ -207,7 +209,21 @@ impl Recovered {
             // A killed process leaves frames that can be read but were never synced.
             disk.open(path).and_then(|file| file.sync()).at(path)?;
         }
+        self.write_receipts(disk)?;
         Ok(reserve)
+    }
+
+    /// Frames that lacked only their receipt are about to be reported like any others. If the log's end is missing,
+    /// the receipts stay as they are, because they may be what shows it.
+    fn write_receipts(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        let mut segments = self.catalog.segments.iter().rev();
+        let Some(last) = segments.next().filter(|_| !self.lacks_end) else { return Ok(()) };
+        if let Some(before) = segments.next() {
+            // A damaged segment may never take a write, and is about to be cleared out.
+            let marked = receipt::write(disk, before, receipt::CONTINUED);
+            marked.or_else(|error| if self.damaged { Ok(()) } else { Err(error) }).at(&before.path)?;
+        }
+        receipt::write(disk, last, last.end).at(&last.path)
     }
 }
 

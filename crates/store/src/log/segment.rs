@@ -1,4 +1,4 @@
-//! A segment file: one sector of header, then frames. A frame is what one sync makes durable.
+//! A segment file: its header and [receipt](super::receipt), then frames. A frame is what one sync makes durable.
 //!
 //! Frames start on sector boundaries, so a torn write cannot damage an earlier frame. Each use of
 //! a file draws a new salt for the checksums, so frames from its earlier uses never verify.
@@ -10,8 +10,8 @@ use std::path::PathBuf;
 use statite_protocol::SessionId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::parity;
 use super::record::{self, Record};
+use super::{parity, receipt};
 use crate::disk::{ALIGNMENT, Aligned, File, PIECE, random_name};
 
 pub(super) const EXTENSION: &str = "log";
@@ -24,8 +24,8 @@ pub(super) const HEADER_BYTES: usize = 2 * HEADER_COPY;
 /// Where a third copy is, in the next segment's first sector or in the bounds. Without its header's salt, no frame of
 /// a segment can be verified.
 const BACKUP: usize = 128;
-/// No write of this many aligned bytes can be torn.
-const LEAST_SECTOR: usize = 512;
+/// Room for the header and both copies of the receipt.
+const LEAST_START: u64 = 1024;
 /// A frame's checksum, and the length of what follows that.
 const LABEL: usize = 12;
 /// The label, the records' parity, and the label again, [masked](Header::mask).
@@ -77,9 +77,9 @@ pub(super) fn fresh_name() -> String {
 impl Segment {
     /// Whether all of its frames verify in `file`.
     pub fn verifies_in(&self, file: &[u8]) -> bool {
-        let sector = self.header.sector;
-        let frames = self.header.frames(sector, file.get(sector as usize..).unwrap_or_default());
-        frames.last().map_or(sector, |(span, _)| span.bytes.end) >= self.end
+        let first = self.header.first_frame();
+        let frames = self.header.frames(first, file.get(first as usize..).unwrap_or_default());
+        frames.last().map_or(first, |(span, _)| span.bytes.end) >= self.end
     }
 }
 
@@ -90,10 +90,16 @@ impl Header {
         follows.then_some(self.previous.1)
     }
 
+    pub fn first_frame(&self) -> u64 {
+        self.sector.max(LEAST_START)
+    }
+
+    /// All that precedes the first frame, with a receipt for no frames.
     pub fn encode(&self) -> Aligned {
-        let (copy, mut sector) = (self.encode_copy(), Aligned::zeroed(self.sector as usize));
-        [0, HEADER_COPY].into_iter().for_each(|at| sector[at..][..copy.len()].copy_from_slice(&copy));
-        sector
+        let (copy, mut start) = (self.encode_copy(), Aligned::zeroed(self.first_frame() as usize));
+        [0, HEADER_COPY].into_iter().for_each(|at| start[at..][..copy.len()].copy_from_slice(&copy));
+        receipt::put(self, self.first_frame(), &mut start);
+        start
     }
 
     pub fn back_up_in(&self, sector: &mut [u8]) {
@@ -161,19 +167,11 @@ impl Header {
         [&label[..], &parity::of(body), &self.mask(offset, label)].concat()
     }
 
-    /// Turns either of a frame's labels into the other. Two that fit show that the frame was written here, and is not
-    /// left over from an earlier use of the file.
+    /// Turns either of a frame's labels into the other.
     fn mask(&self, offset: u64, mut label: [u8; LABEL]) -> [u8; LABEL] {
         let mask = xxh3_64_with_seed(&[], self.salt ^ offset).to_le_bytes();
         label.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
         label
-    }
-
-    /// Whether `bytes` begin with a frame that is too small to have been torn, and has gone wrong.
-    pub fn is_spoilt(&self, offset: u64, bytes: &[u8]) -> bool {
-        let Some(sector) = bytes.get(..LEAST_SECTOR) else { return false };
-        let (Some(&label), Some(body)) = (sector.first_chunk(), body(sector)) else { return false };
-        sector[..FRAME_PREFIX].ends_with(&self.mask(offset, label)) && self.label(offset, body) != label
     }
 
     fn label(&self, offset: u64, body: &[u8]) -> [u8; LABEL] {

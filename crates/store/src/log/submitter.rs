@@ -42,6 +42,8 @@ struct InFlight {
     poll_at: Instant,
     /// The frame, once it is durable.
     written: Option<Aligned>,
+    /// Whether its receipt is durable too.
+    has_receipt: bool,
 }
 
 impl Submitter {
@@ -78,21 +80,16 @@ impl Submitter {
             return shared.queue.return_head(Returned::Unusable(head));
         }
         let poll_at = if batches.iter().any(|batch| batch.is_urgent) { now } else { now + POLL_AFTER };
-        self.in_flight = Some(InFlight { head, batches, poll_at, written: None });
+        self.in_flight = Some(InFlight { head, batches, poll_at, written: None, has_receipt: false });
     }
 
     /// Returns the ticket up to which a frame that has just ended made batches durable.
     pub fn finish(&mut self) -> Option<Ticket> {
-        let in_flight = self.in_flight.as_mut()?;
-        if in_flight.written.is_none() {
-            let (frame, outcome) = self.ring.finish()?;
-            if let Err(error) = outcome {
-                tracing::warn!(%error, "a write of the log through io_uring failed, and is being repeated");
-                let InFlight { head, batches, .. } = self.in_flight.take()?;
-                self.shared.queue.return_head(Returned::Failed { head, frame, batches });
-                return None;
-            }
-            in_flight.written = Some(frame);
+        if let Err(error) = self.follow_writes()? {
+            tracing::warn!(%error, "a write of the log through io_uring failed, and is being repeated");
+            let InFlight { head, batches, written, .. } = self.in_flight.take()?;
+            self.shared.queue.return_head(Returned::Failed { head, frame: written?, batches });
+            return None;
         }
         let mut catalog = self.shared.catalog.try_lock()?;
         let InFlight { mut head, batches, written, .. } = self.in_flight.take()?;
@@ -107,15 +104,35 @@ impl Submitter {
         last_ticket(&batches)
     }
 
+    /// Follows a frame that has become durable with its receipt. Returns `None` while a write is under way.
+    fn follow_writes(&mut self) -> Option<io::Result<()>> {
+        let in_flight = self.in_flight.as_mut()?;
+        if in_flight.has_receipt {
+            return Some(Ok(()));
+        }
+        let (buffer, outcome) = self.ring.finish()?;
+        if in_flight.written.is_some() {
+            in_flight.has_receipt = outcome.is_ok();
+            return Some(outcome);
+        }
+        let receipt = in_flight.head.receipt_for(buffer.len());
+        in_flight.written = Some(buffer);
+        let started = outcome.and_then(|()| {
+            let started = in_flight.head.descriptor().and_then(|file| self.ring.start(file, 0, receipt).ok());
+            started.ok_or_else(|| io::Error::other("the write of its receipt could not begin"))
+        });
+        started.err().map(Err)
+    }
+
     /// The thread must wake by this time, or when this descriptor becomes readable.
     pub fn wakes(&self, now: Instant) -> (Option<Instant>, Option<BorrowedFd<'_>>) {
         let due = self.shared.queue.due_for_borrower();
         let Some(in_flight) = &self.in_flight else { return (due, None) };
         let poll_at = due.map_or(in_flight.poll_at, |due| due.min(in_flight.poll_at));
-        match in_flight.written {
-            Some(_) => (Some(now + CATALOG_RETRY), None),
-            None if now < poll_at => (Some(poll_at), None),
-            None => (None, self.ring.descriptor()),
+        match in_flight.has_receipt {
+            true => (Some(now + CATALOG_RETRY), None),
+            false if now < poll_at => (Some(poll_at), None),
+            false => (None, self.ring.descriptor()),
         }
     }
 }
@@ -124,8 +141,10 @@ impl Submitter {
 impl Drop for Submitter {
     fn drop(&mut self) {
         self.shared.queue.set_lending(false);
+        // A receipt that landed late would replace a newer one.
+        let last_write = self.ring.wait();
         if let Some(InFlight { head, batches, written, .. }) = self.in_flight.take()
-            && let Some(frame) = written.or_else(|| self.ring.wait())
+            && let Some(frame) = written.or(last_write)
         {
             self.shared.queue.return_head(Returned::Failed { head, frame, batches });
         }

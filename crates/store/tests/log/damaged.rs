@@ -10,16 +10,16 @@ use statite_store::{Disk, MemoryDisk, Settings, Store, StoreError};
 use crate::model::{Kept, Model, batches};
 use crate::{Host, SEGMENT, at, entry, eventually, play, session};
 
-const SECTOR: usize = 512;
+pub const SECTOR: usize = 512;
 
-fn contents(disk: &MemoryDisk, path: &Path) -> Vec<u8> {
+pub fn contents(disk: &MemoryDisk, path: &Path) -> Vec<u8> {
     let file = disk.open(path).unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     bytes
 }
 
-fn change(disk: &MemoryDisk, path: &Path, how: impl FnOnce(&mut Vec<u8>)) {
+pub fn change(disk: &MemoryDisk, path: &Path, how: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = contents(disk, path);
     how(&mut bytes);
     let (file, len) = (disk.create(path).unwrap(), bytes.len());
@@ -33,7 +33,7 @@ fn word(bytes: &[u8], n: usize) -> u64 {
 }
 
 /// Oldest first.
-fn segments(disk: &MemoryDisk) -> Vec<PathBuf> {
+pub fn segments(disk: &MemoryDisk) -> Vec<PathBuf> {
     let mut paths = disk.list(Path::new("log")).unwrap();
     paths.retain(|path| contents(disk, path).starts_with(b"STATLOG"));
     paths.sort_by_key(|path| word(&contents(disk, path), 2));
@@ -97,7 +97,7 @@ fn after_a_quiet_moment(host: Host) -> MemoryDisk {
 }
 
 /// The last index of a session's log, and whether it is incomplete.
-fn state(host: &Host, number: u8) -> (u64, bool) {
+pub fn state(host: &Host, number: u8) -> (u64, bool) {
     match host.found.iter().find(|found| found.session() == session(number)) {
         Some(Stored::Member { log, incomplete, .. }) => (log.last.0, *incomplete),
         other => panic!("found {other:?}"),
@@ -502,9 +502,8 @@ fn no_two_segments_that_have_lost_their_first_sectors_leave_a_short_log_that_pas
     }
 }
 
-/// Known issue R22: without the bounds, a newest segment whose first sector is zeros looks like a spare.
+/// Such a segment looks like a spare.
 #[test]
-#[should_panic(expected = "a short log passes for a whole one")]
 fn a_newest_segment_that_has_lost_its_first_sector_is_noticed_even_without_the_bounds() {
     let disk = after_a_quiet_moment(host_with(40));
     lose_first_sectors(&disk, [&segments(&disk).pop().unwrap(), Path::new("log/statite.bounds")], 0);

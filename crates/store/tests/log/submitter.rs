@@ -141,6 +141,32 @@ fn frames_from_the_submitter_and_the_writer_make_one_log_though_some_writes_fail
     assert_eq!(store.log.read(session(1), Index(1), usize::MAX).unwrap(), entries);
 }
 
+#[test]
+fn a_last_frame_from_the_submitter_is_missed_at_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _, events) = open(Arc::new(RealDisk), directory.path());
+    let Ok(mut submitter) = store.log.submitter() else { return };
+    let last =
+        (1..).map(|ticket| (Ticket(ticket), format!("metadata {ticket}."))).find(|(ticket, metadata)| {
+            let writes = vec![(session(1), Write::Metadata(metadata.clone().into()))];
+            store.log.submit(*ticket, writes, Duration::ZERO).unwrap();
+            settle(&mut submitter, &events, *ticket) || ticket.0 == 100_000
+        });
+    drop((submitter, store));
+
+    let marker = last.unwrap().1.into_bytes();
+    fs::remove_file(directory.path().join("statite.bounds")).ok();
+    for path in RealDisk.list(directory.path()).unwrap() {
+        let mut bytes = fs::read(&path).unwrap_or_default();
+        if let Some(at) = bytes.windows(marker.len()).position(|it| it == marker) {
+            bytes[at / 512 * 512..].fill(0);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    let (_, found, _) = open(Arc::new(RealDisk), directory.path());
+    assert!(matches!(found[..], [] | [Stored::Member { incomplete: true, .. }]), "{found:?}");
+}
+
 /// The open handle stands for a write that has outlived its process.
 #[test]
 fn recovery_waits_for_a_write_that_is_still_under_way() {
