@@ -5,7 +5,7 @@ The app needs 40% of a core. Every host is frozen for 15 s, and the source is ki
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 
 def first_answer(client, fault_at):
@@ -18,7 +18,6 @@ def first_answer(client, fault_at):
 
 
 @case("T4", seconds=35, cores=3)
-@expected_to_fail("after the source was killed")
 def source_is_killed():
     cluster = Cluster(4, keys="file_pool_mib = 64")
     _, client = cluster.serve("spin", apps.spinner())

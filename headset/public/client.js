@@ -21,6 +21,7 @@ export class Session {
     heardAt = 0;
     waitingSince = performance.now();
     unservedSince;
+    awaited = 0;
     isRefused = false;
     confirming = false;
     watchdog;
@@ -30,6 +31,8 @@ export class Session {
         this.handlers = handlers;
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
         this.keptBytes = cost(this.position.unacknowledged);
+        if (position?.unservedSince !== undefined)
+            this.beginWait(performance.now() - (Date.now() - position.unservedSince));
         this.watchdog = setInterval(() => this.watch(), WATCH_MS);
         this.connect();
     }
@@ -62,6 +65,8 @@ export class Session {
         this.closed = true;
         clearInterval(this.watchdog);
         this.hangUp();
+        const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
+        this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
         return this.position;
     }
     watch() {
@@ -69,10 +74,13 @@ export class Session {
         if (this.socket && now - this.heardAt >= REFUSE_MS)
             this.reconnect();
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
-            this.isRefused = true;
+            [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
         }
+    }
+    beginWait(since) {
+        [this.unservedSince, this.awaited] = [since, this.position.acknowledged + this.pending];
     }
     onService() {
         this.isRefused = false;
@@ -106,7 +114,8 @@ export class Session {
         this.sent = this.sentBytes = this.window = 0;
     }
     reconnect() {
-        this.unservedSince ??= this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt;
+        if (this.unservedSince === undefined)
+            this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
         this.hangUp();
         setTimeout(() => this.connect(), RECONNECT_MS);
         this.handlers.disconnected?.();
@@ -154,10 +163,12 @@ export class Session {
         this.keptBytes -= cost(saved);
         this.sentBytes -= cost(saved);
         this.sent -= saved.length;
-        const wasUnserved = this.unservedSince !== undefined;
-        [this.waitingSince, this.unservedSince] = [performance.now(), undefined];
-        if (wasUnserved && this.isRefused)
-            this.onService();
+        this.waitingSince = performance.now();
+        if (this.unservedSince !== undefined && through >= this.awaited) {
+            this.unservedSince = undefined;
+            if (this.isRefused)
+                this.onService();
+        }
         this.pump();
         this.handlers.acknowledged?.(through);
     }

@@ -53,6 +53,8 @@ export interface Position {
   outputs: number;
   digest: string;
   unacknowledged: Uint8Array[];
+  /** The `Date.now()` since which inputs have waited without service, if they have. */
+  unservedSince?: number;
 }
 
 type Control =
@@ -80,6 +82,8 @@ export class Session {
   private waitingSince = performance.now();
   /** Since when there has been no service, if a terminal was lost meanwhile. The next one cannot know that. */
   private unservedSince: number | undefined;
+  /** The last input that was waiting then. Only its acknowledgement shows that the wait is over, and not an older one's. */
+  private awaited = 0;
   private isRefused = false;
   private confirming = false;
   private readonly watchdog: ReturnType<typeof setInterval>;
@@ -92,6 +96,7 @@ export class Session {
   ) {
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
     this.keptBytes = cost(this.position.unacknowledged);
+    if (position?.unservedSince !== undefined) this.beginWait(performance.now() - (Date.now() - position.unservedSince));
     this.watchdog = setInterval(() => this.watch(), WATCH_MS);
     this.connect();
   }
@@ -128,6 +133,8 @@ export class Session {
     this.closed = true;
     clearInterval(this.watchdog);
     this.hangUp();
+    const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
+    this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
     return this.position;
   }
 
@@ -135,10 +142,14 @@ export class Session {
     const now = performance.now();
     if (this.socket && now - this.heardAt >= REFUSE_MS) this.reconnect();
     if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
-      this.isRefused = true;
+      [this.isRefused, this.awaited] = [true, 0];
       const message = "the terminal was lost, and the session has not served this client since";
       this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
     }
+  }
+
+  private beginWait(since: number): void {
+    [this.unservedSince, this.awaited] = [since, this.position.acknowledged + this.pending];
   }
 
   private onService(): void {
@@ -173,7 +184,7 @@ export class Session {
   }
 
   private reconnect(): void {
-    this.unservedSince ??= this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt;
+    if (this.unservedSince === undefined) this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
     this.hangUp();
     setTimeout(() => this.connect(), RECONNECT_MS);
     this.handlers.disconnected?.();
@@ -221,9 +232,11 @@ export class Session {
     this.keptBytes -= cost(saved);
     this.sentBytes -= cost(saved);
     this.sent -= saved.length;
-    const wasUnserved = this.unservedSince !== undefined;
-    [this.waitingSince, this.unservedSince] = [performance.now(), undefined];
-    if (wasUnserved && this.isRefused) this.onService();
+    this.waitingSince = performance.now();
+    if (this.unservedSince !== undefined && through >= this.awaited) {
+      this.unservedSince = undefined;
+      if (this.isRefused) this.onService();
+    }
     this.pump();
     this.handlers.acknowledged?.(through);
   }

@@ -53,6 +53,32 @@ test("a terminal that is killed during an outage does not put off the refusal", 
   assert.ok(world.isServing && world.refusals.length === 1);
 });
 
+test("nor does the next one's service of a backlog", (t) => {
+  const world = served(t);
+  let through = 1;
+  const trickle = () => world.say({ type: "acknowledged", through: ++through });
+  for (let count = 0; count < 1000; count++) world.session.send(new Uint8Array(1));
+  world.run(100, trickle);
+  world.socket.onclose();
+  world.run(300);
+  world.open();
+  world.say({ type: "moved", host: 0, term: 1 });
+  world.run(1700, trickle);
+  assert.equal(world.refusals.length, 1);
+  world.serve();
+  assert.ok(world.isServing);
+});
+
+test("nor does a session that carries on from a closed one", (t) => {
+  const world = served(t);
+  world.run(1000);
+  const refusals = [];
+  const next = new Session("ws://terminal", "token", { refused: () => refusals.push(Date.now()) }, world.session.close());
+  t.after(() => next.close());
+  for (let passed = 0; passed < 2000; passed += 10) t.mock.timers.tick(10);
+  assert.deepEqual(refusals, [1800]);
+});
+
 test("nor does one that falls silent", (t) => {
   const world = served(t);
   world.run(2000, () => {});

@@ -1,5 +1,5 @@
-Open. **T4: behind a backlog, a fault is followed by neither service nor a refusal within 2 s.** This is the first of four exceptions that
-docs/promises.md makes to promise 10, which has none.
+Fixed. **T4: behind a backlog, a fault was followed by neither service nor a refusal within 2 s.** This was the first of four exceptions that
+docs/promises.md made to promise 10, which has none. The others were service that trails a fault, a congested client, and a process that is restarted.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -7,19 +7,33 @@ Found by the independent review of `171906a`.
 Every host is frozen for 15 s under a steady load, and the source is killed just after the session has reopened.
 
 ## Cause
-The client (`crates/protocol/src/client/outage.rs`) does not refuse while old inputs are still being served, although none that was offered after the
-fault is.
+The client (`crates/protocol/src/client/outage.rs`) could not tell a fault from a long turn, nor a fresh message from one that had been long on its way. So it let
+steady progress on old inputs, or an answer from a congested source, end any outage. A new process began its wait afresh.
 
 ## Fix
-None has been tried. Left to try: refuse for now whenever the oldest input that is waiting is 1.8 s old, and then take the four exceptions out of the
-documents. That would refuse clients whose backlog has no fault behind it, so promise 11 must be weighed with it.
+The client now has evidence of a fault, and after one only a new input counts.
+
+- Each `Emit` repeats the clock reading of the latest hello. If none has been answered for 350 ms there has been a fault, and what arrives late postpones nothing.
+- The loss of a follower interrupts nothing that a client can see, so the source says when it has lost one.
+- If old inputs are still being served when the refusal is due, its reason is the new `Behind`, which a terminal reports as `overloaded`. It lasts until a new input is served.
+- A process that takes over is given the time that has passed: `unserved_for` in Rust, and the `Position` in the headset's library. That library also took the
+  acknowledgement of any old input for the end of its wait, after it had lost a terminal.
+
+Not chosen: to refuse whenever the oldest waiting input is 1.8 s old. That refuses every client that offers a few seconds of work at once, with no fault, against promise 11.
 
 ## Cost
-None.
+- Behind a backlog of over 1.5 s, promises 10 and 11 cannot both be kept after a single fault. The client is now refused for a while, as the customer was promised.
+- A stall of 350 ms of the source or of the client's link counts as a fault, even if a busy machine caused it.
+- Two more fields in `Emit` and one in `Hello`, about 6 bytes each way. A source's datagrams carry 6 bytes less of outputs.
+- A fault that neither the client nor the source can notice, such as a follower's freeze of under 1 s, causes no refusal behind a backlog. It has not delayed anything.
+- A process that is not told of its predecessor's wait cannot know of it: if no host answers, it sees the same as one that starts at the instant of the fault.
 
 ## Tests
-`audit/cases/run no_answer_behind_a_backlog`, expected to fail. At `171906a` the first answer came 8.6 s after the kill. The other three exceptions
-have no test that fails.
+`audit/cases/run no_answer_behind_a_backlog`. At `171906a` the first answer came 8.6 s after the kill. The stories in `outages.rs` have the backlog, the trailing service and
+the congested client. `a_process_that_takes_over_during_an_outage_does_not_wait_afresh` and two tests in `headset/test/client.test.js` have the restart. All fail without the fix.
+
+Two tests demanded the first exception. `a_client_whose_backlog_is_being_served_is_not_refused` and `steady_progress_through_a_backlog_is_service` now have a backlog with no
+fault, and their earlier cases must be refused.
 
 ## Attacks
 None yet.

@@ -117,7 +117,7 @@ const _: () = assert!(
 
 // Clients, and the promise that a session resumes or is refused within two seconds.
 
-const RESUME_WITHIN: Duration = ms(2000);
+pub(crate) const RESUME_WITHIN: Duration = ms(2000);
 pub(crate) const HELLO_INTERVAL: Duration = ms(100);
 /// After this long without service, a client says hello to every host in range.
 pub(crate) const SEARCH_AFTER: Duration = ms(250);
@@ -125,8 +125,10 @@ pub(crate) const SEARCH_AFTER: Duration = ms(250);
 pub(crate) const COMPLAIN_AFTER: Duration = ms(600);
 /// After this long, it reports a refusal to its application.
 pub(crate) const REFUSE_AFTER: Duration = ms(1800);
+/// A source answers for as long as its lease outlives its crew. So an outage is backdated, by at most this.
+pub(crate) const LONGEST_BACKDATING: Duration = ms(400);
 /// How long serving an input may take without any fault.
-pub(crate) const USUAL_LATENCY: Duration = ms(100);
+pub(crate) const USUAL_LATENCY: Duration = ms(50);
 /// How long a member remembers a complaint, while another process with the same token says hello without one.
 pub(crate) const COMPLAINT_LIFE: Duration = ms(250);
 /// A member forgets a client that has not said hello for this long.
@@ -138,6 +140,11 @@ const _: () = {
     assert!(
         millis(REFUSE_AFTER) + millis(USUAL_LATENCY) < millis(RESUME_WITHIN),
         "a refusal must come in time"
+    );
+    assert!(millis(LEASE) < millis(LONGEST_BACKDATING), "a source without a crew must not put off a refusal");
+    assert!(
+        millis(LOST_AFTER) + 2 * millis(HELLO_INTERVAL) < millis(REFUSE_AFTER),
+        "a client must hear of a lost member before its refusal is due"
     );
     assert!(2 * millis(HELLO_INTERVAL) < millis(SEARCH_AFTER), "one lost hello must not start a search");
     assert!(2 * millis(HELLO_INTERVAL) < millis(COMPLAINT_LIFE), "one lost hello must not end a complaint");

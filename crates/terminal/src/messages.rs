@@ -106,7 +106,7 @@ impl From<Refusal> for ToHeadset {
             Reason::Unreachable => "unreachable",
             Reason::Recovering => "recovering",
             Reason::Suspended(_) | Reason::Disputed { .. } => "suspended",
-            Reason::Overloaded => "overloaded",
+            Reason::Overloaded | Reason::Behind => "overloaded",
             Reason::TooManyClients => "too_many_clients",
             Reason::Ended(Ending::Closed) => "closed",
             Reason::Ended(Ending::Lost) => "lost",

@@ -1,5 +1,7 @@
 //! What the client does with an [`Emit`]: the source's message with acknowledgements and outputs.
 
+use std::mem::take;
+
 use bytes::Bytes;
 
 use super::{Client, ClientEvent, INPUT_OVERHEAD};
@@ -14,7 +16,7 @@ use crate::{FailedInput, HostId, Seq, Time};
 const REPORTS_REMEMBERED: usize = 1024;
 
 impl Client {
-    pub(super) fn on_emit(&mut self, now: Time, from: HostId, emit: Emit) {
+    pub(super) fn on_emit(&mut self, now: Time, from: HostId, mut emit: Emit) {
         if emit.confirmed > self.inbound.through() {
             let reason = Reason::OutOfStep { outputs: emit.confirmed };
             return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
@@ -27,7 +29,7 @@ impl Client {
             self.loss.saw_loss(now);
         }
         let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
-        self.outbound.on_received(now, &Received { through, holes: emit.inputs.holes });
+        self.outbound.on_received(now, &Received { through, holes: take(&mut emit.inputs.holes) });
 
         // Silence is no outage if the source has halted, or is waiting for this client to confirm outputs.
         let expects_no_service = self.halted || (emit.congested && self.may_hold_up_source(emit.confirmed));
@@ -37,11 +39,12 @@ impl Client {
         let outputs_flow = brings_next || emit.produced < next;
         let progress = self.outage.take_progress(now, saved > 0, outputs_flow);
         let waits_for_nothing = (outputs_flow && !self.waiting) || expects_no_service;
+        self.outage.inputs.on_echo(emit.echo.min(now));
         if let Some(served_at) = if waits_for_nothing { Some(now) } else { progress } {
             self.on_service(now, served_at);
         }
 
-        self.report_failures(emit.failed, self.acknowledged + saved);
+        self.report_failures(take(&mut emit.failed), self.acknowledged + saved);
         if saved > 0 {
             self.acknowledge(saved);
         }
@@ -49,18 +52,21 @@ impl Client {
             self.events.push_back(ClientEvent::Congested(emit.congested));
         }
         self.owes_confirmation = emit.confirmed < self.inbound.through() || !emit.outputs.is_empty();
-        self.deliver(now, emit.first, emit.outputs);
+        self.deliver(now, emit.first, take(&mut emit.outputs));
         self.has_advanced |= saved > 0 || self.inbound.through() >= next;
 
-        let has_all_outputs = self.inbound.through() >= emit.produced;
-        let is_answered = |input| emit.acknowledged >= input && has_all_outputs;
-        if let Some(offered_at) = self.outage.pass_marker(is_answered) {
-            self.behind &= now.since(offered_at) >= SEARCH_AFTER;
+        self.outage.on_emit(&emit, self.inbound.through());
+        self.behind &= now.since(self.outage.inputs.caught_up_at()) >= SEARCH_AFTER;
+        if let Some(ago) = emit.lost_member.filter(|_| self.refusal.is_none()) {
+            self.outage.on_lost_member(Time::at(now.since(Time::ZERO).saturating_sub(ago)));
         }
         let is_steady = progress.is_some() && !self.inbound.has_holes() && self.outage.progress_suffices(now);
-        self.outage.end_if(|input| expects_no_service || is_steady || is_answered(input));
+        if expects_no_service || is_steady {
+            self.outage.excuse_gap();
+        }
 
         // Outputs that are still on their way would look like service after the refusal.
+        let has_all_outputs = self.inbound.through() >= emit.produced;
         if let Some(reason) = emit.halt.filter(|reason| has_all_outputs || **reason != Reason::Overloaded) {
             self.refuse(Refusal { reason: *reason, saved_through: self.acknowledged });
         }
@@ -86,8 +92,11 @@ impl Client {
     }
 
     fn on_service(&mut self, now: Time, served_at: Time) {
-        let is_recent = self.outage.on_service(now, served_at);
-        if is_recent && !self.halted && self.refusal.take().is_some() {
+        self.outage.on_service(now, served_at);
+        // Old inputs were being served when a client was refused as behind, so they do not end that refusal.
+        let is_over = |it: &mut Refusal| it.reason != Reason::Behind || !self.outage.awaits_new_input();
+        if now < self.outage.silent_at() && !self.halted && self.refusal.take_if(is_over).is_some() {
+            self.outage.on_reopened(now);
             self.events.push_back(ClientEvent::Reopened);
         }
     }

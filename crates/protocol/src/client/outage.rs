@@ -1,40 +1,51 @@
 //! Decides when a client has gone without service for so long that it must report a refusal.
 //!
-//! An input is served once it is acknowledged and its outputs have arrived. Either can stall without the other.
-//! Faults in quick succession can let a few old inputs through, so an outage ends only when an input that was
-//! offered during it has been served.
+//! An input is served once it is acknowledged and its outputs have arrived. After a fault, only an input that was
+//! offered since then counts, however many older ones are served. A backlog with no fault behind it is no cause for a
+//! refusal, so the client looks for the two signs of one: no source answers its hellos, or the source has lost a member.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::timing::{REFUSE_AFTER, SEARCH_AFTER, USUAL_LATENCY};
+use super::served::ServedInputs;
+use crate::timing::{HELLO_INTERVAL, LONGEST_BACKDATING, REFUSE_AFTER, SEARCH_AFTER, USUAL_LATENCY};
+use crate::wire::Emit;
 use crate::{Seq, Time};
 
-/// Old inputs can still be served just after a fault. So the start of an outage is backdated, by at most this.
-const LONGEST_BACKDATING: Duration = Duration::from_millis(400);
+/// A refusal is `due` unless an input that was offered after `offered_after` has been served by then.
+#[derive(Clone, Copy)]
+struct Deadline {
+    offered_after: Time,
+    due: Time,
+}
 
 pub(super) struct OutageDetector {
+    pub inputs: ServedInputs,
     served_at: Time,
-    /// Everything offered before this has been served, so no earlier fault can still matter.
-    caught_up_at: Time,
-    /// The last input that had been offered at some instant, and that instant. It becomes `caught_up_at`.
-    marker: Option<(Seq, Time)>,
     /// When inputs were last acknowledged, if no output has come since.
     owed_outputs_since: Option<Time>,
     /// When service last came back after a gap.
     resumed_at: Time,
-    /// During an outage: the input that must be served to end it, and when it began.
-    outage: Option<(Seq, Time)>,
+    /// Set by a gap in service, which may be no more than a long turn.
+    gap: Option<Deadline>,
+    /// One for each fault that no served input has followed yet, in order.
+    faults: VecDeque<Deadline>,
+    /// An earlier fault came before this client began, or while it was refused.
+    open_since: Time,
 }
 
 impl OutageDetector {
-    pub fn new(now: Time) -> Self {
+    /// An earlier process had already gone without service for `unserved`.
+    pub fn new(now: Time, unserved: Duration) -> Self {
+        let inherited = Deadline { offered_after: now, due: now + REFUSE_AFTER.saturating_sub(unserved) };
         Self {
+            inputs: ServedInputs::new(now),
             served_at: now,
-            caught_up_at: now,
-            marker: None,
             owed_outputs_since: None,
             resumed_at: now,
-            outage: None,
+            gap: None,
+            faults: (!unserved.is_zero()).then_some(inherited).into_iter().collect(),
+            open_since: now,
         }
     }
 
@@ -42,31 +53,77 @@ impl OutageDetector {
         now.since(self.served_at)
     }
 
+    /// The latest time at which the session is known to have served. What was on its way at a fault can arrive long after.
+    fn live_at(&self) -> Time {
+        self.served_at.min(self.inputs.answered_at() + HELLO_INTERVAL)
+    }
+
+    pub fn is_being_served(&self, now: Time) -> bool {
+        now.since(self.live_at()) < SEARCH_AFTER
+    }
+
+    /// When there will have been no service of any kind for too long.
+    pub fn silent_at(&self) -> Time {
+        self.live_at() + REFUSE_AFTER
+    }
+
     pub fn refuse_at(&self) -> Time {
-        self.outage.map_or(self.served_at, |(_, began)| began) + REFUSE_AFTER
+        self.gap.iter().chain(&self.faults).map(|it| it.due).fold(self.silent_at(), Time::min)
     }
 
-    /// Notes the last input offered so far, unless an earlier marker has yet to be served.
-    pub fn set_marker(&mut self, now: Time, offered: Seq) {
-        self.marker.get_or_insert((offered, now));
+    /// Looks for a gap in service, and for hellos that go unanswered.
+    pub fn watch(&mut self, now: Time, is_waiting: bool) {
+        let live_at = self.live_at();
+        let backdating = live_at.since(self.inputs.caught_up_at() + USUAL_LATENCY).min(LONGEST_BACKDATING);
+        let due = live_at + (REFUSE_AFTER - backdating);
+        if is_waiting && self.unserved_for(now) >= SEARCH_AFTER {
+            self.gap.get_or_insert(Deadline { offered_after: self.served_at + SEARCH_AFTER, due });
+        }
+        let unanswered_since = self.inputs.answered_at() + HELLO_INTERVAL;
+        if now.since(unanswered_since) >= SEARCH_AFTER {
+            self.note_fault(Deadline { offered_after: unanswered_since + HELLO_INTERVAL, due });
+        }
     }
 
-    /// If the marked input has now been served, returns when it was marked.
-    pub fn pass_marker(&mut self, is_answered: impl Fn(Seq) -> bool) -> Option<Time> {
-        (_, self.caught_up_at) = self.marker.take_if(|&mut (input, _)| is_answered(input))?;
-        Some(self.caught_up_at)
+    /// The source has lost a member, which it last heard from at `heard_at`.
+    pub fn on_lost_member(&mut self, heard_at: Time) {
+        if heard_at >= self.open_since {
+            self.note_fault(Deadline {
+                offered_after: heard_at + SEARCH_AFTER,
+                due: heard_at + REFUSE_AFTER,
+            });
+        }
     }
 
-    /// Does nothing if an outage has already begun.
-    pub fn begin(&mut self, offered: Seq) {
-        let backdating = self.served_at.since(self.caught_up_at + USUAL_LATENCY).min(LONGEST_BACKDATING);
-        let began = Time::at(self.served_at.since(Time::ZERO) - backdating);
-        self.outage.get_or_insert((offered, began));
+    fn note_fault(&mut self, fault: Deadline) {
+        let is_new =
+            self.faults.back().is_none_or(|last| fault.offered_after > last.offered_after + HELLO_INTERVAL);
+        if is_new && self.inputs.caught_up_at() <= fault.offered_after {
+            self.faults.push_back(fault);
+        }
     }
 
-    /// `is_over` is given the input that the outage is waiting for.
-    pub fn end_if(&mut self, is_over: impl FnOnce(Seq) -> bool) {
-        self.outage.take_if(|&mut (input, _)| is_over(input));
+    /// Drops the deadlines that `emit` meets. `arrived` is the last output that has been delivered.
+    pub fn on_emit(&mut self, emit: &Emit, arrived: Seq) {
+        self.inputs.on_emit(emit, arrived);
+        let is_met = |deadline: &Deadline| self.inputs.caught_up_at() > deadline.offered_after;
+        self.gap.take_if(|it| is_met(it));
+        self.faults.retain(|it| !is_met(it));
+    }
+
+    pub fn awaits_new_input(&self) -> bool {
+        !self.faults.is_empty()
+    }
+
+    /// The gap in service had an ordinary cause.
+    pub fn excuse_gap(&mut self) {
+        self.gap = None;
+    }
+
+    /// Behind a long backlog, no new input can be served in time, so steady progress on old inputs shows that a gap is
+    /// over. It counts only just before the refusal is due, because progress made earlier may since have stopped.
+    pub fn progress_suffices(&self, now: Time) -> bool {
+        now.since(self.resumed_at) >= SEARCH_AFTER && self.gap.is_some_and(|it| now + SEARCH_AFTER >= it.due)
     }
 
     /// Once outputs have followed an acknowledgement, returns the time of the acknowledgement. Late outputs show
@@ -78,19 +135,16 @@ impl OutageDetector {
         self.owed_outputs_since.take_if(|_| outputs_flow)
     }
 
-    /// Behind a long backlog, no new input can be served in time, so steady progress on old inputs counts instead.
-    /// It counts only just before the refusal is due, because progress made earlier may since have stopped.
-    pub fn progress_suffices(&self, now: Time) -> bool {
-        now.since(self.resumed_at) >= SEARCH_AFTER
-            && self.outage.is_some_and(|(_, began)| now + SEARCH_AFTER >= began + REFUSE_AFTER)
-    }
-
-    /// Returns whether the latest service is recent enough to end a refusal.
-    pub fn on_service(&mut self, now: Time, served_at: Time) -> bool {
+    pub fn on_service(&mut self, now: Time, served_at: Time) {
         if self.unserved_for(now) >= SEARCH_AFTER {
             self.resumed_at = now;
         }
         self.served_at = self.served_at.max(served_at);
-        now < self.served_at + REFUSE_AFTER
+    }
+
+    /// The refusal that has just ended answered every fault so far.
+    pub fn on_reopened(&mut self, now: Time) {
+        (self.gap, self.open_since) = (None, now);
+        self.faults.clear();
     }
 }

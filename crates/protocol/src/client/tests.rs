@@ -24,6 +24,8 @@ fn emit(term: u64, saved: u64, produced: u64) -> Emit {
         holder: Holder { nonce: 0, generation: 1 },
         round: 0,
         seal: 0,
+        echo: Time::NEVER,
+        lost_member: None,
         failed: vec![],
         halt: None,
         acknowledged: Seq(saved),
@@ -144,9 +146,32 @@ fn congestion_excuses_silence_only_to_a_client_that_leaves_much_unconfirmed() {
 /// The simulator met this in a client that came back with half a minute of inputs.
 #[test]
 fn steady_progress_through_a_backlog_is_service() {
-    assert!(!is_refused(trickle((400..=1800).step_by(200))));
-    let silent: Vec<_> = (2..10).map(|fifth| (200 * fifth, 2, fifth - 1, 0)).collect();
+    assert!(!is_refused(trickle((200..=1800).step_by(200))));
+    let silent: Vec<_> = (1..10).map(|fifth| (200 * fifth, 2, fifth, 0)).collect();
     assert!(!is_refused_in_time(&silent), "the app has no outputs");
+}
+
+#[test]
+fn but_not_once_no_source_has_answered_for_a_while() {
+    assert!(is_refused(trickle((400..=1800).step_by(200))));
+}
+
+#[test]
+fn a_process_that_takes_over_during_an_outage_does_not_wait_afresh() {
+    let at = |ms| Time::at(Duration::from_millis(ms));
+    let is_refused = |is_served| {
+        let settings = ClientSettings { unserved_for: Duration::from_millis(1000), ..<_>::default() };
+        let mut client = Client::new(Start::Fresh, settings, 0, at(0));
+        client.offer(Bytes::new()).unwrap();
+        for ms in (0..=800).step_by(100) {
+            client.poll(at(ms), &mut Vec::new());
+            if ms >= 600 {
+                client.handle(at(ms), HostId(0), HostMessage::Emit(emit(1, u64::from(is_served), 0)));
+            }
+        }
+        client.refusal().is_some()
+    };
+    assert_eq!([false, true].map(is_refused), [true, false]);
 }
 
 /// Simulator seed 956, in which waiting for its next hello kept a process unserved for too long after an election.

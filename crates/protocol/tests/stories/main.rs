@@ -21,6 +21,7 @@ mod late_reports;
 mod lease;
 mod log_paths;
 mod machine;
+mod outages;
 mod owners;
 mod recovery;
 mod redundancy;

@@ -102,14 +102,16 @@ fn a_successor_with_time_to_spare_is_not_seeded_until_the_backlog_has_been_run()
     assert!(stage.backlog() < 100, "{} inputs were still to be run", stage.backlog());
 }
 
-/// No new input can be served within two seconds of the election, and yet the session is serving.
+/// No new input can be served within two seconds, but there has been no fault: only a long turn and a planned move.
 #[test]
 fn a_client_whose_backlog_is_being_served_is_not_refused() {
     let mut stage = Stage::serving();
     set_turn_micros(&mut stage, [800; 3]);
     (0..4000).for_each(|_| stage.offer());
     stage.run(100);
-    stage.kill(0);
+    stage.hosts[0].is_in_a_turn = true;
+    stage.run(400);
+    (stage.hosts[0].is_in_a_turn, stage.wanted_source) = (false, Some(1));
     stage.expect_service();
     assert!(stage.worst_wait > 3000);
     assert_eq!(stage.refusals, []);

@@ -43,6 +43,7 @@ impl World {
         match reason {
             Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
             Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
+            Reason::Behind => (true, "refusals: behind"),
             Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.client_kind == ClientKind::Liar), "refusals: disputed")

@@ -1,0 +1,83 @@
+//! Within two seconds of an abrupt loss, a client has had a new input served or has been refused.
+
+use std::time::Duration;
+
+use statite_protocol::wire::{Reason, Refusal};
+
+use crate::stage::Stage;
+
+fn reasons(refusals: &[Refusal]) -> Vec<Reason> {
+    refusals.iter().map(|it| it.reason.clone()).collect()
+}
+
+/// The inputs that wait take over three seconds to run.
+fn behind_a_backlog() -> Stage {
+    let mut stage = Stage::serving();
+    stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(800));
+    (0..4000).for_each(|_| stage.offer());
+    stage.run(100);
+    stage
+}
+
+#[test]
+fn behind_a_backlog_the_loss_of_any_member_is_answered_with_a_refusal_that_ends() {
+    for lost in [0, 1, 2] {
+        let mut stage = behind_a_backlog();
+        stage.kill(lost);
+        stage.run(2000);
+        assert_eq!(reasons(&stage.refusals), [Reason::Behind], "after the loss of host {lost}");
+        stage.run(500);
+        assert!(stage.is_refused(), "old inputs ended the refusal");
+        stage.expect_service();
+        assert_eq!((stage.is_refused(), stage.refusals.len()), (false, 1));
+    }
+}
+
+#[test]
+fn a_client_that_was_refused_as_behind_is_told_when_all_service_stops() {
+    let mut stage = behind_a_backlog();
+    stage.kill(0);
+    stage.run(2000);
+    (1..6).for_each(|host| stage.kill(host));
+    stage.run(2000);
+    assert_eq!(reasons(&stage.refusals), [Reason::Behind, Reason::Unreachable]);
+}
+
+/// A queue on the way down fills slowly, and then holds a second and a half of what the source has sent.
+#[test]
+fn what_was_on_its_way_at_a_loss_does_not_put_off_the_refusal() {
+    let mut stage = Stage::serving();
+    let mut queue = std::collections::VecDeque::new();
+    let mut run = |stage: &mut Stage, delay: u64| {
+        stage.delayed = Some(Vec::new());
+        stage.run(1);
+        queue.push_back((stage.now + delay, stage.delayed.take().unwrap()));
+        while let Some((_, emissions)) = queue.pop_front_if(|(at, _)| *at <= stage.now) {
+            stage.arrive_late(emissions);
+        }
+    };
+    (0..3000).for_each(|elapsed| run(&mut stage, elapsed / 2));
+    (0..6).for_each(|host| stage.kill(host));
+    (0..2000).for_each(|_| run(&mut stage, 1500));
+    assert!(stage.is_refused());
+}
+
+#[test]
+fn a_client_that_leaves_its_outputs_unconfirmed_is_refused_after_a_loss_and_not_before() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.processes[pid].hoards = true;
+    stage.send_many(pid, "flood", 8);
+    stage.run(4000);
+    assert!(stage.processes[pid].congested && stage.processes[pid].refusals.is_empty());
+
+    stage.kill(0);
+    stage.run(10);
+    stage.send_many(pid, "input", 1);
+    stage.run(1990);
+    assert_eq!(stage.processes[pid].reason(), Some(&Reason::Behind));
+    stage.processes[pid].hoards = false;
+    stage.expect_exact_service(pid);
+    stage.run(200);
+    assert_eq!(stage.processes[pid].reason(), None);
+}
