@@ -1,4 +1,4 @@
-Open. **R24: a host gives up its old log before it has a new base.** If the only disk with a base is then lost, not even the older state can be saved. It takes three damaged disks, after which the session is refused as lost in any case.
+Fixed. **R24: a host gave up its old log before it had a new base.** If the only disk with a base was then lost, not even the older state could be saved. It takes three damaged disks, after which the session is refused as lost in any case.
 
 ## How it showed
 Found by the simulator.
@@ -8,15 +8,21 @@ Later, seed 31011115 was the only one of 12,000 more to fail, and did so in the 
 
 ## Cause
 A host whose log the crew's cannot continue begins a new one when it joins. [R7's fix](r7-learner-released-by-a-recovery.md) asks only that some voter had a base when it was welcomed.
+A follower that the source's log had been trimmed past did the same.
 
 ## Fix
-None has been tried. Waiting for two other bases would stop the repair of a crew that has only one. Left to try: the store keeps the old log and base beside the new log until a new base is on disk.
+In both cases the host now writes `Write::Skip`, which moves the log's start and keeps the entries before it. Its metadata has their outline (`member/former_logs.rs`), and their base and bundles stay too.
+All of that goes once the disk alone can rebuild the session from the new log. Until then the host's status lists the former logs, and a save that finds no whole history pieces one together from them, as from any damaged logs.
+
+Waiting to join until two other bases exist would stop the repair of a crew that has only one. Fetching a base before joining would hold up the host's vote.
 
 ## Cost
-None.
+Until its new base has come, such a host needs disk for its old log and base as well, and for each later log that it has to give up meanwhile. On a full disk, beginning anew no longer frees space.
+The log has a new record, and the metadata and a session's status a new field, within the present versions.
 
 ## Tests
-Expected to fail: `a_host_keeps_its_old_state_until_it_has_been_sent_the_new`.
+`audit/cases/old_state_outlives_a_failed_repair.py` saves and replays the old state. The stories `a_host_keeps_its_old_state_until_it_has_been_sent_the_new` and
+`it_keeps_that_state_through_restarts_and_gives_it_up_for_a_new_base` fail without the fix. The store's part is in `a_skip_keeps_the_earlier_entries_through_reclaiming_and_restarts_until_a_trim` and `so_is_it_by_a_trim_that_follows_a_skip`.
 
 ## Attacks
 None yet.

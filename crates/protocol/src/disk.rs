@@ -33,6 +33,8 @@ pub enum Write {
     Append(Vec<Entry>),
     /// Drops the whole log. The next entry follows this position.
     Restart(Position),
+    /// The same, but the entries before this position can still be read, until the next trim or restart.
+    Skip(Position),
     /// Drops the entries up to and including this position.
     Trim(Position),
     /// Drops metadata and log, and keeps this tombstone until the session has metadata again.
@@ -95,7 +97,7 @@ impl Stored {
 }
 
 /// The outline of a log without a hole.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoredLog {
     /// The position just before the first entry.
     pub start: Position,

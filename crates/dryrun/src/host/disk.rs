@@ -25,7 +25,7 @@ impl Disk {
             Write::Trim(through) => {
                 while log.pop_front_if(|entry| entry.position.index <= through.index).is_some() {}
             }
-            Write::Restart(_) | Write::Retire(_) => _ = self.logs.remove(&session),
+            Write::Restart(_) | Write::Skip(_) | Write::Retire(_) => _ = self.logs.remove(&session),
         }
     }
 

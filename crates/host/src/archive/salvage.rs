@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use statite_admin::{Call, Operator, OperatorError, Reply, SessionSurvey};
-use statite_protocol::wire::SessionStatus;
+use statite_protocol::wire::{FormerLog, SessionStatus};
 use statite_protocol::{HostId, Index, Position};
 
 use super::plan::{End, Plan, Stretch, own_crew, stretch};
@@ -14,7 +14,8 @@ pub(super) fn readable_plans(
     session: &SessionSurvey,
     end: End,
 ) -> Result<Vec<Plan>, OperatorError> {
-    let mut logs: Vec<_> = own_crew(session).collect();
+    let former: Vec<_> = own_crew(session).flat_map(|(host, held)| former_logs(*host, held)).collect();
+    let mut logs: Vec<_> = own_crew(session).chain(&former).collect();
     logs.sort_by_key(|(_, held)| Reverse(held.log_end));
     let mut plans = Vec::new();
     for (base_host, held) in &logs {
@@ -40,6 +41,14 @@ pub(super) fn readable_plans(
     }
     plans.sort_by_key(|plan| Reverse((plan.end.through, plan.base)));
     Ok(plans)
+}
+
+/// Each as if it were another holder. Only its start is known to be committed.
+fn former_logs(host: HostId, held: &SessionStatus) -> impl Iterator<Item = (HostId, SessionStatus)> {
+    held.former_logs.iter().map(move |&FormerLog { start, end, base }| {
+        let (log_start, log_start_term, committed) = (start.index, start.term, start.index);
+        (host, SessionStatus { log_start, log_start_term, log_end: end, committed, base, ..held.clone() })
+    })
 }
 
 /// Entries that follow `last`, from the first of `logs` that can read any.
@@ -93,6 +102,10 @@ fn positions(
     held: &SessionStatus,
     from: Index,
 ) -> Result<Vec<Position>, OperatorError> {
+    // The host could read the entries of its other logs too.
+    if from <= held.log_start || from > held.log_end.index {
+        return Ok(Vec::new());
+    }
     match operator.call(host, &Call::ReadLog { session: held.session, from }) {
         Ok(Reply::Entries(entries)) if entries.first().is_some_and(|it| it.position.index == from) => {
             Ok(entries.iter().map(|entry| entry.position).collect())

@@ -146,7 +146,8 @@ impl Bases {
             |base: Position| held.is_none() && !has_donor && base.index < consensus.log().outline.start.index;
         let useless = |base: &mut Position| {
             let is_replaced = Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never;
-            is_replaced && !may_be_last(*base) && !is_beyond_recovery(consensus, *base)
+            let is_of_former_log = consensus.former_logs().continue_from(*base);
+            is_replaced && !may_be_last(*base) && !is_of_former_log && !is_beyond_recovery(consensus, *base)
         };
         for base in self.stored.extract_if(.., useless) {
             ctx.need(Need::DropBase(ctx.session, base));

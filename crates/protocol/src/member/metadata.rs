@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::bounds::LogBounds;
+use super::former_logs::FormerLogs;
 use crate::wire::Tombstone;
 use crate::{BundleHash, Crew, HostId, Index, MemberId, Position, SessionId, SessionSpec, StoredLog};
 
@@ -19,6 +20,7 @@ pub(crate) struct ReplicaMetadata {
     pub tombstone: Option<Tombstone>,
     pub versions: Versions,
     pub bounds: LogBounds,
+    pub former_logs: FormerLogs,
 }
 
 impl ReplicaMetadata {

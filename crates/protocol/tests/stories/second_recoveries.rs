@@ -1,6 +1,6 @@
 //! Recoveries that must not settle for a shorter log than some host has shown.
 
-use statite_protocol::wire::State;
+use statite_protocol::wire::{FormerLog, State};
 use statite_protocol::{HostId, Notice, Position};
 
 use crate::stage::{Disk, Fate, Pid, Stage, is_raft};
@@ -119,11 +119,14 @@ fn a_learner_remembers_across_a_restart_that_more_was_committed() {
     assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead: vec![HostId(3)] }));
 }
 
-/// Known issue R24: a host gives up a log that the crew's cannot continue when it joins, before it has a new base.
-#[test]
-#[should_panic(expected = "no disk is left from which anything can be rebuilt")]
-fn a_host_keeps_its_old_state_until_it_has_been_sent_the_new() {
+/// Host 2 joins with an old disk, whose log the crew's cannot continue. Only host 0 has a base, and can send none.
+/// Returns that old disk too.
+fn join_with_an_old_log() -> (Stage, Disk) {
     let mut stage = Stage::serving();
+    stage.run_until("host 2 needs its base", |stage| {
+        let disk = &stage.hosts[2].disk;
+        disk.start != Position::GENESIS && disk.entries.len() > 3
+    });
     let [.., old] = stage.disks();
     let old_end = old.entries.last().unwrap().position;
     stage.run_until("the log is trimmed", |stage| stage.disks().iter().all(|disk| disk.start > old_end));
@@ -131,14 +134,45 @@ fn a_host_keeps_its_old_state_until_it_has_been_sent_the_new() {
     stage.run(200);
     let [first, mut second, _] = stage.disks();
     second.bases.clear();
-    stage.restart_with_disks([first, second, old]);
+    stage.restart_with_disks([first, second, old.clone()]);
     stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = true);
     stage.run_until("the crew is re-formed", |stage| stage.source().is_some());
+    (stage, old)
+}
+
+fn expect_old_state_on_offer(stage: &mut Stage, old: &Disk) {
+    let (disk, base) = (&stage.hosts[2].disk, old.bases.keys().last().copied());
+    assert!(disk.bases.contains_key(&base.unwrap()), "no disk is left from which anything can be rebuilt");
+    assert!(disk.former.starts_with(&old.entries), "the old entries are gone");
+    let former = FormerLog { start: old.start, end: old.entries.last().unwrap().position, base };
+    assert_eq!(stage.status(2).unwrap().former_logs.first(), Some(&former));
+}
+
+#[test]
+fn a_host_keeps_its_old_state_until_it_has_been_sent_the_new() {
+    let (mut stage, old) = join_with_an_old_log();
     stage.restart_with(0, Disk::default());
     stage.run(3000);
-    let disk = &stage.hosts[2].disk;
-    let can_rebuild = !disk.bases.is_empty() || disk.start == Position::GENESIS;
-    assert!(can_rebuild, "no disk is left from which anything can be rebuilt");
+    expect_old_state_on_offer(&mut stage, &old);
+}
+
+#[test]
+fn it_keeps_that_state_through_restarts_and_gives_it_up_for_a_new_base() {
+    let (mut stage, old) = join_with_an_old_log();
+    for _ in 0..2 {
+        stage.run(1000);
+        stage.restart_with(2, stage.hosts[2].disk.clone());
+        stage.hosts[2].transfers_stalled = true;
+        stage.run(1000);
+        expect_old_state_on_offer(&mut stage, &old);
+    }
+    stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = false);
+    stage.client_away = false;
+    stage.run_until("only the new state is left", |stage| {
+        let disk = &stage.hosts[2].disk;
+        disk.former.is_empty() && disk.bases.keys().next().is_some_and(|&base| base >= disk.start)
+    });
+    assert_eq!(stage.status(2).unwrap().former_logs, []);
 }
 
 #[test]

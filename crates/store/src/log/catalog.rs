@@ -34,6 +34,8 @@ pub(super) struct SessionState {
     pub is_incomplete: bool,
     tombstone: Option<(Bytes, SegmentNumber)>,
     start: Option<(Position, SegmentNumber)>,
+    /// Whether entries before the start are kept on purpose. This is stored with the start.
+    pub keeps_earlier: bool,
     pub extents: Extents,
     /// See [`Record::Break`].
     pub breaks: BTreeMap<Index, SegmentNumber>,
@@ -133,12 +135,18 @@ impl SessionState {
                 self.breaks.retain(|&index, _| index > position.index);
                 self.start_after(position, span);
             }
+            Record::Start(position) => {
+                self.breaks.retain(|&index, _| index > position.index);
+                self.start_after(position, span);
+                self.keeps_earlier = true;
+            }
             Record::Trim(_) | Record::Unreadable { .. } | Record::Nothing | Record::Previous { .. } => {}
         }
     }
 
     fn start_after(&mut self, position: Position, span: &Span) {
         (self.start, self.doubts.gaps_since_start) = (Some((position, span.segment)), 0);
+        self.keeps_earlier = false;
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -162,7 +170,8 @@ impl SessionState {
         let record = if self.is_incomplete { Record::Incomplete } else { Record::Metadata };
         let metadata = self.metadata.iter().map(move |(bytes, at)| (record(bytes), *at));
         let tombstone = self.tombstone.iter().map(|(bytes, at)| (Record::Retire(bytes), *at));
-        let start = self.start.map(|(position, at)| (Record::Trim(position), at));
+        let record = if self.keeps_earlier { Record::Start } else { Record::Trim };
+        let start = self.start.map(|(position, at)| (record(position), at));
         let unreadable = self.extents.iter().filter(|extent| extent.unreadable).map(|extent| {
             let (first, count) = (extent.indexes.start, extent.indexes.end.beyond(extent.indexes.start));
             (

@@ -35,7 +35,7 @@ impl SessionState {
         self.extents.change_gaps_since(|_| 0);
 
         let log = self.outline();
-        let is_cut_off = |index: Index| index <= log.start.index || index > log.last;
+        let is_cut_off = |index: Index| (index <= log.start.index && !self.keeps_earlier) || index > log.last;
         let has_strays =
             self.extents.iter().any(|it| is_cut_off(it.indexes.start) || is_cut_off(it.indexes.end - 1));
         if (doubts.metadata || doubts.end || has_strays)

@@ -11,10 +11,10 @@ use super::batch::Batch;
 
 /// Takes out the writes that free space and depend on no waiting entry, to be written as one frame.
 ///
-/// A restart or a retirement cancels the session's entries before it, which are dropped unwritten, and takes
+/// A restart, a skip or a retirement cancels the session's entries before it, which are dropped unwritten, and takes
 /// its other earlier writes along. A trim passes only entries that lie beyond it.
 pub(super) fn extract(batches: &mut VecDeque<Batch>) -> Vec<(SessionId, Write)> {
-    let is_reset = |write: &Write| matches!(write, Write::Restart(_) | Write::Retire(_));
+    let is_reset = |write: &Write| matches!(write, Write::Restart(_) | Write::Skip(_) | Write::Retire(_));
     let mut resets_to_come = HashMap::<SessionId, usize>::new();
     for (session, _) in batches.iter().flat_map(|batch| &batch.writes).filter(|(_, write)| is_reset(write)) {
         *resets_to_come.entry(*session).or_default() += 1;

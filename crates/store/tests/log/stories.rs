@@ -43,6 +43,33 @@ fn an_idle_session_and_a_tombstone_do_not_pin_the_space_of_a_busy_one() {
 }
 
 #[test]
+fn a_skip_keeps_the_earlier_entries_through_reclaiming_and_restarts_until_a_trim() {
+    let mut host = host_with_sessions(2);
+    let run =
+        |term, indexes: std::ops::Range<u64>| Vec::from_iter(indexes.map(|it| entry(at(term, it), 100)));
+    host.write(session(0), Write::Append(run(1, 1..12)));
+    host.write(session(0), Write::Skip(at(2, 9)));
+    host.write(session(0), Write::Append(run(2, 10..11)));
+    let has_only_the_new_log = |host: &Host| {
+        let Stored::Member { log, incomplete, .. } = &host.found[0] else { return false };
+        (log.start, log.last, *incomplete) == (at(2, 9), Index(10), false)
+    };
+    for round in 0..3 {
+        host = host.lose_power(round);
+        assert!(has_only_the_new_log(&host), "{:?}", host.found);
+        assert_eq!([1, 10].map(|from| host.entries(session(0), from)), [run(1, 1..9), run(2, 10..11)]);
+        for index in 100 * round + 1..=100 * (round + 1) {
+            host.write(session(1), Write::Append(vec![entry(at(1, index), 1000)]));
+            host.write(session(1), Write::Trim(at(1, index)));
+        }
+        eventually("reclaiming", || host.store.log.disk_bytes() <= 6 * SEGMENT as u64);
+    }
+    host.write(session(0), Write::Trim(at(2, 9)));
+    let host = host.lose_power(0);
+    assert!(has_only_the_new_log(&host) && host.entries(session(0), 1).is_empty());
+}
+
+#[test]
 fn a_batch_that_may_wait_does_so_until_an_urgent_one_takes_it_along() {
     let mut host = host_with_sessions(1);
     host.submit(vec![(session(0), Write::Append(vec![entry(at(1, 1), 10)]))], Duration::from_secs(3600));

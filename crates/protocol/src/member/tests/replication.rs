@@ -126,7 +126,7 @@ fn a_follower_that_needs_trimmed_entries_restarts_its_log() {
         group.heartbeat(0);
         group.settle(EVERYONE);
     }
-    assert!(group.replicas[2].writes.contains(&Write::Restart(at(1, 3))));
+    assert!(group.replicas[2].writes.contains(&Write::Skip(at(1, 3))));
     assert_eq!(group.of(2).end(), at(1, 4));
 }
 

@@ -24,6 +24,7 @@ fn metadata(newest_crew: Crew) -> ReplicaMetadata {
         newest_crew,
         tombstone: None,
         bounds: Default::default(),
+        former_logs: Default::default(),
     }
 }
 

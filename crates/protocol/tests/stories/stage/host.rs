@@ -16,6 +16,8 @@ pub struct Disk {
     tombstone: Option<Bytes>,
     pub start: Position,
     pub entries: Vec<Entry>,
+    /// What a skip has left before the start.
+    pub former: Vec<Entry>,
     /// An entry that cannot be read.
     pub rotten: Option<Position>,
     pub bases: BTreeMap<Position, Base>,
@@ -31,8 +33,16 @@ impl Disk {
                 self.entries.retain(|entry| entry.position.index < entries[0].position.index);
                 self.entries.extend(entries);
             }
-            Write::Restart(start) => (self.start, self.entries) = (start, Vec::new()),
+            Write::Restart(start) => {
+                (self.start, self.entries, self.former) = (start, Vec::new(), Vec::new())
+            }
+            Write::Skip(start) => {
+                self.start = start;
+                self.former.append(&mut self.entries);
+                self.former.retain(|entry| entry.position.index < start.index);
+            }
             Write::Trim(start) => {
+                self.former.clear();
                 self.start = start;
                 self.entries.retain(|entry| entry.position.index > start.index);
             }

@@ -1,0 +1,43 @@
+//! What a member's log held before it had to begin anew, at a point that it had not reached.
+//!
+//! The new log is of no use until a base has come, and the only disk with one may be lost first. So the old entries
+//! and their base stay until then. Only a save reads them.
+
+use serde::{Deserialize, Serialize};
+
+use super::outline::Verdict;
+use crate::wire::FormerLog;
+use crate::{Index, Position, StoredLog};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FormerLogs(Vec<StoredLog>);
+
+impl FormerLogs {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds `old`, and forgets what [`Write::Skip`](crate::Write::Skip) to `start` does not keep.
+    pub fn add(&mut self, old: StoredLog, start: Index) {
+        self.0.push(old);
+        self.0.retain(|log| log.start.index < start && log.end() != Position::GENESIS);
+        for log in &mut self.0 {
+            log.last = log.last.min(start - 1);
+            log.term_starts.retain(|first| first.index < start);
+        }
+    }
+
+    pub fn continue_from(&self, base: Position) -> bool {
+        self.0.iter().any(|log| log.judge(base) == Verdict::Holds)
+    }
+
+    /// `bases` are those on the disk, oldest first.
+    pub fn describe(&self, bases: &[Position]) -> Vec<FormerLog> {
+        let describe = |log: &StoredLog| {
+            let mut newest_first = bases.iter().rev().copied().chain([Position::GENESIS]);
+            let base = newest_first.find(|&base| log.judge(base) == Verdict::Holds);
+            FormerLog { start: log.start, end: log.end(), base }
+        };
+        self.0.iter().map(describe).collect()
+    }
+}
