@@ -8,12 +8,13 @@ Found by the independent review of `171906a`.
 3. At 10% loss, one input of 64 KiB made no progress and caused 16 handovers.
 4. A drain never ends if the only spare host is too slow.
 5. One EIO at start ends the host.
-6. By reading, a slow member holds up trimming without bound.
+6. A slow member holds up trimming without bound. This was found by reading, and then shown with a thin link.
 
 ## Cause
 1. Each call to a silent host has a timeout of its own, whatever is left of the wait.
 2. The earlier attempt's session has the name, and counts as one that can emit.
 4. The spare was passed over as too slow, every 20 s, and a voter is swapped only for a learner that has caught up.
+6. The source waited for any member whose log had grown at all in the last 30 s.
 
 The others have not been traced.
 
@@ -23,6 +24,7 @@ The others have not been traced.
 4. If no other host in range could take the place of a voter that drains, a learner that is too slow is kept. So is one that has been passed over once already. It votes once it has its base. The crew then has a voter that cannot take over.
    A *source* that drains still waits for a successor that is hot.
 5. Each step of a start is tried five times, and a segment's bad blocks are read around.
+6. It now waits only while the member has taken less than 30 s over the entry that it is being timed on. A slower one may then need a new base.
 
 Nothing has been tried for the others.
 
@@ -37,8 +39,7 @@ founding. That is a race, so it decides nothing.
 3. `audit/cases/run large_input_under_loss` depends on chance, and decides nothing. At `171906a` the input took 14.5 s and 43 handovers.
 4. The story `a_drain_ends_on_a_host_that_is_too_slow_only_if_there_is_no_other` passes. Without the fix it "waited in vain until host 2 has retired".
 5. `no_single_failed_call_stops_a_start_or_loses_anything` fails each of a start's calls to the disk in turn.
-
-No test shows the last, which has not been reproduced.
+6. `a_member_behind_a_thin_link_does_not_stop_the_others_trimming`. Without the fix the source's log grew steadily, to 51,000 entries in 150 s.
 
 ## Attacks
 The overrun of `--wait` was left. The first survey has to wait for silent hosts, or a name could mean a session that it has not seen, and counting it would leave a short wait no time to act.

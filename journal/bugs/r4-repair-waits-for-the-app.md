@@ -1,5 +1,5 @@
 Open. **R4: repair waited for the app's turns.** During a long turn or an overload, two disks that were emptied 8 s apart lost the session, with spare hosts free.
-A change of crew no longer waits, and that loss is fixed. Two ways are left in which a third whole copy takes over 13 s: under overload, and for a learner that was invited before the first long turn.
+A change of crew no longer waits, and that loss is fixed. Under overload, a third whole copy can still take over 13 s.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -16,13 +16,13 @@ A base could also be cut only in such a gap.
 - Once a batch has run for over 250 ms, or has been under way for 1 s, a newcomer's log begins at the voters' stored bases, and a repair is sent one of those from a donor's disk, with no cut.
   At first only a replacement's log began there. In a real run, a learner that had been invited just before the loss then replaced the voter, and waited 38 s for a cut.
 - The threads that move a repair no longer yield their core every 0.1 ms. Beside apps that never sleep, that left them about 40 MB a second.
-
-One wait is left. If a newcomer's log began before the first long turn was seen, and no copy is idle to be cut, its base comes when a turn ends. It votes meanwhile, and [R5](r5-only-the-source-has-a-base.md) keeps it from counting as a disk.
-Starting such a learner's log again from a stored base has not been tried.
+- If a newcomer's log began before the first long turn was seen, no stored base leads to it. Once it has waited 1 s in vain for a cut, it gives up its identity and joins again, with a log that begins early enough.
+  It does so only while the other voters are a majority without it, and its disk counts in no recovery until it has caught up again.
+- A member that has lost only its base, and whose own copy is busy, fetches a stored one instead of saving its own.
 
 ## Cost
 For a minute after a turn of over 250 ms, a newcomer is sent the log since the oldest of the voters' bases. If the log was never trimmed, it starts from the first turn, and needs a delta sync or a long replay to be hot.
-A repair takes its full share of a core on both hosts. Directives have a new field, and transfers a new kind of request.
+A repair takes its full share of a core on both hosts. A voter that joins again leaves two votes for a few round trips. Directives have two new fields, and transfers a new kind of request.
 
 ## Tests
 Stories in `redundancy.rs`: `two_lost_disks_are_replaced_during_one_turn` waited in vain "until it votes again" without the fix. `a_replacement_gets_a_base_while_every_copy_is_in_a_long_turn` and
@@ -44,7 +44,9 @@ a debug build on 32 cores that were shared with much other work, as the load ave
 The slow runs that were watched had their votes and logs in time, and received their bases at 2 to 30 MB a second. That fits a throttle that takes late probes for a queue, which is T1, but was not proved.
 A higher floor for repairs is the next thing to try.
 
-Two tests show what is open. The story `a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle` is expected to fail.
+`a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle`, `so_does_a_host_that_got_its_vote_before_the_first_long_turn` and
+`a_voter_whose_base_rots_during_its_own_long_turn_gets_a_stored_one` waited in vain without the last two fixes.
+
 `audit/cases/run repair_takes_too_long` is the overload of the last three rows. Its times depend on the machine, so it is reported and decides nothing.
 
 ## Attacks
@@ -53,4 +55,4 @@ keep a cut waiting for over 1 s, but did not count as long, so no stored base co
 `after_a_turn_of_300_ms_a_learners_log_begins_at_a_stored_base` fails without that change, which has not been attacked in turn.
 
 A learner that was invited before the first long turn does get a cut if one follower is idle. The counter in `log_end.rs` was read against two batches in flight and against cuts, and no race was found.
-A member that has a copy and has lost only its base saves its own, so by reading it too waits for its turn to end. Both first scripts lost no session.
+Both first scripts lost no session.

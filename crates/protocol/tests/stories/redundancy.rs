@@ -5,7 +5,7 @@ use std::time::Duration;
 use statite_protocol::wire::Request;
 use statite_protocol::{HostId, Notice, Position, Upgrade};
 
-use crate::stage::{Disk, Stage};
+use crate::stage::{Disk, Link, Stage};
 
 /// Every log has been trimmed, so a newcomer needs a base.
 fn trimmed() -> Stage {
@@ -263,9 +263,64 @@ fn after_a_turn_of_300_ms_a_learners_log_begins_at_a_stored_base() {
     replace_by_an_earlier_learner(stage, &[0, 1, 2]);
 }
 
-/// Known issue R4: its log does not continue from any stored base, so it waits for a turn to end.
+/// Its log does not continue from any stored base, so it has to begin again.
 #[test]
-#[should_panic(expected = "waited in vain until host 3 votes, with a base")]
 fn a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle() {
     replace_by_an_earlier_learner(trimmed(), &[0, 1, 2]);
+}
+
+#[test]
+fn so_does_a_host_that_got_its_vote_before_the_first_long_turn() {
+    let mut stage = trimmed();
+    stage.run(500);
+    empty(&mut stage, 2);
+    stage.hosts[..2].iter_mut().for_each(|host| host.is_in_a_turn = true);
+    stage.run(300);
+    stage.hosts[2].transfers_stalled = false;
+    let began = stage.now;
+    stage.run_until("it has a base", |stage| has_base(stage, 2) && stage.voters(0) == Some(vec![0, 1, 2]));
+    assert!(stage.now - began < 4000);
+    stage.hosts.iter_mut().for_each(|host| host.is_in_a_turn = false);
+    stage.expect_service();
+}
+
+#[test]
+fn but_it_does_not_give_up_a_vote_that_the_crew_needs() {
+    let mut stage = trimmed();
+    stage.run(500);
+    empty(&mut stage, 2);
+    stage.hosts[0].is_in_a_turn = true;
+    stage.kill(1);
+    stage.run(8000);
+    assert!(!stage.noticed(2, |it| matches!(it, Notice::Sealed)) && stage.source() == Some(0));
+}
+
+#[test]
+fn a_voter_whose_base_rots_during_its_own_long_turn_gets_a_stored_one() {
+    let mut stage = trimmed();
+    stage.run(500);
+    stage.hosts[..3].iter_mut().for_each(|host| host.is_in_a_turn = true);
+    stage.run(1500);
+    let (session, base) = (stage.spec.id(), stage.status(2).unwrap().base.unwrap());
+    stage.hosts[2].node.as_mut().unwrap().distrust_base(session, base);
+    assert!(!has_base(&mut stage, 2));
+    stage.run_until("it has a base again", |stage| has_base(stage, 2));
+}
+
+/// Its log grows all the time, so it is never lost, but ever further behind.
+#[test]
+fn a_member_behind_a_thin_link_does_not_stop_the_others_trimming() {
+    let mut stage = trimmed();
+    (stage.payload, stage.link) = ("x".repeat(200).leak(), Some(Link::new(2, 40)));
+    for _ in 0..100 {
+        stage.run(1000);
+        let length = stage.hosts[0].disk.entries.len();
+        assert!(length < 25_000, "the source's log has grown to {length} entries, at 500 a second");
+    }
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 2]));
+    stage.link = None;
+    stage.run_until("it has caught up", |stage| {
+        let end = stage.status(0).unwrap().log_end.index;
+        stage.status(2).is_some_and(|it| it.base.is_some() && it.log_end.index + 50 > end)
+    });
 }
