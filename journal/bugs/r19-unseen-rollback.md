@@ -13,7 +13,7 @@ Nothing that is present holds any trace of what was lost.
   joined, and every session with one replaced headset would need an operator after each power cut. Even that would miss a client whose joining was lost too. A host that knows of a later commit now stops the recovery
   ([R1](r1-former-crew-forks-a-session.md)), and one with later entries or bases keeps them. Left to try: waiting for every client that was connected when the log ended, and refusing when a base lies beyond the log.
 - **A term used twice.** Hosts whose disks are put back are in the very state in which they drew the first, so only chance can keep the two apart. The draw is now from 2^32 terms, where it was from a million.
-- **Nothing checked a log or a base until it was needed.** Both are now read again in the background: `damage_is_found_although_nothing_reads_the_entries`, `a_base_that_rots_is_replaced_although_nothing_loads_it`. Bundles are still checked only when read.
+- **Nothing checked a log or a base until it was needed.** Both are now read again in the background: `damage_is_found_although_nothing_reads_the_entries`, `a_base_that_rots_is_replaced_although_nothing_loads_it`. So are bundles, one every 5 s or more, and one that is damaged or missing is fetched again from the crew: `so_is_a_bundle_that_rots_or_vanishes`. Until then its disk still counts as one that can rebuild the session.
 - **Two of a crew usually share a plane.** Not tried.
 
 ## Cost

@@ -1,9 +1,11 @@
-//! Apps' bundles on this host's disk: finding one, having one ready for an upgrade, and deleting those that nothing uses.
+//! Apps' bundles on this host's disk: finding one, having one ready for an upgrade, replacing one that has rotted, and
+//! deleting those that nothing uses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::{Receiver, bounded};
 use statite_membrane::{Bundle, Program};
 use statite_protocol::{BundleHash, HostId, Input, SessionId};
 use statite_store::Bundles;
@@ -12,6 +14,8 @@ use crate::dependencies::Dependencies;
 use crate::threads::{Spawner, Worker};
 
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
+/// One bundle is checked this often. After a large one, the next waits a second for each MiB.
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A damaged bundle counts as missing.
 pub(crate) fn read(bundles: &Bundles, hash: &BundleHash) -> Option<Bundle> {
@@ -53,7 +57,8 @@ pub(crate) struct BundleManager {
     /// Its queue is bounded: a member asks for one bundle at a time, and only when an operator starts an upgrade.
     worker: Worker,
     kept_for: Duration,
-    pub sweep_at: Instant,
+    sweep_at: Instant,
+    scrubber: Scrubber,
 }
 
 impl BundleManager {
@@ -63,6 +68,12 @@ impl BundleManager {
             worker: Worker::new("bundles", spawner),
             kept_for,
             sweep_at: Instant::now(),
+            scrubber: Scrubber {
+                worker: Worker::new("bundle-scrubber", spawner),
+                last: None,
+                due: Instant::now() + CHECK_INTERVAL,
+                rest: None,
+            },
         };
         manager.sweep_at += manager.interval();
         manager
@@ -74,6 +85,20 @@ impl BundleManager {
             let outcome = load(&dependencies, bundle, peers.into_iter()).map(drop);
             dependencies.mailbox.input(Input::BundlePrepared { session, bundle, outcome });
         });
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.sweep_at.min(self.scrubber.due)
+    }
+
+    pub fn check_if_due(
+        &mut self,
+        now: Instant,
+        stored: impl FnOnce() -> BTreeMap<BundleHash, BTreeSet<HostId>>,
+    ) {
+        if now >= self.scrubber.due {
+            self.scrubber.step(now, &self.dependencies, stored());
+        }
     }
 
     pub fn sweep_if_due(&mut self, now: Instant, in_use: impl FnOnce() -> BTreeSet<BundleHash>) {
@@ -96,4 +121,48 @@ impl BundleManager {
     fn interval(&self) -> Duration {
         (self.kept_for / 4).clamp(SWEEP_INTERVALS[0], SWEEP_INTERVALS[1])
     }
+}
+
+/// Goes round the bundles, one at a time. A running copy never reads its bundle again, so nothing else would find damage
+/// while other hosts can still make up for it.
+struct Scrubber {
+    /// A fetch from a silent host must not hold up an upgrade, so this is not the manager's.
+    worker: Worker,
+    last: Option<BundleHash>,
+    due: Instant,
+    /// Says how much longer to wait, once the last check has ended.
+    rest: Option<Receiver<Duration>>,
+}
+
+impl Scrubber {
+    fn step(
+        &mut self,
+        now: Instant,
+        dependencies: &Arc<Dependencies>,
+        stored: BTreeMap<BundleHash, BTreeSet<HostId>>,
+    ) {
+        self.due = now + CHECK_INTERVAL;
+        match self.rest.as_ref().map(Receiver::try_recv) {
+            Some(Err(error)) if error.is_empty() => return,
+            Some(Ok(rest)) if !rest.is_zero() => return self.due = now + rest,
+            _ => {}
+        }
+        let next = stored.iter().find(|&(&hash, _)| Some(hash) > self.last).or(stored.first_key_value());
+        let Some((&hash, peers)) = next else { return };
+        let (dependencies, peers, (report, rest)) = (dependencies.clone(), peers.clone(), bounded(1));
+        (self.last, self.rest) = (Some(hash), Some(rest));
+        self.worker.run(move || {
+            let size = check(&dependencies, hash, peers).map_or(0, |bundle| bundle.bytes().len() as u64);
+            report.send(Duration::from_secs(size >> 20).saturating_sub(CHECK_INTERVAL)).ok();
+        });
+    }
+}
+
+fn check(dependencies: &Dependencies, hash: BundleHash, peers: BTreeSet<HostId>) -> Option<Bundle> {
+    read(&dependencies.bundles, &hash).or_else(|| {
+        let bundle = blake3::Hash::from(hash);
+        tracing::error!(%bundle, "a bundle is damaged or missing; it will be replaced");
+        let found = find(dependencies, hash, peers.into_iter());
+        found.inspect_err(|error| tracing::error!(%bundle, %error, "cannot replace a bundle")).ok()
+    })
 }

@@ -11,6 +11,7 @@
 //! | the `admin_handler`'s | Serves those calls of operators that need the disk |
 //! | one for each session's `service` | Makes its effects, in order |
 //! | `base_disk` | Notices when the bases' disk is full or failing, or a base has rotted |
+//! | two for `bundles` | Fetch, compile and delete bundles; replace one that has rotted |
 //! | `planner` | Asks the sky where sessions should be |
 //! | `configuration` | Checks, applies and stores new versions of the cluster's configuration |
 //! | `core_affinity` | Finds the live thread a core of its own |

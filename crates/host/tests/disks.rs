@@ -124,6 +124,28 @@ fn a_base_that_rots_is_replaced_although_nothing_loads_it() {
 }
 
 #[test]
+fn so_is_a_bundle_that_rots_or_vanishes() {
+    let (mut fleet, disk, host) = (Fleet::start(still_sky(3)), MemoryDisk::default(), HostId(1));
+    boot_on(&mut fleet, host, &disk);
+    let mut technician = fleet.open_session();
+    technician.served_by(|_| true);
+    technician.finish();
+    fleet.settled();
+    let paths = disk.list(&fleet.configs[1].base_directory.canonicalize().unwrap()).unwrap();
+    let path = paths.iter().find(|path| path.extension().is_some_and(|it| it == "bundle")).unwrap();
+    let start = || {
+        let mut start = [0; 512];
+        disk.open(path).and_then(|file| file.read_at(0, &mut start)).ok().map(|_| start)
+    };
+    let sound = start();
+
+    disk.open(path).and_then(|file| file.write_at(0, &[0; 512]).and_then(|()| file.sync())).unwrap();
+    eventually("the damaged bundle is replaced", || (start() == sound).then_some(()));
+    disk.remove(path).unwrap();
+    eventually("the missing bundle is replaced", || (start() == sound).then_some(()));
+}
+
+#[test]
 fn a_host_whose_base_disk_is_full_says_so_and_declines_sessions_until_there_is_room() {
     let (mut fleet, disk, host) = (Fleet::start(still_sky(3)), MemoryDisk::default(), HostId(1));
     boot_on(&mut fleet, host, &disk);

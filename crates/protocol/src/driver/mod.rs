@@ -10,7 +10,7 @@ mod copies;
 mod runner;
 mod transfers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_sky::Booking;
@@ -173,6 +173,11 @@ impl Driver {
     /// The bundles that some base or log on this host may name, whatever state its session is in.
     pub fn bundles(&self) -> BTreeSet<BundleHash> {
         self.node.bundles().collect()
+    }
+
+    /// Those of them that should be on the disk by now, each with the other hosts that should have it.
+    pub fn stored_bundles(&self) -> BTreeMap<BundleHash, BTreeSet<HostId>> {
+        self.node.stored_bundles()
     }
 
     pub fn status(&mut self, now: Time) -> HostStatus {

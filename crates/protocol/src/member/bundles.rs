@@ -51,6 +51,10 @@ impl Preparation {
         self.wanted.as_ref().and_then(|(bundle, phase)| matches!(phase, Phase::Ready).then_some(*bundle))
     }
 
+    pub fn pending(&self) -> Option<BundleHash> {
+        self.wanted().filter(|_| self.ready().is_none())
+    }
+
     pub fn failure(&self, bundle: BundleHash) -> Option<&str> {
         match &self.wanted {
             Some((wanted, Phase::Failed { why, .. })) if *wanted == bundle => Some(why),
