@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import Cluster, advisory, apps, case, demand, say, wait
+from harness import Cluster, advisory, apps, case, demand, need, say, wait
 
 LIMIT_S = 13
 
@@ -26,6 +26,11 @@ def overload():
     cluster.start(*cluster.hosts, "t0")
     app = apps.noisy_spinner(256)
     clients = dict(cluster.serve(f"spin-{number}", app) for number in range(4))
+    # A log from the first turn counts as a whole copy, and takes no time to send. Afterwards no host has one.
+    for host in cluster.hosts:
+        time_to_repair(cluster, clients, host)
+    starts = [member["log_start"] for session in clients for member in cluster.members(session).values()]
+    need(min(starts) > 0, f"the logs start at {starts}")
     speed = apps.steps_a_second(next(iter(clients.values())))
     for client in clients.values():
         client.send(*[apps.steps(speed / 2)] * 200)
