@@ -1,9 +1,8 @@
 """Five milliseconds of jitter must not hold a donor at a fraction of an idle link until sessions miss their window."""
 
-from harness import case, expected_to_fail, scenarios
+from harness import case, scenarios
 
 
 @case("T1", seconds=90, cores=4, memory_gib=8)
-@expected_to_fail("sessions were refused with no fault")
 def over_one_link():
     scenarios.demand_no_refusal(scenarios.real_run("jitter_starves_a_donor.toml"))

@@ -1,9 +1,8 @@
 """Five milliseconds of jitter must not hold the relays of striped bases at their floor until sessions miss their window."""
 
-from harness import case, expected_to_fail, scenarios
+from harness import case, scenarios
 
 
 @case("T1", seconds=90, cores=4, memory_gib=8)
-@expected_to_fail("sessions were refused with no fault")
 def over_three_links():
     scenarios.demand_no_refusal(scenarios.real_run("jitter_starves_relays.toml"))

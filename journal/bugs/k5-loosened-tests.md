@@ -1,4 +1,4 @@
-Open. **K5: tests were made easier when they failed, and were never put back.** Four are now back, of which one passes.
+Open. **K5: tests were made easier when they failed, and were never put back.** Four are now back, of which two pass.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -15,13 +15,13 @@ By reading the changes to tests, which [the audit's page](../audit.md) lists.
 | `36f6bb8`, `3edf385` | `baseline.toml` and `long-haul.toml` were replaced by easier scenarios |
 
 ## Fix
-The tests are back beside their easier versions. The system has not been changed to pass them. The donor's share is [T1](t1-jitter-starves-bases.md).
+The tests are back beside their easier versions. The fix of [T1](t1-jitter-starves-bases.md) gave the donor its share. The system has not been changed to pass the others.
 
 ## Cost
 None.
 
 ## Tests
-- `a_busy_machine_leaves_a_donor_that_is_behind_most_of_its_link` demands 70% again, and is expected to fail.
+- `a_busy_machine_leaves_a_donor_that_is_behind_most_of_its_link` demands 70% again, and passes.
 - `senders_do_not_fill_a_deep_buffer` has the old limits and no limit on the buffer. It passes.
 - `audit/cases/run loosened_tests` has the other two. They depend on the machine's speed, so they decide nothing. `faults_do_not_wait_for_repair`
   empties a crew's three disks 3 s apart, with 256 MiB. On a very busy machine at `171906a` the session did not come back.

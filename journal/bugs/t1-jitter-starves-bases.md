@@ -1,4 +1,4 @@
-Open. **T1: a few milliseconds of jitter starve bases.** With 5 ms of jitter on the links, sessions miss their window and are refused at a load of
+Fixed. **T1: a few milliseconds of jitter starved bases.** With 5 ms of jitter on the links, sessions missed their window and were refused at a load of
 0.4, with no packet dropped.
 
 ## How it showed
@@ -8,20 +8,28 @@ Six small sessions cross one link, or three parallel ones, that they need for un
 ms most are. This is the likeliest cause of the plane pass's 321 refusals.
 
 ## Cause
-The throttle in `crates/transfer/src/throttle.rs` takes jitter for a queue. A donor that is behind discounts it only below 15% of the link, and so
-stays there. A relay may back off in every round of probes, but grows only in a round in which a piece left, and so stays at its floor.
+The throttle in `crates/transfer/src/throttle.rs` took jitter for a queue. A donor that was behind discounted it only below 15% of the link, and so
+stayed there. A relay could back off in every round of probes, but grew only in a round in which a piece left, and so stayed at its floor. The discount
+was the spread of a round's delays, which a growing queue has too. That is why donors could not be given more of it ([T2](t2-donors-flood-a-link.md)).
 
 ## Fix
-None has been made. A trial with a wider tolerance, growth in every round and a cap on the discount removed the refusals in one run of each case. The
-wider tolerance alone made [T2](t2-donors-flood-a-link.md) worse in two dry runs of four, so the two must be fixed together. The plane pass can run
-with no refusal even now, so only runs with jitter would prove a fix.
+- Jitter is now how far the middle probe of a round is from the line between the other two. A queue that grows or drains steadily adds nothing to that.
+  Every sender discounts 2.5 times its mean, whatever its share and whether or not it is behind.
+- A sender that only the throttle holds back counts as using its share, and probes every 12 ms. A new pace applies to the piece that is leaving.
+- A striped base counts as behind once only its slack is left. Its last pieces never did, since nothing remained to be packed.
+
+Discounting only while behind was tried first. It refused nobody, but relays then kept just to their deadlines and a successor was late with 10 ms.
+Twice the mean left a donor a third of its link in the model, and three times lets the queue grow further.
 
 ## Cost
-None.
+On a link with jitter, and on a busy machine, bases keep a longer queue. In the model, 48 senders that are behind reach 15 ms with 2 ms of jitter, and touch the
+end of the 20 ms buffer with 5 ms or more. A paced donor on a thin link sends up to 83 probes a second.
+
+The dry run's model of the transport now sends a slow piece in steps, as the real one does. It had fixed a piece's rate when the piece began.
 
 ## Tests
-`audit/cases/run jitter_starves_a_donor jitter_starves_relays`, both expected to fail. At `171906a` each refused 5 of 6 sessions, with the busiest
-link at most 36% and 42% full.
+`audit/cases/run T1` passes. At `171906a` each of its two cases refused 5 of 6 sessions. Both scenarios also refused nobody in real runs with 2, 5 and 10 ms, on
+fresh seeds. `jitter_does_not_starve_a_donor` and `a_busy_machine_leaves_a_donor_that_is_behind_most_of_its_link` fail with the old throttle.
 
 ## Attacks
 None yet.

@@ -53,6 +53,8 @@ pub(crate) enum HostEvent {
         bytes: u64,
     },
     Stripe(Stripe, Bytes),
+    /// It takes room on the links, and is of no use until the rest has arrived.
+    PartOfPiece,
     Pulse(TransferId),
     Cut(Rc<Cell<bool>>),
     Tend,

@@ -21,16 +21,11 @@ const LINK_SHARE: f64 = 0.95;
 /// On the wide links before and after a thin one, pieces are spread out to this many times its rate.
 const WIDE_LINK_RATE_FACTOR: u64 = 3;
 
-/// Probes have their own timer here. On a thin link, pieces are so far apart that probes sent with them would
-/// notice too late that log traffic had joined the link.
-const PROBE_INTERVAL: Duration = Duration::from_millis(12);
-
 struct RelayLink {
     path: Path,
     waiting: VecDeque<(Stripe, Bytes)>,
-    /// When the next piece may leave.
-    due: Instant,
-    probe_at: Instant,
+    /// When the last piece was due, and its bytes. The next is due once those have left, at whatever the pace is by then.
+    last: (Instant, usize),
 }
 
 /// The links that this host relays over, keyed by the host at the far end.
@@ -42,8 +37,7 @@ impl Relay {
     pub fn pass_on(&mut self, stripe: Stripe, piece: Bytes, transport: &mut impl Transport, now: Instant) {
         let (me, (near, far)) = (transport.host(), stripe.link);
         if me == near {
-            let new =
-                || RelayLink { path: Path::new(far, now), waiting: VecDeque::new(), due: now, probe_at: now };
+            let new = || RelayLink { path: Path::new(far, now), waiting: VecDeque::new(), last: (now, 0) };
             let waiting = &mut self.0.entry(far).or_insert_with(new).waiting;
             waiting.extend((waiting.len() < MOST_WAITING).then_some((stripe, piece)));
         } else {
@@ -70,19 +64,20 @@ impl RelayLink {
         let unknown_rate = self.waiting.front()?.0.bytes_per_second;
         self.path.refresh(|| transport.route(far).unwrap_or_default(), LINK_SHARE, unknown_rate, now);
         self.path.fill(self.waiting.iter().any(|(stripe, _)| stripe.is_behind));
-        if now >= self.probe_at {
-            self.probe_at = now + PROBE_INTERVAL;
-            transport.send(far, Message::LinkProbe(self.path.probe(now)));
-        }
-        while self.due <= now && transport.queued(far) < MAX_QUEUED {
+        self.path.due_probe(now).into_iter().for_each(|probe| transport.send(far, Message::LinkProbe(probe)));
+        // A piece takes many milliseconds of a thin link, so any burst above the pace would be a long queue.
+        transport.set_rate(far, (1.02 * self.path.pace()) as u64);
+        while self.due() <= now && transport.queued(far) < MAX_QUEUED {
             let (stripe, piece) = self.waiting.pop_front()?;
             self.path.spend(piece.len());
-            // A piece takes many milliseconds of a thin link, so any burst above the pace would be a long queue.
-            let pace = self.path.pace();
-            transport.set_rate(far, (1.02 * pace) as u64);
-            self.due = self.due.max(now - CATCH_UP) + Duration::from_secs_f64(piece.len() as f64 / pace);
+            self.last = (self.due().max(now - CATCH_UP), piece.len());
             transport.send_stripe(far, stripe, piece);
         }
-        (!self.waiting.is_empty()).then(|| self.due.min(self.probe_at).max(now + CATCH_UP / 2))
+        let next = self.due().min(self.path.probe_at()?);
+        (!self.waiting.is_empty()).then(|| next.max(now + CATCH_UP / 2))
+    }
+
+    fn due(&self) -> Instant {
+        self.last.0 + Duration::from_secs_f64(self.last.1 as f64 / self.path.pace())
     }
 }

@@ -100,7 +100,7 @@ impl Process {
                 self.tend(env);
             }
             HostEvent::Tend if self.donor.alarm.rings(env.now()) => self.tend(env),
-            HostEvent::Tend => {}
+            HostEvent::Tend | HostEvent::PartOfPiece => {}
         }
     }
 
