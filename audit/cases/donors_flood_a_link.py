@@ -1,14 +1,13 @@
 """Many donors that start on one link at once must not keep its queue full until sessions are refused."""
 
-from harness import advisory, case, demand, expected_to_fail, scenarios
+from harness import advisory, case, demand, scenarios
 
 SCENARIO = "donors_flood_a_link.toml"
 
 
-@case("T2", seconds=30, cores=1)
-@expected_to_fail("sessions were refused with no fault")
+@case("T2", seconds=120, cores=1)
 def dry_runs():
-    """What one run does changes with the protocol, so the bug shows for as long as any of them has a refusal."""
+    """What one run does changes with the protocol, so it takes many to show that none has a refusal."""
     for seed in (1, 2, 3, 4):
         for state_mib in (4, 5, 6, 8):
             report = scenarios.dry_run(SCENARIO, f"load.state_mib={state_mib}", f"seed={seed}")

@@ -3,14 +3,25 @@
 These are dry runs. What a draw does changes with the protocol, so each bug shows for as long as any of its draws fails.
 """
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import case, demand, expected_to_fail, scenarios
+from harness import case, demand, expected_to_fail, machine, scenarios
 
 
 def dry_runs(draws):
     with ThreadPoolExecutor(4) as pool:
         return dict(zip(draws, pool.map(lambda draw: scenarios.finished("dry-run", "--draw", draw), draws)))
+
+
+def refusals(report):
+    return int(scenarios.figure(report, "refusals").split(",")[0])
+
+
+@case("T6", seconds=40, cores=3)
+def served_throughout():
+    refused = [draw for draw, run in dry_runs([77, 100, 180]).items() if refusals(run.output)]
+    demand(not refused, f"sessions were refused in draws {refused}")
 
 
 @case("T6", seconds=60, cores=4)
@@ -29,8 +40,19 @@ def not_contained():
 
 
 @case("T11", seconds=20, cores=1)
-@expected_to_fail("repairs crowded out the successors' bases")
 def crowded_out_by_repairs():
     """One host is lost, and the load stays under 1."""
     refusals = scenarios.figure(dry_runs([188])[188].output, "refusals")
     demand(refusals.split(",")[0].strip() == "0", f"repairs crowded out the successors' bases. Refusals: {refusals}")
+
+
+@case("T11", seconds=90, cores=1)
+@expected_to_fail("sessions were refused after a repair")
+def state_crosses_twice():
+    """The load after the loss is 0.69. It shows with about one seed in three."""
+    trace = scenarios.finished("dry-run", "--draw", 186, "--trace").output
+    scenario = machine.new_directory("draw") / "186.toml"
+    scenario.write_text(re.split(r"^ +\d+\.\d+ ", trace, maxsplit=1, flags=re.M)[0])
+    for seed in range(1, 17):
+        count = refusals(scenarios.finished("dry-run", scenario, "--seed", seed).output)
+        demand(not count, f"sessions were refused after a repair, {count} times with seed {seed}")

@@ -1,4 +1,4 @@
-Open. **T11: after the loss of a host, repairs crowd a thin link, and sessions are refused at their next handover.** The fix of [R6](r6-voter-waits-for-its-base.md) brought this in. Nothing is lost.
+Open. **T11: after the loss of a host, repairs crowd a thin link, and sessions are refused at their next handover.** The fix of [R6](r6-voter-waits-for-its-base.md) brought this in. Most of it is fixed. Nothing is lost.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -7,18 +7,27 @@ Found by a tester of an earlier fix.
 Draw 186, at a load of 0.69 after its loss, has refusals with 7 of 12 seeds, and had them with 2.
 
 ## Cause
-The only spare hosts are across thin links. Every crew's repair starts at once, outside the order that the sky gave their bases. Most of the sessions that are refused have a copy in range that has not taken over.
-Letting repairs wait in the sky's queue again, and changing nothing else, left no refusal in three seeds. But then voters wait for up to a minute, which is R6.
+The only spare hosts are across thin links, and every crew's repair starts at once.
+
+1. A donor cut all of its striped bases at once, and they shared the links equally. Each was then up to a minute old on arrival, and needed a delta sync over the same links.
+2. A voter whose base was only waiting for others counted as stuck after 30 s. Its replacement's base crossed as well, and then a third.
+3. A crew that had lost one voter treated the bases of both hosts that it wanted as repairs.
+4. A learner's base that is under way goes on when a new source chooses another host for the repair, so the state crosses twice.
 
 ## Fix
-None. Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor. Left to try: have the sky book repairs on links, first and one after another.
-The fix of R6 is kept, since a crew that waits for a repair is one disk nearer to a loss.
+1. A donor cuts its striped bases one after another, repairs first, as it does those for one receiver.
+2. The sky says which bases share their links with other sessions', and the 30 s do not run for those.
+3. Only one host is the replacement. Any other waits for its turn, and is usually seeded from the first.
+
+The fourth is left. Making a new source prefer the learner as its successor changed nothing, since the other host is a hop nearer. Left to try: make that learner the replacement, whoever the successor is.
+Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
 
 ## Cost
-None.
+A voter whose base will never come is replaced only 30 s after its links have become quiet. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
 
 ## Tests
-`audit/cases/run T11` is expected to fail.
+`audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 still has refusals with about a third of its seeds, for up to 5 s, and is expected to fail.
+The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes.
 
 ## Attacks
 None yet.

@@ -1,4 +1,4 @@
-Open. **T2: many donors flood a link, and repair makes it worse.** Sessions are refused with no fault at a load of 0.27.
+Fixed. **T2: many donors flooded a link, and repair made it worse.** Sessions were refused with no fault at a load of 0.27.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -7,23 +7,34 @@ Found by the independent review of `171906a`.
 passed over as silent, and are seeded again over the same link. It resembles the fleet's four refusals.
 
 ## Cause
-A donor that starts when the queue is already full takes that delay for its baseline (`crates/transfer/src/throttle.rs`). Relayed logs that stall are
-sent again directly (`crates/protocol/src/source/log_paths.rs`), which adds to the queue. This is from reading, and no fix has confirmed it.
+1. A donor that started when the queue was already full took that delay for its baseline, and never backed off.
+2. Each piece went in a burst at 30% of the link, whatever the donor's share. Four at once fill a link.
+3. Probes went only with pieces, so a donor on a thin link needed seconds to notice a queue. Those that were behind kept 4% each, which 32 donors cannot have.
+4. A learner that was new, behind or stalled was sent its entries directly, although they were to be relayed. So a full link got a second copy of each log.
 
 ## Fix
-None has been tried. Left to try: a baseline from the sky's light time instead of the first probes, and not passing a member over for a silence that
-the link's own queue explains.
+1. For its first second a sender measures from the sky's light time plus 4 ms. If the delay outlasts that second of backing off, it is the path's own.
+2. Only a piece that takes the link under 2 ms goes in a burst, and a shipment's last.
+3. Probes have a timer ([T1](t1-jitter-starves-bases.md)), and every sender can go down to 1%.
+4. A learner's entries take the advised path from the first, unless the crew lacks a voter. It is not sent them directly while the member that relays lacks them too.
+
+The first three ended the refusals. But a real run still dropped 88,301 packets, with every donor at its floor, and had a late successor. With the fourth it dropped 1,619 and had none.
+
+Voters still fall back to the direct path as before. Making them wait too was tried. It raised the wait after the loss of a relaying voter to 137 ms, and lost simulator seed 934.
+Giving learners 4 s before they count as silent made the drawn scenarios worse.
 
 ## Cost
-None.
+On a path that is more than 5 ms longer than the sky says, a new sender goes down to 1% for a second, and needs about three more to get back.
+A learner whose advised path is broken gets its first entries 400 ms later.
 
 ## Tests
-`audit/cases/run donors_flood_a_link`.
+`audit/cases/run donors_flood_a_link`: `dry_runs` has four seeds and four sizes, and passes. It failed before. `real` decides nothing, since it depends on how busy the machine is.
 
-- `dry_runs` is expected to fail. At `171906a` seed 1 had 5 refusals at a load of 0.27, and 16 at 0.55. After the fixes to repair those two runs had
-  none, but seed 1 had 7 at 0.34, and seed 2 had 11 at 0.27. So the case now tries four seeds and four sizes, and fails if any has a refusal.
-- `real` is the same with real processes. It decides nothing, since it depends on how busy the machine is. At `171906a` one run had no refusal, and
-  another refused 4 sessions with 382,705 packets dropped.
+| Cause | Fails without its fix |
+|---|---|
+| 1 | `a_new_sender_takes_a_long_delay_for_a_queue_until_backing_off_has_not_helped` |
+| 2, 3 | `on_a_thin_link_pieces_go_at_the_throttles_pace_and_probes_go_between_them`, `many_donors_that_are_behind_do_not_fill_the_queue` |
+| 4 | The stories `a_new_learner_is_sent_its_entries_by_the_advised_path_from_the_first` and `a_learner_is_not_sent_a_second_copy_of_entries_that_have_yet_to_reach_the_member_that_relays` |
 
 ## Attacks
 None yet.

@@ -1,5 +1,5 @@
 Open. **T6: sessions are refused for good, with their state out of reach.** In some drawn skies a session never reopens, and in others overload is not
-contained.
+contained. Most of it is fixed, and what is left needs a load above 1.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -17,27 +17,41 @@ With `statite dry-run --draw N` at `171906a`:
 | 189 | 1.17 | 11 | 10 | 20% |
 
 ## Cause
-In draw 100 a delta sync had no deadline, and was not booked on the links. In 77 and 165 a session is stranded just after a handover, with both other
-voters on a plane that leaves. The others have no diagnosis.
+In draws 69, 77, 100 and 189, one session's log takes a third to two thirds of a link. Once two met, members were passed over as silent and seeded again, and the links never recovered.
+
+1. A source announced its log to the other sites only while it had a base to send. After that its link looked empty, and other logs were sent over it.
+2. Which member across a link fed the other depended on who was hot at that moment. Each change reordered the entries, and the source sent them again.
+3. The link of a host that was down looked emptiest, so logs were sent over it. They stalled, and fell back on a link on which they were not booked.
+4. Learners were sent second copies of the log ([T2](t2-donors-flood-a-link.md)), and repairs crowded the links ([T11](t11-repairs-crowd-a-link.md)).
+5. In draw 180 the only standby was replaced 45 s before it would be out of reach, by a host that had not yet risen. The source was then lost.
+
+Two draws have other causes.
+
+- In draw 30 the links are thinner than one large session's log, which cannot be split over them. The load assumes that it can. All sessions whose logs fit are served, and they hold 40% of the state where just over 40% is asked.
+- In draw 165 a host is lost, the load is then 1.41, and the old plane is out of reach 5 s after it sets. The largest session's copy needs most of a core, so it makes delta syncs that the load does not count and the sky does not book.
+  Repairs go in the order in which they were asked for, and not by what can still be saved. A session can also be handed over in those 5 s with both other voters on the old plane.
 
 ## Fix
-None has been tried for this row. Fetches have since been given a deadline for H11, and both cases still fail. Left to try: book delta syncs on links,
-and do not hand over until a majority can reach the next hosts. Real runs need skies in which a plane is out of reach within seconds of setting.
+The five causes are fixed. A log is announced for as long as it crosses parallel links. The successor feeds the other members on its side. No detour ends at a host that is avoided. A hot standby is kept until another is in range.
+
+Making no delta syncs over slow links did not save draw 165. Left to try: book delta syncs on links, split a log over links, and do not hand over until a majority is on the successor's side.
 
 ## Cost
-None.
+A process goes on sending its bookings to the near ends of parallel links, every 0.4 s. A standby on a plane that is leaving is replaced later.
 
 ## Tests
-`audit/cases/run drawn_skies_strand_sessions` has `refused_for_good` and `not_contained`. Each is expected to fail for as long as any of its draws
-does.
+`audit/cases/run T6`. `served_throughout` has draws 77, 100 and 180, and failed before. `refused_for_good` and `not_contained` are expected to fail for as long as any of their draws does, which are now 165 and 30.
 
-One run of a draw says little, since any change to the protocol shuffles it. Draw 100 refuses from 0 to 8 sessions for good at `171906a`, with 8 different seeds, and from 3 to 8 after the changes to repair and recovery.
-Draws 48 to 200 refuse 50 sessions for good at `171906a`, and 54 after them. The 101 of those below a load of 0.8 refuse none for good, but have 14 refusals where they had 3.
+| Cause | Fails without its fix |
+|---|---|
+| 1 | `a_log_is_still_announced_to_those_who_share_its_links_once_its_bases_have_crossed` |
+| 2 | `the_member_that_feeds_another_does_not_change_when_it_lags_for_a_moment` |
+| 3 | `no_log_is_sent_over_the_link_of_a_host_that_is_down` |
+| 5 | Draw 180 |
 
-Draw 165 is really worse. It loses a host, which raises its load to 1.41. Over 40 seeds it refused 3.5 of its 10 sessions for good, and now refuses 5.2. The cause is [R6](r6-voter-waits-for-its-base.md): at the commit that
-fixed it, taking out the priority of repairs gave 3.7 again. Repairs start all at once and go before the successors' bases. Queueing repairs among themselves is left to try.
+Of draws 0 to 199, those with a load up to 1 now refuse one session and none for good, where they refused 18. Overload is not contained in 5, which are 30, 61, 126, 165 and 186, where it was not in 13.
 
-Draws 0 to 47 are no worse than at `171906a`, and up to a load of 1 none of them has a refusal.
+One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.
 
 ## Attacks
 None yet.

@@ -135,9 +135,8 @@ impl MembershipManager {
         let is_member =
             |host: HostId| tracker.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
         // A host that waits for its base is not sent the log either, unless its vote is needed.
-        let lacks_voter = tracker.lacks_voter(now, member.consensus.crew());
-        let can_wait =
-            |host| placement.must_wait(host) && !(lacks_voter && placement.wanted().contains(&host));
+        let replacement = placement.replacement(now, member.consensus.crew(), tracker);
+        let can_wait = |host| placement.must_wait(host) && Some(host) != replacement;
         let missing: Vec<_> =
             wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {

@@ -1,11 +1,11 @@
 //! Entries that reach a follower by way of other hosts, to keep traffic off a busy link.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use statite_protocol::HostId;
 use statite_protocol::wire::{MemberMessage, PeerBody};
+use statite_protocol::{HostId, Position};
 use statite_sky::LogPath;
 
 use crate::stage::{Fate, Stage};
@@ -106,4 +106,50 @@ fn entries_are_not_sent_over_a_link_that_ends_at_a_member_which_is_not_heard() {
     stage.run(900);
     assert!(stage.worst_wait < 300, "{}", stage.worst_wait);
     assert_same_log(&mut stage, [0, 2]);
+}
+
+/// Host 3 joins, is advised to get its entries from host 1, and stays a learner since it gets no base. Returns how many
+/// entries the source has sent it directly, which a full link drops. Host 1 gets no entries while `is_cut` is set.
+fn with_learner(is_cut: Rc<Cell<bool>>) -> (Stage, Rc<Cell<usize>>) {
+    let mut stage = Stage::serving();
+    stage.payload = "a long input, so that the log soon outgrows its base and is trimmed";
+    stage.run_until("the logs are trimmed", |stage| {
+        stage.hosts[..3].iter().all(|host| host.disk.start != Position::GENESIS)
+    });
+    let direct = Rc::new(Cell::new(0));
+    let counter = direct.clone();
+    stage.intercept(move |from, to, body| {
+        let PeerBody::Member { message: MemberMessage::Raft(append), .. } = body else {
+            return Fate::Deliver;
+        };
+        if (from, to) == (0, 3) && !append.entries.is_empty() {
+            counter.set(counter.get() + append.entries.len());
+            return Fate::Lose;
+        }
+        if to == 1 && is_cut.get() && !append.entries.is_empty() { Fate::Lose } else { Fate::Deliver }
+    });
+    stage.hosts[3].transfers_stalled = true;
+    (stage.wanted, stage.log_paths) = (vec![0, 1, 3], vec![(HostId(3), LogPath::From(HostId(1)))]);
+    stage.run(1500);
+    assert_eq!(stage.status(0).unwrap().crew.learners.len(), 1);
+    (stage, direct)
+}
+
+#[test]
+fn a_new_learner_is_sent_its_entries_by_the_advised_path_from_the_first() {
+    let (mut stage, _) = with_learner(Rc::default());
+    assert_same_log(&mut stage, [0, 3]);
+}
+
+#[test]
+fn a_learner_is_not_sent_a_second_copy_of_entries_that_have_yet_to_reach_the_member_that_relays() {
+    let is_cut = Rc::new(Cell::new(false));
+    let (mut stage, direct) = with_learner(is_cut.clone());
+    direct.set(0);
+    is_cut.set(true);
+    stage.run(700);
+    assert_eq!(direct.get(), 0);
+    is_cut.set(false);
+    stage.run(1000);
+    assert_same_log(&mut stage, [0, 3]);
 }

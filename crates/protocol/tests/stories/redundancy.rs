@@ -177,6 +177,28 @@ fn voters_that_can_get_no_base_are_replaced_by_hosts_that_can() {
     stage.expect_service();
 }
 
+#[test]
+fn a_voter_whose_base_waits_behind_other_sessions_is_not_replaced() {
+    let mut stage = trimmed();
+    empty(&mut stage, 2);
+    (stage.wanted, stage.crowded, stage.client_idle) = (vec![0, 1, 2, 3], vec![HostId(2)], true);
+    stage.run(40_000);
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 2]));
+    stage.crowded.clear();
+    stage.run(25_000);
+    stage.run_until("it is replaced", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+}
+
+#[test]
+fn one_lost_voter_lets_only_one_base_jump_the_queue() {
+    let mut stage = trimmed();
+    (stage.wanted, stage.notice_period) = (vec![0, 3, 4], Duration::from_secs(60));
+    stage.queued = vec![HostId(3), HostId(4)];
+    stage.kill(2);
+    stage.run(3000);
+    assert_eq!([3, 4].map(|host| has_base(&mut stage, host)), [true, false]);
+}
+
 /// A host whose base disk is full drains.
 #[test]
 fn the_base_of_a_host_that_replaces_a_draining_voter_without_one_is_not_queued() {

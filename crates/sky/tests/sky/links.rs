@@ -160,3 +160,36 @@ fn a_log_crosses_once_and_logs_spread_over_parallel_links() {
     };
     assert_eq!([0, 1, 2].map(logs), [3, 3, 3]);
 }
+
+fn three_links() -> Sky {
+    planes(&[(0, 3, 50), (1, 4, 50), (2, 5, 50)])
+}
+
+/// Hosts 3 and 4 have their bases, and 3 is the successor.
+fn crossed(salt: u64) -> Situation {
+    let members = [1, 2, 3, 4].map(HostId).to_vec();
+    Situation { hot: members.clone(), members, successor: Some(HostId(3)), ..session(salt, 1) }
+}
+
+#[test]
+fn a_log_is_still_announced_to_those_who_share_its_links_once_its_bases_have_crossed() {
+    let booking = three_links().advise(&crossed(0), secs(1.0)).booking;
+    assert!(booking.bases.is_empty(), "{booking:?}");
+    assert_eq!(booking.also_tell, [0, 1, 2].map(HostId));
+}
+
+#[test]
+fn the_member_that_feeds_another_does_not_change_when_it_lags_for_a_moment() {
+    let lagging = Situation { hot: [1, 2, 4].map(HostId).into(), ..crossed(0) };
+    assert_eq!(three_links().advise(&lagging, secs(1.0)).log_paths, [(HostId(4), LogPath::From(HostId(3)))]);
+}
+
+#[test]
+fn no_log_is_sent_over_the_link_of_a_host_that_is_down() {
+    let without_2 = |salt| Situation { avoid: vec![HostId(2)], ..crossed(salt) };
+    let advice = settle(&three_links(), &Vec::from_iter((0..9).map(without_2)), 1.0);
+    let logs = |near: u32| {
+        advice.iter().filter(|it| it.booking.log_links.contains(&(HostId(near), HostId(near + 3)))).count()
+    };
+    assert!(logs(1) > 0 && logs(2) == 0, "{advice:?}");
+}
