@@ -31,7 +31,7 @@ pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::owner::{OwnerError, Search};
 pub use self::restore::{Liveness, WriteBase};
-pub use self::stranding::stranded;
+pub use self::stranding::{CREW, stranded};
 pub use self::survey::{NameError, SessionSurvey, Survey};
 pub use self::upgrade::Upgraded;
 

@@ -56,6 +56,8 @@ impl Operator {
         let written = write_base(session, &mut output).and_then(|()| output.flush());
         // Dropping it would send what is left in it, even after a failure.
         drop(output.into_parts());
+        // A founder that has begun to drain can still be passed over now, but not once another has founded.
+        let written = written.and_then(|()| upload.renew());
         let unwritable = |cause| (founders[0].host(), OperatorError::UnwritableBase(cause));
         written.map_err(|cause| upload.failure.unwrap_or_else(|| unwritable(cause)))
     }
@@ -133,6 +135,11 @@ struct Upload<'a> {
 }
 
 impl Upload<'_> {
+    fn renew(&mut self) -> io::Result<()> {
+        self.renewed = Instant::now();
+        self.tell_founders(|member| Call::Node(Request::Renew(member)))
+    }
+
     fn tell_founders(&mut self, call: impl Fn(MemberId) -> Call) -> io::Result<()> {
         let replies = self.operator.call_all(self.founders.map(|member| (member.host(), call(member))));
         let mut outcomes = self.founders.map(MemberId::host).into_iter().zip(replies);
@@ -144,8 +151,7 @@ impl Upload<'_> {
 impl Write for Upload<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.renewed.elapsed() > RENEW_AFTER {
-            self.renewed = Instant::now();
-            self.tell_founders(|member| Call::Node(Request::Renew(member)))?;
+            self.renew()?;
         }
         let (session, offset) = (self.session, self.offset);
         let part = Bytes::copy_from_slice(&bytes[..bytes.len().min(PART_BYTES)]);

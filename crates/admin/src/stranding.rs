@@ -10,7 +10,8 @@ use super::{SessionSurvey, Survey};
 
 /// A site counts as covered if a host is over it within this time.
 const COVERAGE_HORIZON: Duration = Duration::from_secs(600);
-const CREW: usize = 3;
+/// How many hosts hold a session.
+pub const CREW: usize = 3;
 
 /// The reasons, each with its remedy. Revocations are never among them.
 pub fn stranded(survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> Vec<String> {

@@ -68,7 +68,8 @@ impl Operator {
             (None, Some(attempts)) => Upgrade { number: attempts + 1, bundle: blake3::hash(bundle).into() },
         };
         if progress.request.is_none() && status.bundle == upgrade.bundle {
-            return Ok(Some(Upgraded::Unchanged));
+            // An earlier command's upgrade may be about to replace it.
+            return Ok(status.is_version_settled.then_some(Upgraded::Unchanged));
         }
         // The members fetch it from there.
         if progress.uploaded_to != Some(source) {

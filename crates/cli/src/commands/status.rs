@@ -1,12 +1,14 @@
 //! `statite status`: the cluster at a glance.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{OperatorError, SessionSurvey};
+use statite_admin::{CREW, OperatorError, SessionSurvey};
+use statite_cluster::ClusterFile;
 use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};
@@ -20,12 +22,14 @@ use crate::output::{list, mib};
 
 /// Show every host, and whether every session is serving
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if an open session is not serving.
+#[command(
+    after_help = "Exits with 1 if an open session is not serving, or if enough hosts are down to hide one.
 
 Examples:
   statite status
   statite status --all --cluster /etc/statite/cluster.toml
-  statite status --json | jq '.hosts[] | select(.state == \"silent\")'")]
+  statite status --json | jq '.hosts[] | select(.state == \"silent\")'"
+)]
 pub struct Args {
     /// Also list the hosts that hold nothing and are over no site
     #[arg(long)]
@@ -74,6 +78,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         text += &format!("; --all lists the {} idle ones", rows.len() - shown.len());
     }
     text += &format!("\n{} of {} open sessions are serving", open.len() - unserved.len(), open.len());
+    let hiding = cells_that_may_hide_a_crew(&rows, &operator.cluster().file);
+    for (cell, down) in &hiding {
+        text += &format!(
+            "\n{down} hosts of cell {cell} do not answer, and may hold sessions that are not counted; start, \
+             remove or revoke them"
+        );
+    }
     for row in rows.iter().filter(|row| row.disk_failing) {
         text += &format!(
             "\n{} has a disk that is full or failing; make room, or replace it",
@@ -94,9 +105,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "hosts": rows, "open_sessions": open.len(), "without_source": without_source,
         "version": versions.newest, "behind": behind.map(|row| row.process().to_string()).collect::<Vec<_>>(),
         "not_serving": unserved.iter().map(halt).collect::<Vec<_>>(),
+        "cells_unseen": hiding.keys().collect::<Vec<_>>(),
     });
     args.operator.print(json, &text);
-    Ok(exit::verdict(unserved.is_empty()))
+    Ok(exit::verdict(unserved.is_empty() && hiding.is_empty()))
+}
+
+/// With how many of their hosts are down. Only its own crew knows of a session. Hosts that are away do not count, since
+/// most hosts of a large sky always are.
+fn cells_that_may_hide_a_crew(rows: &[Row], file: &ClusterFile) -> BTreeMap<CellId, usize> {
+    let is_down =
+        |row: &&Row| matches!(row.state, "silent" | "faulty") && file.is_usable(row.host.in_cell(row.cell));
+    let mut down = BTreeMap::new();
+    rows.iter().filter(is_down).for_each(|row| *down.entry(row.cell).or_default() += 1);
+    down.retain(|_, down| *down >= CREW);
+    down
 }
 
 impl<'a> Row<'a> {

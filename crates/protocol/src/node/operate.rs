@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Node;
+use super::admission::DRAINING;
 use super::offers::Purpose;
 use super::replica::Replica;
 use crate::source::Source;
@@ -40,6 +41,7 @@ impl Node {
                 self.set_disk_failing(self.disk_failing);
                 Ok(())
             }
+            Request::Renew(_) if self.host.draining => Err(DRAINING.into()),
             Request::Renew(member) if self.offers.extend(now, member) => Ok(()),
             Request::Renew(_) => Err("the reservation lapsed, or the host restarted".into()),
             Request::Inspect(session) => return Response::Trace(self.trace(session)),

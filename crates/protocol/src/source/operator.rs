@@ -51,6 +51,14 @@ impl Source {
         if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
     }
 
+    /// Without the lease, another source may have taken a request.
+    pub fn is_version_settled(&self, now: Time, member: &Member) -> bool {
+        let open = self.pipeline.as_ref().zip(member.ledger());
+        open.is_some_and(|(pipeline, committed)| pipeline.upgrades() == committed.upgrades.attempts)
+            && !self.upgrader.is_pending(now)
+            && member.consensus.has_lease(now)
+    }
+
     /// Returns whether it is committed. Does nothing while the pipeline is not open, since the operator asks until then.
     pub fn log_saving(&mut self, member: &Member, saving: Saving) -> bool {
         let open = self.pipeline.as_mut().zip(member.ledger());

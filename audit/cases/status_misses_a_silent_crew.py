@@ -1,0 +1,24 @@
+"""`status` must fail while an open session is not serving, even if its whole crew is down."""
+
+from harness import Cluster, apps, case, changes, demand, need, say
+
+
+def check(down):
+    cluster = Cluster()
+    changes.add_cell(cluster)
+    _, client = cluster.serve("job", apps.probe(), "--cell", 1)
+    cluster.kill(*down)
+    need(not client.is_served(4), "the session is served")
+    status = cluster.attempt("status")
+    say(status.output)
+    demand(status.status == 1, f"the client is refused, and status exits with {status.status}")
+
+
+@case("O28")
+def a_cell_is_down():
+    check(["0.1", "1.1", "2.1"])
+
+
+@case("O28")
+def control():
+    check(["0.1", "1.1"])

@@ -1,0 +1,23 @@
+Fixed. **O28: `status` succeeded, with "0 of 0 open sessions are serving", while a session's whole crew was down.** With two of the three down it failed.
+
+## How it showed
+Found by a tester of the operator's tools.
+
+`audit/cases/status_misses_a_silent_crew.py` kills the three hosts of one cell.
+
+## Cause
+Only its own crew knows of a session, and `status` judged only the sessions that some host reported.
+
+## Fix
+It fails while three hosts of one cell are silent or faulty, and says that they may hold sessions that it has not counted. Hosts that have been removed or revoked do not count.
+
+Hosts that the sky has put out of reach do not count either, since most of a large sky always is. A session whose whole crew has flown out of reach is [T6](t6-refused-for-good.md).
+
+## Cost
+`status` also fails when three idle hosts of a cell are down, until they are started, removed or revoked.
+
+## Tests
+The first case, which failed with "the client is refused, and status exits with 0".
+
+## Attacks
+`session create` can give a second session the name of one that it cannot see, or that is being created at the same moment. Commands then refuse that name as ambiguous, and list both ids.
