@@ -1,4 +1,4 @@
-Open. **O19: a JavaScript handler that fails after an `await` can take other inputs with it.** They are acknowledged and never handled. That is fixed, unless they await a promise that the app keeps, and the timer's callback that would resolve it fails, or over 64 of one client's inputs fail before it can be told.
+Fixed. **O19: a JavaScript handler that fails after an `await` could take other inputs with it.** They were acknowledged, and neither handled nor reported as failed.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -19,23 +19,28 @@ And a client could hear of a failure only with the input's acknowledgement.
 
 Delaying the acknowledgement was rejected, since a handler may wait for a later input. So was failing every unfinished input, since some would finish all the same.
 
-**Still open:**
-- A timer's callback that fails before it resolves a promise which the app keeps. The handlers that await it are not garbage, so their inputs, and later ones, are reported only by an upgrade. The session is suspended with the reason.
-  What is left to try is to reject a promise whose executor set the timer.
-- Only a client's latest 64 late failures are kept, so an upgrade that abandons more reports only those (`every_late_failure_is_reported_however_many_there_are`, expected to fail).
-  What is left to try is a hello that says which reports have come, so that they can be sent a few at a time. A close could then wait for proof too: it now only repeats them for 400 ms.
-- Found by reading: inputs beyond 16,384 unfinished ones are not tracked, and after two failures in a row a later answer may run before the one that is retried.
+- **A promise that the app keeps** is not garbage, so its handlers waited for ever, and so did later ones. A retry now ends by rejecting each pending promise whose `resolve` and `reject` are gone and,
+  if nothing caught the failure, each that the failed code could reach. This is done even if no input is waiting yet, and the event is then still dropped and not run.
+  Rejecting the promise whose executor set the timer was considered. It misses an answer's callback, and a `resolve` that is kept in a variable.
+- **Only 64 failures of a client were kept.** Each is now kept until no process can lack it, which the bound on repeated inputs limits. Only the latest 64 keep their reasons, and the others are sent as runs of numbers.
+  The same limit applied to inputs that fail in their own turn.
+- **Inputs beyond 16,384 unfinished ones were not tracked.** Such an input now fails in its own turn.
+
+If an input's handler fails while the app still holds a `resolve`, that promise is left alone, since the next input may call it. What awaits it is still being handled, as in any app that waits for a later input.
 
 ## Cost
 What a handler did before it failed in a later turn is not undone. While inputs are unfinished, neither is what a callback did before it threw, and an interval that throws is no longer stopped by that.
-Two host calls and a handler are new, and ledgers and images' headers have more fields. No message has changed. `jobs.c` depends on the insides of the version of QuickJS that the build pins. An app must be built again to get the fix.
+Two host calls and a handler are new, and ledgers and images' headers have more fields. `Emit` has one more. `jobs.c` depends on the insides of the version of QuickJS that the build pins. An app must be built again to get the fix.
+A promise that failed code could reach is rejected even if other code would have resolved it later. So is one that can never be resolved on purpose. A resumed session runs a few more turns, and two collections.
 
 ## Tests
 `audit/cases/js_handler_fails_after_waiting.py` throws, and runs out of memory, stack and time, on real hosts. Before any fix it had 5 inputs acknowledged, 1 answered and none failed.
 In `cli/tests/authoring/javascript.rs`: `…_a_handler_that_throws_after_waiting_…`, and `…_a_handler_that_runs_out_of_memory_after_waiting_…`, which was expected to fail until now.
 In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_reported_once_whenever_the_source_dies` and `an_input_that_the_old_version_had_not_finished_is_reported_as_failed`.
 `wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does` had no report before garbage was collected.
-`wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does` shows what is open, and is expected to fail.
+`wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does` and `every_late_failure_is_reported_however_many_there_are` were expected to fail until these fixes.
+`wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept` has nine such promises, each with an exception and with a lack of memory, and with the input before and after the failure.
+`wasm_toolchain_an_input_fails_if_too_many_are_unfinished_to_keep_track_of_it` found the input "taken and not tracked".
 
 ## Attacks
 The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it.

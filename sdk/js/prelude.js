@@ -20,6 +20,8 @@
   const unfinished = new Map();
   // runtime.c throws this from an `await` after which a turn has failed.
   const exhausted = new RangeError("what followed an `await` ran out of memory, time or stack");
+  // And this from one that waits for a promise which failed code would have resolved.
+  const stranded = new Error("what it was waiting for has failed");
   let lastTimer = 0;
   let lastTicket = 0;
   // The input whose turn this is, until its handler has finished.
@@ -129,7 +131,7 @@
       if (current === handling) throw error;
       failure = `an input from client ${client} failed after waiting: ${show(error)}`;
       // Failing this turn would hold up other inputs that wait for its event. So a timer fails in its place.
-      if (error !== exhausted && !isUpgrading && host.timer_set) {
+      if (error !== exhausted && error !== stranded && !isUpgrading && host.timer_set) {
         schedule(++lastTimer, 0, () => {
           throw failure;
         });
@@ -137,6 +139,25 @@
     }
     if (current === handling) current = undefined;
     if (unfinished.delete(handling.ticket)) host.input_ended(client, handling.ticket, bytes(failure));
+  }
+
+  function track(handling) {
+    const { client, ticket } = handling;
+    if (host.input_continues(client, ticket) !== 0) {
+      collected();
+      // Nobody could be told if it failed later.
+      if (host.input_continues(client, ticket) !== 0) throw "too many inputs are waiting for their handlers to finish";
+    }
+    unfinished.set(ticket, { client, handling: new WeakRef(handling) });
+  }
+
+  // A handler that has become garbage was waiting for something that failed.
+  function collected() {
+    for (const [ticket, { client, handling }] of unfinished) {
+      if (handling.deref()) continue;
+      unfinished.delete(ticket);
+      host.input_ended(client, ticket, bytes("what its handler was waiting for has failed"));
+    }
   }
 
   async function upgrade(step) {
@@ -158,20 +179,22 @@
     rejected: (promise, reason) => unhandled.set(promise, reason),
     handled: (promise) => unhandled.delete(promise),
     exhausted,
+    stranded,
+    get hasUnfinished() {
+      return unfinished.size > 0;
+    },
+    get hasUnhandled() {
+      return unhandled.size > 0;
+    },
+    // The app's code cannot resolve a promise through these.
+    get private() {
+      return [timers, effects, loaded];
+    },
     // The failure has suspended the session once already.
     retried: () => unhandled.clear(),
-    // A handler that has become garbage was waiting for something that failed.
-    collected() {
-      for (const [ticket, { client, handling }] of unfinished) {
-        if (handling.deref()) continue;
-        unfinished.delete(ticket);
-        host.input_ended(client, ticket, bytes("what its handler was waiting for has failed"));
-      }
-    },
+    collected,
     finish() {
-      if (current && host.input_continues(current.client, current.ticket) === 0) {
-        unfinished.set(current.ticket, { client: current.client, handling: new WeakRef(current) });
-      }
+      if (current) track(current);
       current = undefined;
       if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) host.hold_inputs(0);
       if (unhandled.size > 0) throw show(unhandled.values().next().value);

@@ -19,11 +19,19 @@ enum { MOST_STEPS = 1 << 16 };
 /* In jobs.c. */
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
+uint32_t count_jobs(JSContext *js);
+void note_next_job(JSContext *js, JSValueConst callbacks);
+void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst error);
+void reject_orphans(JSContext *js, JSValueConst error);
 
 static JSContext *js;
 /* While a failed turn is retried, each job has a turn of its own. */
 static bool is_retrying;
 static uint32_t steps;
+/* How many of the next jobs belong to an event that is dropped, and not run again. */
+static uint32_t dropped_jobs;
+/* The functions that the retry has run or skipped. Undefined once what they left waiting has been rejected. */
+static JSValue callbacks;
 /* What the prelude returned: one function for each event. */
 static JSValue handlers;
 
@@ -205,6 +213,9 @@ static void call(const char *name, int argc, JSValue *argv) {
     while (argc) JS_FreeValue(js, argv[--argc]);
 }
 
+/* One of the prelude's values. */
+static JSValue get(const char *name) { return checked(JS_GetPropertyStr(js, handlers, name)); }
+
 /* Returns whether there was one. */
 static bool run_job(void) {
     JSContext *failed;
@@ -216,7 +227,10 @@ static bool run_job(void) {
 /* A turn lasts until no promise can make progress. */
 static void turn(const char *name, int argc, JSValue *argv) {
     call(name, argc, argv);
-    if (is_retrying) return;
+    if (is_retrying) {
+        dropped_jobs = JS_ToBool(js, get("hasUnfinished")) ? 0 : count_jobs(js);
+        return;
+    }
     while (run_job()) {}
     call("finish", 0, NULL);
 }
@@ -273,10 +287,25 @@ void statite_export(void) {
     turn("export", 0, NULL);
 }
 
+/* Whatever awaits a promise that the failed code would have resolved must fail too, or it would wait for ever. */
+static void reject_stranded(bool may_search) {
+    JSValue error = get("stranded"), private = get("private");
+    if (may_search && JS_ToBool(js, get("hasUnhandled"))) reject_within_reach(js, callbacks, private, error);
+    JS_FreeValue(js, callbacks);
+    callbacks = JS_UNDEFINED;
+    if (may_search) {
+        JS_RunGC(JS_GetRuntime(js));
+        reject_orphans(js, error);
+    }
+    JS_FreeValue(js, error);
+    JS_FreeValue(js, private);
+}
+
 /* A job that has failed once gets an exception in its place. If it fails on that too, it is dropped. */
 int32_t statite_retry(int32_t failures) {
-    if (failures < 0) return steps = 0, is_retrying = true;
+    if (failures < 0) return steps = 0, callbacks = checked(JS_NewArray(js)), is_retrying = true;
     if (!JS_IsJobPending(JS_GetRuntime(js))) {
+        if (!JS_IsUndefined(callbacks)) return reject_stranded(!failures), true;
         call("retried", 0, NULL);
         if (!failures) {
             JS_RunGC(JS_GetRuntime(js));
@@ -284,9 +313,11 @@ int32_t statite_retry(int32_t failures) {
         }
         return is_retrying = false;
     }
-    uint32_t strikes = failures + ++steps / MOST_STEPS;
-    if (strikes == 1) reject_next_job(js, checked(JS_GetPropertyStr(js, handlers, "exhausted")));
+    uint32_t strikes = failures + ++steps / MOST_STEPS + (dropped_jobs > 0);
+    if (failures < 2 && !JS_IsUndefined(callbacks)) note_next_job(js, callbacks);
+    if (strikes == 1) reject_next_job(js, get(dropped_jobs ? "stranded" : "exhausted"));
     if (strikes > 1) cancel_next_job(js);
+    if (dropped_jobs) dropped_jobs--;
     return run_job();
 }
 

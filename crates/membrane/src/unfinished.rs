@@ -42,12 +42,13 @@ impl Unfinished {
         *event == Event::Timer { id: PULSE } && self.is_retrying()
     }
 
-    pub fn on_failure(&mut self, event: &Event) {
+    /// Inputs that come later may wait for the event too. But an app that held them back for it fails them itself.
+    pub fn on_failure(&mut self, event: &Event, held_inputs: bool) {
         // An answer that is discarded during a close has no status, and has not failed.
         let is_awaited = matches!(event, Event::Timer { .. } | Event::Answer { status: 1.., .. });
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);
-        } else if is_awaited && self.inputs > 0 {
+        } else if is_awaited && (self.inputs > 0 || !held_inputs) {
             self.events.push_back(event.clone());
         }
     }
@@ -78,12 +79,13 @@ impl Unfinished {
 
 impl Membrane {
     pub fn input_continues(&mut self, client: ClientId, ticket: u64) -> Result<(), Declined> {
-        if self.turn.input_from.take_if(|sender| *sender == client).is_none() {
+        if self.turn.input_from != Some(client) {
             return Err(Declined::Invalid);
         }
         if self.state.unfinished.inputs >= limits::UNFINISHED_INPUTS {
             return Err(Declined::TooMany);
         }
+        self.turn.input_from = None;
         self.state.unfinished.inputs += 1;
         self.turn.emitted.push(Emission::Handling(Handling::Continues { client, ticket }));
         Ok(())

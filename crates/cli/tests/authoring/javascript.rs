@@ -1,9 +1,18 @@
 //! Everything that `docs/javascript.md` promises, on one build of QuickJS.
 
-use std::{fs, path::Path, process::Command, sync::LazyLock, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use statite_membrane::{Assets, Bindings, Bundle, Engine, LogLevel, Program, Wasm};
-use statite_protocol::{App, BundleHash, ClientId, Emission, Event, Handling, Seq};
+use statite_protocol::{
+    App, BaseMetadata, Batch, BundleHash, ClientId, Emission, Event, Handling, HostId, Machine, Note,
+    Position, Seq,
+};
 
 /// Each input is the body of an async function, whose result is the reply.
 const EVALUATOR: &str = r#"
@@ -38,21 +47,34 @@ struct Moving {
     bundle: Bundle,
     unmoved: Wasm,
     turns: usize,
+    /// Compiling takes seconds, so a test with many cases keeps one engine.
+    keeps_engine: bool,
 }
 
 impl Moving {
     fn start(bundle: Bundle) -> Self {
         let program = Program::load(&bundle, Engine::Cranelift).unwrap();
         let unmoved = Wasm::new(&program, Box::new(Host(bundle.clone()))).unwrap();
-        let mut moving = Self { bundle, unmoved, turns: 0 };
+        let mut moving = Self { bundle, unmoved, turns: 0, keeps_engine: false };
         moving.turn(Event::Start { args: "args".into() }).unwrap();
+        moving
+    }
+
+    fn start_on(program: &Arc<Program>, args: String) -> Self {
+        let bundle = program.bundle().clone();
+        let unmoved = Wasm::new(program, Box::new(Host(bundle.clone()))).unwrap();
+        let mut moving = Self { bundle, unmoved, turns: 0, keeps_engine: true };
+        moving.turn(Event::Start { args: args.into() }).unwrap();
         moving
     }
 
     /// Returns the turn's emissions as text, or why it failed.
     fn turn(&mut self, event: Event) -> Result<String, String> {
         self.turns += 1;
-        let program = Program::load(&self.bundle, Engine::ALL[self.turns % Engine::ALL.len()]).unwrap();
+        let program = match self.keeps_engine {
+            true => self.unmoved.program().clone(),
+            false => Program::load(&self.bundle, Engine::ALL[self.turns % Engine::ALL.len()]).unwrap(),
+        };
         let (image, host) = (self.unmoved.image().unwrap(), Box::new(Host(self.bundle.clone())));
         let mut source = Wasm::restore(&program, image, host).unwrap();
         let (mut tape, mut emitted, mut replayed) = (Vec::new(), Vec::new(), Vec::new());
@@ -301,10 +323,8 @@ fn wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does() {
     }
 }
 
-/// Known issue O19: the app still holds the promise, so nothing shows that it can never be resolved.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-#[should_panic(expected = "neither handled nor failed")]
 fn wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does() {
     let main = "const ready = new Promise((wake) => setTimeout(() => wake(new Uint8Array(1 << 30))));
         export const input = () => ready;";
@@ -337,4 +357,99 @@ fn wasm_toolchain_an_input_that_runs_out_fails_alone_in_any_kind_of_promise_job(
         assert_eq!(emitted, "1, 3, 2 failed", "{code}");
         assert_eq!(app.run("4").unwrap(), "4");
     }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept() {
+    let main = "let ready, wake, vice;
+        const all = new Set(), load = async () => wake(vice(await statite.effect('/a')));
+        export const start = (args) => void eval(statite.text(args));
+        export const input = async () => await ready;";
+    let program = Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap();
+    let timer = || Event::Timer { id: 1 };
+    for (setup, event) in [
+        ("ready = new Promise((wake) => setTimeout(() => wake(vice())))", timer()),
+        ("ready = new Promise((wake) => setTimeout(wake)).then(vice)", timer()),
+        ("ready = new Promise((it) => (wake = it)); setTimeout(() => wake(vice()))", timer()),
+        ("ready = new Promise((it) => (globalThis.go = it)); setTimeout(() => go(vice()))", timer()),
+        ("ready = new Promise((it) => all.add({ it })); setInterval(() => all.forEach(vice))", timer()),
+        ("ready = statite.effect('/a').then(vice)", answer()),
+        ("ready = new Promise((wake) => statite.effect('/a').then(vice).then(wake))", answer()),
+        ("ready = new Promise((it) => (wake = it)); statite.effect('/a').then(vice).then(wake)", answer()),
+        ("ready = new Promise((it) => (wake = it)); load()", answer()),
+    ] {
+        for (vice, reason) in [("null.x", "TypeError"), ("new Uint8Array(1 << 30)", "out of memory")] {
+            let start = || Moving::start_on(&program, format!("vice = () => {vice}; {setup}"));
+            let mut later = start();
+            assert_eq!(later.fail_and_resume(event.clone(), reason), "");
+            assert!(later.run("").is_err(), "a later input was neither handled nor failed: {setup}");
+
+            let mut waiting = start();
+            waiting.run("").unwrap();
+            let emitted = match waiting.turn(event.clone()) {
+                Ok(emitted) => emitted,
+                Err(_) => waiting.fail_and_resume(event.clone(), reason),
+            };
+            assert_eq!(emitted, "1 failed", "{setup}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_failed_timer_is_undone_and_spares_the_inputs_that_wait_for_something_else() {
+    let mut app = Moving::start_on(&Program::load(&BUILT, Engine::Winch).unwrap(), "args".into());
+    app.run("setInterval(() => { kept.push('never'); null.x })").unwrap();
+    assert_eq!(app.fail_and_resume(Event::Timer { id: 1 }, "TypeError"), "");
+    assert_eq!([app.fire(1), app.run("return kept").unwrap()], ["", "args"]);
+
+    app.run("setTimeout(() => null.x)").unwrap();
+    app.run("return new Promise((wake) => setTimeout(wake, 0, 'woken'))").unwrap();
+    app.run("return (await statite.effect('/a')).status").unwrap();
+    assert_eq!(app.fail_and_resume(Event::Timer { id: 2 }, "TypeError"), "");
+    assert_eq!([app.fire(3), app.turn(answer()).unwrap()], ["woken", "200"]);
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_input_fails_if_too_many_are_unfinished_to_keep_track_of_it() {
+    let main = "const never = new Promise(() => {}); export const input = () => never;";
+    let mut app = Moving::start(with_main(&BUILT, 64, main));
+    let input = Event::Input { client: ClientId(2), payload: "".into() };
+    let mut turn = || app.unmoved.record(&input, &mut Vec::new(), &mut Vec::new());
+    (0..16_384).for_each(|_| turn().unwrap());
+    assert!(turn().is_err_and(|trap| trap.why.contains("too many inputs")), "it was taken and not tracked");
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail() {
+    let main = "const ready = new Promise((wake) => setTimeout(wake));
+        ready.then(async () => { for (let i = 0; i < 3000; i++) await i; null.x });
+        export const input = () => ready;
+        export const joined = () => undefined.y;";
+    let mut moving = Moving::start(with_main(&BUILT, 16, main));
+    moving.run("").unwrap();
+    moving.unmoved.discard(&Event::Timer { id: 1 });
+    let mut machine = Machine::new(moving.unmoved, BaseMetadata::default());
+    let (mut events, mut failures) = (vec![Event::Joined { client: ClientId(3) }], Vec::new());
+    while failures.is_empty() && (machine.app.holds_inputs() || !events.is_empty()) {
+        let position = Position { index: machine.base_metadata.position.index.next(), ..Position::GENESIS };
+        let ran = machine.run(Batch {
+            position,
+            log_end: Default::default(),
+            host: HostId(0),
+            upgrade: None,
+            events,
+            notes: Vec::new(),
+            most_bytes: usize::MAX,
+            sent_ahead: false,
+            is_backlog: false,
+        });
+        failures.extend(ran.outcome.unfinished_turn().cloned());
+        events = ran.left_over;
+    }
+    let is_of_joining = |it: &Note| matches!(it, Note::Failed { failure, .. } if failure.why.contains("'y'"));
+    assert!(failures.iter().any(is_of_joining), "its exception was swallowed");
 }

@@ -1,6 +1,7 @@
 //! What the client does with an [`Emit`]: the source's message with acknowledgements and outputs.
 
 use std::mem::take;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -12,8 +13,9 @@ use crate::timing::SEARCH_AFTER;
 use crate::wire::{Emit, Reason, Received, Refusal};
 use crate::{FailedInput, HostId, Seq, Time};
 
-/// A source repeats failures, but remembers far fewer than this.
-const REPORTS_REMEMBERED: usize = 1024;
+/// A source repeats failures, but remembers fewer than this.
+const REPORTS_REMEMBERED: usize = 1 << 17;
+const NO_REASON: &str = "so many inputs have failed since that the reason has not been kept";
 
 impl Client {
     pub(super) fn on_emit(&mut self, now: Time, from: HostId, mut emit: Emit) {
@@ -44,7 +46,7 @@ impl Client {
             self.on_service(now, served_at);
         }
 
-        self.report_failures(take(&mut emit.failed), self.acknowledged + saved);
+        self.report_failures(take(&mut emit.also_failed), take(&mut emit.failed), self.acknowledged + saved);
         if saved > 0 {
             self.acknowledge(saved);
         }
@@ -102,15 +104,20 @@ impl Client {
     }
 
     /// A failure comes with its input's acknowledgement or, if the app took several turns over the input, later.
-    fn report_failures(&mut self, failed: Vec<FailedInput>, saved: Seq) {
-        for failed in failed {
-            if failed.number <= saved && !self.reported_failures.contains(&failed.number) {
-                if self.reported_failures.len() == REPORTS_REMEMBERED {
-                    self.reported_failures.pop_front();
-                }
-                self.reported_failures.push_back(failed.number);
-                self.events.push_back(ClientEvent::Failed(failed));
+    fn report_failures(&mut self, runs: Vec<Range<Seq>>, failed: Vec<FailedInput>, saved: Seq) {
+        let without_reasons =
+            runs.into_iter().flat_map(|run| run.start.0..run.end.0).take(REPORTS_REMEMBERED);
+        let without_reasons = without_reasons.map(|number| (Seq(number), None));
+        for (number, why) in without_reasons.chain(failed.into_iter().map(|it| (it.number, Some(it.why)))) {
+            if number > saved || self.reported_failures.contains(&number) {
+                continue;
             }
+            if self.reported_failures.len() == REPORTS_REMEMBERED {
+                self.reported_failures.pop_first();
+            }
+            self.reported_failures.insert(number);
+            let why = why.unwrap_or_else(|| NO_REASON.into());
+            self.events.push_back(ClientEvent::Failed(FailedInput { number, why }));
         }
     }
 

@@ -26,6 +26,7 @@ fn emit(term: u64, saved: u64, produced: u64) -> Emit {
         seal: 0,
         echo: Time::NEVER,
         lost_member: None,
+        also_failed: Vec::new(),
         failed: vec![],
         halt: None,
         acknowledged: Seq(saved),

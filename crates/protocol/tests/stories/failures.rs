@@ -289,11 +289,18 @@ fn a_late_failure_is_reported_to_a_process_that_confirms_outputs_before_it_repea
     assert_eq!(stage.processes[second].failed, [1]);
 }
 
-/// Known issue O19: an account keeps only its latest 64 late failures.
 #[test]
-#[should_panic(expected = "neither handled nor failed")]
 fn every_late_failure_is_reported_however_many_there_are() {
     let (mut stage, first, second) = taking_over_after_late_failures(65);
     repeat_inputs(&mut stage, first, second);
     assert_eq!(stage.processes[second].failed.len(), 65, "an input was neither handled nor failed");
+}
+
+#[test]
+fn every_failure_is_reported_once_to_a_process_that_comes_after_hundreds() {
+    let (mut stage, first, second) = taking_over_after_late_failures(400);
+    repeat_inputs(&mut stage, first, second);
+    stage.run(1000);
+    stage.processes[second].failed.sort();
+    assert_eq!(stage.processes[second].failed, Vec::from_iter((1..800).step_by(2)));
 }
