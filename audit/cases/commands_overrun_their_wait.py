@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail
+from harness import Cluster, Service, apps, case, demand
 
 WAIT_S, SLACK_S = 1, 1
 
@@ -18,15 +18,14 @@ def check(*command):
     result = cluster.attempt("session", *command, "--wait", f"{WAIT_S}s")
     took = time.time() - began
     demand(took <= WAIT_S + SLACK_S, f"a wait of {WAIT_S} s took {took:.1f} s: {result.text}")
+    return f"it took {took:.1f} s"
 
 
 @case("H14")
-@expected_to_fail("a wait of 1 s took")
 def close():
-    check("close", "turbine")
+    return check("close", "turbine")
 
 
 @case("H14")
-@expected_to_fail("a wait of 1 s took")
 def move():
-    check("move", "turbine")
+    return check("move", "turbine")

@@ -1,4 +1,4 @@
-Open. **H7: one input wedged a command for good**, if the program reached its failing part only in a later turn. That is fixed unless the failing part is on the same line as the long one.
+Open. **H7: one input wedged a command for good**, if the program reached its failing part only in a later turn. That is fixed unless one line fails only after thousands of turns, or by chance.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -12,16 +12,21 @@ A failed turn is undone and its event is dropped, but `quit` had come with an ea
 A read now returns one line of text, as from a terminal, so later lines stay with the host. A line that is left over from an earlier turn gets a turn of its own, while new inputs wait unacknowledged. If that turn fails,
 that line alone is dropped, and the session is suspended with the reason (`membrane/src/command/stdin.rs`). This covers input that came during a sleep too.
 
-**Still open:** one line that sleeps, or prints over 1 MiB, and then exits or traps. The program has read all of it in a committed turn, so no state is left from which it could do anything else. Its data cannot be reached again.
-A fix needs a way back to the program's last read, on every copy: the old contents of each page written since then, kept as part of the session's state. That has not been tried.
+One line can itself sleep, or print over 1 MiB, and then exit or trap. So when a turn has read input and ends without asking for more, the source runs the following turns on a duplicate (`membrane/src/wasm/rehearsal.rs`).
+If one fails, the turn that read the line fails in its place, and is undone as any other is.
+
+**Still open:** a failure that the duplicate does not reach. That is one after 4,096 turns or `turn_time`, after 16 MiB of growth or a poll of its input, on a host with no room for the duplicate, or one that depends on chance or the date.
+No bound can be lifted, since a program may never read again. A whole fix needs a way back to the program's last read, on every copy and in every base, which doubles a command's state. That has not been tried.
 
 ## Cost
 One more turn for each line that is left over. An image's header has two more fields for a command.
+A line that takes several turns costs the source a copy of the program's memory, and up to twice `turn_time` before its first output. One that would print and then exit now prints nothing.
 
 ## Tests
 `wasm_toolchain_a_line_that_fails_in_a_later_turn_is_dropped_and_no_other_is`, in `membrane/tests/commands.rs`. The script now prints that the program answers again.
-`wasm_toolchain_one_line_that_prints_for_two_turns_and_then_exits_is_survived` shows what is open, and is expected to fail.
+`wasm_toolchain_one_line_that_prints_for_two_turns_and_then_exits_is_survived` found the command wedged before the duplicate was added. `wasm_toolchain_a_line_that_sleeps_and_then_exits_fails_at_once` failed too.
+`wasm_toolchain_a_line_that_exits_after_thousands_of_turns_fails_at_once` shows what is open, and is expected to fail.
 
 ## Attacks
 The first script was run on a release build, and the program answered again. By reading, a program that polls between sleeps still gets the lines that are left over, and a zero byte among them
-makes them count as one line, so that the open case applies to them all. No fix for the open case was tried.
+makes them count as one line, so that they fail together. The duplicate has not been attacked.

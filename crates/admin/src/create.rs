@@ -4,11 +4,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
-use statite_protocol::{HostId, MemberId, Needs, Position, SessionSpec, SiteId, SiteName, SpeedReport};
+use statite_protocol::{
+    HostId, Index, MemberId, Needs, Position, SessionSpec, SiteId, SiteName, SpeedReport,
+};
 use statite_sky::{BusyShares, CellId};
 
 use super::{Call, Callee, Operator, OperatorError, Reply, done};
 
+/// Long enough for a busy crew to elect a source and sync one entry.
+const STARTING_TIME: Duration = Duration::from_secs(30);
 /// How many crews are tried before the last one's failure is reported. Each failure rules out one
 /// host, and over a crowded sea dozens of the nearest may be full.
 const MAX_CREWS: usize = 48;
@@ -65,8 +69,19 @@ impl Operator {
     }
 
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
-    /// Its cell becomes the current one.
+    /// Its cell becomes the current one. It is on two disks when this succeeds.
     pub fn create(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {
+        let spec = self.begin_creating(new)?;
+        let (session, founders) = (spec.id(), spec.founders.map(|it| it.host().in_cell(self.cell)));
+        let has_committed =
+            |operator: &mut Self| operator.source_of(session).ok().filter(|(_, it)| it.committed > Index(0));
+        // It is not deleted if this fails: it could start, and acknowledge an input, between any look and the deletion.
+        let started = self.within(STARTING_TIME, has_committed);
+        started.map(|_| spec).ok_or(OperatorError::Unstarted { session, founders })
+    }
+
+    /// The same without waiting. A founder answers before it has synced anything, so a restart may yet lose the session.
+    pub fn begin_creating(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {
         let spec = self.choose_founders(new, |_, _| Ok(()))?;
         self.found(spec, |spec| Call::Node(Request::Found(spec)))
     }

@@ -57,6 +57,8 @@ pub enum OperatorError {
     NoSource(SessionId),
     #[error("the sky offers no three hosts for a session at site {0} now; try again when a host has risen")]
     NoCrew(String),
+    #[error("session {session} was not seen to reach two hosts' disks, and may yet start")]
+    Unstarted { session: SessionId, founders: [ProcessId; 3] },
     #[error("cannot make a base of the saved state: {0}")]
     UnwritableBase(std::io::Error),
     #[error(transparent)]
@@ -70,6 +72,8 @@ pub struct Operator {
     cell: CellId,
     /// How long a host that is connected may take over one call.
     pub timeout: Duration,
+    /// How long a host may take to give its status, if that is less.
+    patience: Duration,
     /// No call lasts beyond this.
     deadline: Option<Instant>,
     /// Whether none of the hosts that last answered had this operator's configuration.
@@ -94,6 +98,7 @@ impl Operator {
             net,
             cell: CellId::FIRST,
             timeout: Duration::from_secs(30),
+            patience: Duration::MAX,
             deadline: None,
             is_ahead: None,
         })
@@ -114,7 +119,10 @@ impl Operator {
 
     /// Asks the hosts at once. The answers are in the order of `hosts`.
     pub fn status_of(&mut self, hosts: &[impl Callee]) -> Vec<Result<HostStatus, OperatorError>> {
+        let usual = self.timeout;
+        self.timeout = usual.min(self.patience);
         let replies = self.call_each(hosts, &Call::Node(Request::Status));
+        self.timeout = usual;
         let status = |(host, reply): (HostId, Result<_, _>)| match reply? {
             Reply::Node(Response::Status(status)) => Ok(status),
             _ => Err(OperatorError::Garbled(host)),

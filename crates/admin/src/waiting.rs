@@ -4,20 +4,44 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use statite_protocol::Saving;
-use statite_protocol::wire::{Request, Response};
+use statite_protocol::wire::{Request, Response, Role};
 
-use super::{Call, Operator, Reply, SessionSurvey};
+use super::{Call, Operator, OperatorError, Reply, SessionSurvey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long the last look may go on after the time is up.
 const LAST_LOOK: Duration = Duration::from_secs(2);
 
+/// However short a wait is, a host has this long to give its status.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+
 impl Operator {
+    /// Like [`find`](Self::find), for a command that must end after `wait`. From now on a host that takes half of that
+    /// to give its status counts as silent. Returns what is left of the wait too.
+    ///
+    /// Only a live member's word is taken in haste. Without one, slow hosts may hold the session that is meant.
+    pub fn find_within(
+        &mut self,
+        name: &str,
+        wait: Duration,
+    ) -> Result<(SessionSurvey, Duration), OperatorError> {
+        let began = Instant::now();
+        self.patience = (wait / 2).max(LEAST_PATIENCE);
+        let is_live = |it: &SessionSurvey| it.is_open() && it.status().role != Role::Recovered;
+        match self.find(name).ok().filter(is_live) {
+            Some(session) => Ok((session, wait.saturating_sub(began.elapsed()))),
+            None => {
+                self.patience = Duration::MAX;
+                Ok((self.find(name)?, wait))
+            }
+        }
+    }
+
     /// Polls `look`, at least once, until it returns something or the time is up. Hosts that are slow to answer cannot
     /// make it last much longer.
     pub fn within<T>(&mut self, time: Duration, mut look: impl FnMut(&mut Self) -> Option<T>) -> Option<T> {
         let give_up = Instant::now() + time;
-        let outer = self.deadline.replace(give_up + LAST_LOOK);
+        let outer = self.deadline.replace(give_up + LAST_LOOK.min(self.patience));
         let found = loop {
             match look(self) {
                 None if Instant::now() < give_up => thread::sleep(LOOK_EVERY),

@@ -114,7 +114,8 @@ impl World {
             ..NewSession::new(&plan.name, plan.site, self.bundle.bytes().clone())
         };
         let mut operator = self.operator.lock();
-        let spec = operator.create(&new).doing(format_args!("create session {}", plan.name))?;
+        // Sessions start side by side, and faults begin only after the warm-up.
+        let spec = operator.begin_creating(&new).doing(format_args!("create session {}", plan.name))?;
 
         let (id, cell) = (spec.id(), operator.cell());
         self.fleet.created(number, id, cell, spec.founders);

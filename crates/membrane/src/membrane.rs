@@ -11,7 +11,7 @@ use crate::{
     Bindings, Bundle, Capability, LogLevel,
     abi::Declined,
     clock::ClockEstimate,
-    command::{Written, unwind::Phase},
+    command::{Reading, Written, unwind::Phase},
     failure::Failure,
     limits,
     state::State,
@@ -31,6 +31,7 @@ pub(crate) struct Membrane {
     pub cards: Option<Memory>,
     /// The host refused the last request for memory.
     pub lacks_memory: bool,
+    pub reading: Reading,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
     line: Vec<u8>,
@@ -74,6 +75,7 @@ impl Membrane {
             memory: None,
             cards: None,
             lacks_memory: false,
+            reading: Reading::Nothing,
             bindings,
             line: Vec::new(),
             line_level: LogLevel::Info,

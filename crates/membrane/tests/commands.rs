@@ -253,6 +253,17 @@ impl Moving {
         (sent, failures)
     }
 
+    /// Runs an input, or drops it and says why it fails, as a session does.
+    fn offer(&mut self, event: &Event) -> Option<String> {
+        let mut trial = restored(&self.bundle, Engine::Winch, &self.source.image().unwrap());
+        let failure = record(&mut trial, event).err();
+        match failure {
+            None => drop(self.turn(event)),
+            Some(_) => [&mut self.source, &mut self.unmoved].into_iter().for_each(|copy| copy.discard(event)),
+        }
+        failure.map(|trap| trap.why)
+    }
+
     fn expect_an_answer(&mut self) {
         let turn = record(&mut self.source, &text("a\n"));
         assert!(turn.is_ok_and(|turn| turn.said() == [7]), "the command is wedged");
@@ -270,15 +281,49 @@ fn wasm_toolchain_a_line_that_fails_in_a_later_turn_is_dropped_and_no_other_is()
     moving.expect_an_answer();
 }
 
-/// Known issue H7: the program has read the whole line in a turn that is committed, so there is nothing left to drop.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-#[should_panic(expected = "the command is wedged")]
 fn wasm_toolchain_one_line_that_prints_for_two_turns_and_then_exits_is_survived() {
     let mut moving = shell();
-    moving.turn(&text("dq\n"));
+    let failure = moving.offer(&text("dq\n"));
     moving.run_until_idle();
     moving.expect_an_answer();
+    assert!(failure.is_some_and(|why| why.contains("in a later turn") && why.contains("exited")));
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_line_that_is_left_over_and_fails_in_its_second_turn_is_survived() {
+    let mut moving = shell();
+    assert_eq!(moving.offer(&text("d\ndq\na\n")), None);
+    assert_eq!(moving.run_until_idle().1, 1);
+    moving.expect_an_answer();
+}
+
+/// Sleeps for an hour as many times as its input says, and then exits.
+fn sleeps_and_exits(times: u64) -> Result<(), String> {
+    let main = "(local $left i64) (local.set $left (call $argument))
+        (i32.store (i32.const 216) (i32.const 1)) (i64.store (i32.const 224) (i64.const 3600_000_000_000))
+        (loop (drop (call $poll (i32.const 200) (i32.const 300) (i32.const 1) (i32.const 8)))
+            (br_if 0 (i64.ne (local.tee $left (i64.sub (local.get $left) (i64.const 1))) (i64.const 0))))";
+    let manifest = "[capabilities]\nclock = true\n[limits]\nturn_time = '1m'";
+    record(&mut started(&command(manifest, "", main), Engine::Winch), &input(times))
+        .map(drop)
+        .map_err(|it| it.why)
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_line_that_sleeps_and_then_exits_fails_at_once() {
+    assert!(sleeps_and_exits(100).is_err_and(|why| why.contains("exited")), "the command will be wedged");
+}
+
+/// Known issue H7: the turns of a line are tried in advance only so far.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+#[should_panic(expected = "the command will be wedged")]
+fn wasm_toolchain_a_line_that_exits_after_thousands_of_turns_fails_at_once() {
+    assert!(sleeps_and_exits(5000).is_err(), "the command will be wedged");
 }
 
 /// Hosts do not trust whoever bundled the app, so these modules only claim to have been transformed.

@@ -159,3 +159,22 @@ fn a_file_that_is_ahead_and_lacks_a_cell_does_not_remove_it() {
     assert_eq!(ClusterFile::load(&fleet.path("signed.toml")).unwrap().book.cells(), 2);
     assert_eq!(client.ask(".").count, 1);
 }
+
+#[test]
+fn a_session_is_committed_when_the_library_has_created_it() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("first", &service);
+    let mut operator = fleet.operator();
+    let first = operator.find("first").unwrap();
+    let Ok(statite_admin::Reply::Bytes(bundle)) =
+        operator.call(first.holders[0].0, &Call::GetBundle(first.status().bundle))
+    else {
+        panic!("its hosts have its bundle")
+    };
+    for name in ["a", "b", "c", "d"] {
+        let new = statite_admin::NewSession::new(name, statite_protocol::SiteId(0), bundle.clone());
+        operator.create(&new).unwrap();
+        let holders = operator.find(name).unwrap().holders;
+        assert!(holders.iter().any(|(_, held)| held.committed.0 > 0), "nothing is committed");
+    }
+}

@@ -40,6 +40,14 @@ impl Process {
     }
 }
 
+/// The last thing that a command did with its standard input, in the latest turn.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reading {
+    Nothing,
+    TookSome,
+    AskedForMore,
+}
+
 /// What a command has written in this turn.
 #[derive(Default)]
 pub(crate) struct Written {
@@ -110,6 +118,7 @@ impl Membrane {
 
     /// The program waits to read, and may read no more in this turn.
     pub fn block_on_stdin(&mut self) {
+        self.reading = Reading::AskedForMore;
         self.process().stdin.is_awaited = true;
         self.state.resume_if_unread();
     }

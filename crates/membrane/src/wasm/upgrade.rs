@@ -115,7 +115,7 @@ impl Wasm {
         outcome.map_err(|error| explain(&error, turn.refused_growth)).map(|()| turn)
     }
 
-    fn membrane(&mut self) -> &mut Membrane {
+    pub(super) fn membrane(&mut self) -> &mut Membrane {
         self.store.get_mut().data_mut()
     }
 }

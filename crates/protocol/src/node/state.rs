@@ -21,7 +21,12 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
                 .local_clients()
                 .iter()
                 .filter(|(client, it)| it.hello.lacks_outputs(&ledger.clients, **client));
-            State::Closing { clients: owed.map(|(&client, _)| client).collect(), unconfirmed }
+            let mut clients: Vec<_> = owed.map(|(&client, _)| client).collect();
+            // Those that have just fallen silent are then all that it waits for.
+            if let Some(source) = source.filter(|_| clients.is_empty()) {
+                clients.extend(source.collectors(ctx.now));
+            }
+            State::Closing { clients, unconfirmed }
         }
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
         _ if unconfirmed => {

@@ -24,6 +24,13 @@ impl Collectors {
         self.0.values_mut().for_each(|heard_at| *heard_at = now);
     }
 
+    pub fn awaited(&self, now: Time) -> impl Iterator<Item = ClientId> {
+        self.0
+            .iter()
+            .filter(move |&(_, &heard_at)| now.since(heard_at) <= AWAY_AFTER)
+            .map(|(&client, _)| client)
+    }
+
     pub fn are_done(&mut self, now: Time, clients: &Clients, local_clients: &LocalClients) -> bool {
         for (&client, local_client) in local_clients {
             let hello = &local_client.hello;
@@ -36,6 +43,6 @@ impl Collectors {
                 self.0.remove(&client);
             }
         }
-        self.0.values().all(|&heard_at| now.since(heard_at) > AWAY_AFTER)
+        self.awaited(now).next().is_none()
     }
 }

@@ -79,6 +79,10 @@ impl Source {
         self.commit_watch.is_stalled(now)
     }
 
+    pub fn collectors(&self, now: Time) -> impl Iterator<Item = ClientId> {
+        self.pipeline.iter().flat_map(move |pipeline| pipeline.collectors(now))
+    }
+
     pub fn awaits_service(&self) -> bool {
         self.pipeline.as_ref().is_some_and(Pipeline::awaits_service)
     }

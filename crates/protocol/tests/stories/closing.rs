@@ -430,3 +430,12 @@ fn a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns() 
     let (mut stage, pid) = saved_from_a_host_that_is_cut_off();
     expect_close_to_keep_a_later_input(&mut stage, pid);
 }
+
+#[test]
+fn a_close_names_the_silent_client_that_it_waits_for() {
+    let (mut stage, _) = with_outputs_for_a_faded_client();
+    stage.run(700);
+    stage.close(false);
+    stage.run(1500);
+    assert_eq!(stage.state(), Some(State::Closing { clients: vec![ClientId(2)], unconfirmed: false }));
+}

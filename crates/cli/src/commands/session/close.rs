@@ -54,10 +54,16 @@ pub struct Args {
     wait: Duration,
 }
 
-pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let archive = args.save.as_deref().map(Archive::at);
-    let mut session = match find(operator, &args.session) {
-        Ok(session) => session,
+    // These two must hear from every host that they can, however long that takes.
+    let found = match args.force || args.save.is_some() {
+        true => find(operator, &args.session).map(|session| (session, args.wait)),
+        false => operator.find_within(&args.session, args.wait).into_diagnostic(),
+    };
+    let mut session;
+    (session, args.wait) = match found {
+        Ok(found) => found,
         // A closed session is soon deleted, and its tombstones know it only by its id.
         Err(error) => {
             let id = args.session.parse().ok().filter(|&id| is_deleted(operator, id)).ok_or(error)?;

@@ -2,22 +2,18 @@
 
 use std::path::Path;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use bytes::Bytes;
 use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use serde_json::json;
-use statite_admin::{Call, NewSession, Operator, Reply, SessionSurvey, Survey};
+use statite_admin::{Call, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey};
 use statite_client::{CellId, ProcessId};
-use statite_protocol::{Index, MemberId, SessionId, SiteId, SiteName};
+use statite_protocol::{MemberId, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
 use crate::commands::deploy::{movable, movable_bundle};
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
-
-/// Long enough for a busy crew to elect a source and sync one entry.
-const STARTING_TIME: Duration = Duration::from_secs(30);
 
 /// Start a session of an app over a site
 #[derive(clap::Args)]
@@ -58,21 +54,16 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         cell: args.cell.map(CellId),
         ..NewSession::new(&args.name, site, bundle)
     };
-    let spec = operator.create(&new).into_diagnostic()?;
-    let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
-    // A founder answers before it has synced anything. Until a commit, a restart could lose the session.
-    let has_committed =
-        |operator: &mut Operator| operator.source_of(id).ok().filter(|(_, it)| it.committed > Index(0));
-    if operator.within(STARTING_TIME, has_committed).is_none() {
-        // It is not deleted: it could start, and acknowledge an input, between any look and the deletion.
-        bail!(
-            "{} ({id}) was not seen to reach two hosts' disks within {} s; check {}. It may yet start. If it does \
-             not, run `statite session close --force {id}`, and repeat this command",
+    let spec = operator.create(&new).map_err(|error| match error {
+        OperatorError::Unstarted { session: id, founders } => miette!(
+            "{} ({id}) was not seen to reach two hosts' disks in time; check {}. It may yet start. If it does not, run \
+             `statite session close --force {id}`, and repeat this command",
             args.name,
-            STARTING_TIME.as_secs(),
-            list(crew.map(|host| host.in_cell(cell)))
-        );
-    }
+            list(founders)
+        ),
+        error => miette!("{error}"),
+    })?;
+    let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
     let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
     out.print(
         json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "cell": cell, "crew": crew }),

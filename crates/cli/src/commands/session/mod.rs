@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail};
 use serde_json::json;
-use statite_admin::{Operator, Reader, SessionSurvey, Topic, handovers};
+use statite_admin::{Call, Operator, OperatorError, Reader, SessionSurvey, Topic, handovers};
+use statite_protocol::wire::Request;
 use statite_protocol::{HostId, Position};
 
 use crate::exit;
@@ -132,7 +133,7 @@ fn hand_over(
     to: Option<HostId>,
     wait: Duration,
 ) -> Result<ExitCode> {
-    let session = find(operator, name)?;
+    let (mut session, wait) = operator.find_within(name, wait).into_diagnostic()?;
     let (id, cluster) = (session.id(), operator.cluster());
     let site = session.status().site;
     let Some(site) = cluster.sky.site_named(&site) else {
@@ -143,10 +144,14 @@ fn hand_over(
         let others = output::list(overhead.iter().map(|window| window.host));
         bail!("{to} is not in range of the session's site; these are: {others}");
     }
-    let from = operator.move_session(id, to).into_diagnostic()?;
-    let has_arrived = |source: &HostId| to.map_or(*source != from, |to| *source == to);
-    let arrived = operator
-        .within(wait, |operator| operator.source_of(id).ok().map(|(source, _)| source).filter(has_arrived));
+    let (request, mut from) = (Call::Node(Request::Move { session: id, to }), None);
+    let arrived = operator.within(wait, |operator| {
+        from = from.or_else(|| session.source().filter(|&source| operator.call(source, &request).is_ok()));
+        session = operator.follow(&session)?;
+        let (from, source) = (from?, session.source()?);
+        to.map_or(source != from, |to| source == to).then_some(source)
+    });
+    let from = from.ok_or(OperatorError::NoSource(id)).into_diagnostic()?;
     let text = match arrived {
         Some(source) if source == from => format!("{name} is on {source} already"),
         Some(source) => format!("{name} moved from {from} to {source}"),

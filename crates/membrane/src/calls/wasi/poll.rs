@@ -10,7 +10,7 @@ use super::{CLOCK_MONOTONIC, CLOCK_REALTIME, STDIN, errno, streams};
 use crate::{
     Capability,
     calls::{Caller, reading, write},
-    command::unwind::blocking,
+    command::{Reading, unwind::blocking},
     failure::Failure,
     membrane::Membrane,
 };
@@ -72,7 +72,10 @@ impl Subscription {
         let ([kind], subject) = (self.field(8), u32::from_le_bytes(self.field(16)));
         let bytes = match kind {
             CLOCK => return self.timeout(membrane, subject),
-            READ if subject == STDIN => membrane.process().stdin.len(),
+            READ if subject == STDIN => {
+                membrane.reading = Reading::AskedForMore;
+                membrane.process().stdin.len()
+            }
             WRITE if streams::reaches_clients(membrane, subject) => membrane.room_for_output(),
             // Assets and the log never block.
             READ | WRITE => 1,

@@ -8,7 +8,7 @@ use super::{STDERR, STDOUT, buffers, errno, succeed};
 use crate::{
     Capability, LogLevel, Stderr,
     calls::{Caller, reading, writing},
-    command::unwind::blocking,
+    command::{Reading, unwind::blocking},
     membrane::Membrane,
 };
 
@@ -25,6 +25,7 @@ pub(super) fn read(mut caller: Caller, at: u32, count: u32, result: u32) -> Resu
             return Ok(Poll::Pending);
         }
         membrane.turn.readable -= line;
+        membrane.reading = Reading::TookSome;
         let mut left = line as u32;
         for (at, capacity) in buffers {
             let (target, membrane) = writing(caller, at, capacity.min(left))?;
