@@ -62,7 +62,7 @@ pub enum PendingOperation {
 pub enum TerminalEvent {
     Wake,
     Offer,
-    Message { from: HostId, message: HostMessage },
+    Message { from: HostId, message: Box<HostMessage> },
 }
 
 /// A call on its way to the sink.

@@ -232,7 +232,7 @@ fn only_the_latest_failures_are_kept_and_their_reasons_are_cut_short() {
     let kept = (1..=70).map(|number| (number, if number < 7 { 0 } else { 399 }));
     assert!(failed.iter().map(|it| (it.number.0, it.why.len())).eq(kept));
     assert_eq!(ledger.clients.weight(), 70 * 4 + 64 * 400 + 6 * 48);
-    (0..65_536).for_each(|_| _ = ledger.then(Step::Took(client, [0; 4])));
+    (0..65_536).for_each(|_| ledger.then(Step::Took(client, [0; 4])));
     assert_eq!(ledger.clients.weight(), 65_536 * 4);
 }
 

@@ -246,6 +246,7 @@ impl World {
             TerminalEvent::Wake => {}
             TerminalEvent::Offer => self.offer(index),
             TerminalEvent::Message { from, message } if awake => {
+                let message = *message;
                 trace!(self, Everything, "client {index} <- host {} {message:?}", from.0);
                 terminal.client.handle(terminal.clock.read(now), from, message);
             }
