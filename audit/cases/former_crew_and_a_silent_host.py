@@ -6,7 +6,7 @@ The session moves from hosts 0 to 2 to hosts 3 to 5. Host 0 was down meanwhile, 
 import shutil
 import time
 
-from harness import FormerCrew, advisory, case, demand, wait, wait_for
+from harness import FormerCrew, case, demand, wait, wait_for
 
 
 def move_on_without_a_client():
@@ -107,9 +107,6 @@ def revive_after_a_recovery():
     cluster.kill(*cluster.hosts, "t0")
 
 
-@case("R21", seconds=140)
-@advisory("it shows only if the former crew makes a base of its own in time")
+@case("R21", seconds=60)
 def after_an_earlier_recovery():
-    # Whether the former crew makes a base of its own in time is a race, which it has won three times in four.
-    for _ in range(3):
-        revive_after_a_recovery()
+    revive_after_a_recovery()

@@ -56,6 +56,9 @@ def check(is_mounted_again, dies_once=False):
         unmounted.rename(mounted)
     cluster.start(*cluster.hosts, may_refuse=is_mounted_again)
     colleague.come_back()
+    if not is_mounted_again:
+        # It left too late for the log to say so, and a recovery waits for every client that was connected.
+        writer.come_back()
     answer = colleague.answer_to(10, apps.note("a new note"))
     demand(answer or is_mounted_again, "the session did not come back")
     demand(not answer or apps.note_count(answer) == 2, "the session carried on without an acknowledged note")

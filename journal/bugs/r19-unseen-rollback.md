@@ -1,4 +1,4 @@
-Open. **R19: a rollback that no present client sees, and three other admitted risks.** If two or more of a crew's disks are put back while the only client that saw more is away, another client confirms the older log.
+Open. **R19: a rollback that no present client sees, and three other admitted risks.** What is left needs two or more disks that are put back to before the only client that saw more had connected, and has no fix.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -6,22 +6,32 @@ Found by the independent review of `171906a`.
 The documents admitted these. A story now shows the first.
 
 ## Cause
-Nothing that is present holds any trace of what was lost.
+Any one client confirmed a recovered log, and a recovery did not use what the disks themselves showed of being old.
 
 ## Fix
-- **The rollback.** The model has two histories that no host and no present client can tell apart: `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`. To refuse in both, a recovery would need every client that ever
-  joined, and every session with one replaced headset would need an operator after each power cut. Even that would miss a client whose joining was lost too. A host that knows of a later commit now stops the recovery
-  ([R1](r1-former-crew-forks-a-session.md)), and one with later entries or bases keeps them. Left to try: waiting for every client that was connected when the log ended, and refusing when a base lies beyond the log.
+- **Every client that the log has as connected must confirm it.** `session show` names those that have not, and `session resume --accept-loss` does without them.
+- **A base from beyond the log holds the session** for an operator. The first attempt counted any such base, and about one simulator seed in 1,000 then waited after a power cut (77003499), since a copy runs ahead of its log.
+  So a member now writes down that a base is on its way, and saves it once that is synced. Only a base that its own log did not expect counts.
+- **Disks that are mounted again after their hosts ran without them.** The last to be taken away knows of voters that the others have never heard of. Such a disk now counts as an empty one, so two of them make the session `lost`
+  until the newer directories are back. This misses hosts that each rejoined through a recovery, since a recovery makes voters without waiting for their disks.
 - **A term used twice.** Hosts whose disks are put back are in the very state in which they drew the first, so only chance can keep the two apart. The draw is now from 2^32 terms, where it was from a million.
 - **Nothing checked a log or a base until it was needed.** Both are now read again in the background: `damage_is_found_although_nothing_reads_the_entries`, `a_base_that_rots_is_replaced_although_nothing_loads_it`. So are bundles, one every 5 s or more, and one that is damaged or missing is fetched again from the crew: `so_is_a_bundle_that_rots_or_vanishes`. Until then its disk still counts as one that can rebuild the session.
-- **Two of a crew usually share a plane.** Not tried.
+- **Two of a crew usually share a plane.** Losing it gives no wrong answer, since two empty disks end in `lost`. But the last inputs may be on those two alone. [Measured](../placement.md#one-base-per-handover-or-three-planes-not-both):
+  `spread_planes` cuts the time with two in a plane from 95% to 58%, for 12% more bases. Getting to 17% takes 43% more, and a pause of 14.3 ms at p95 where 10 are promised. A successor in another plane is never a short hop, so the pause and three planes exclude each other.
+
+**What has no fix.** Copy every disk. In one history the power is then cut. In the other a new client joins, has an input acknowledged and leaves, and the copies are put back. The disks are the same bytes in both, and the clients that are present
+have seen the same: `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`, in the model. To refuse in the second is to need an operator after every power cut. The same goes for a client that the log has as away. Waiting for those too
+would need an operator after any power cut within an hour of a client's leaving, and would still miss the newcomer.
 
 ## Cost
-Terms after a recovery are larger.
+A recovery needs an operator if a client that was connected never returns, or returns without its record. That includes one that left under 2 s before the log ended. A save of a base waits for one sync, and adds two writes of the metadata.
+The metadata, a census's answer and a probe's answer are larger. Terms after a recovery are larger.
 
 ## Tests
-Expected to fail: `a_rollback_that_only_an_absent_client_saw_is_not_carried_on_from`.
+`a_rollback_that_only_an_absent_client_saw_is_not_carried_on_from`, `a_base_from_beyond_the_recovered_log_holds_the_session_for_an_operator` and `disks_that_are_mounted_again_after_their_hosts_ran_without_them_do_not_pass_for_whole`
+each failed with "the session carried on without an acknowledged input". The other stories in `rollbacks.rs` show what still reopens by itself. The model has `a_recovery_must_hear_from_every_client_that_was_connected`.
+Expected to fail: `a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from`.
 
 ## Attacks
 The proof holds only if no disk is current. A learner that restarted held more and said nothing, and it now stops the recovery ([R7](r7-learner-released-by-a-recovery.md)).
-Waiting for every client that was connected would turn more of these rollbacks into refusals, and has still not been tried.
+One old disk is enough if the newest log is damaged, and its host restarted within a second of the commit. That too now needs a writer that the old log does not have as connected.

@@ -1,4 +1,4 @@
-Open. **R21: a former crew kept its hosts from the real one.** One that re-formed while the real crew was out of reach served nobody, but it never dissolved, and the session could not move to its hosts. It still does if the session was recovered before, and the former crew has made a base of its own.
+Fixed. **R21: a former crew kept its hosts from the real one.** One that re-formed while the real crew was out of reach served nobody, but it never dissolved, and the session could not move to its hosts.
 
 ## How it showed
 Found by the independent check of the promises.
@@ -27,5 +27,6 @@ A tombstone that no confirmed log stands behind is now taken only by a crew whos
 "acknowledged inputs are deleted", and `a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded` shows that a former crew still goes. This last change has not been attacked in turn.
 It has a price: if a session is deleted without a source, all three voters' disks are put back, and its learner is silent until they have re-formed, the session comes back.
 
-The audit found it again in seeds 330054, 330056, 331001 and 331002, and `after_an_earlier_recovery` in the same file shows it. That is a race, so the case is reported and decides nothing. From reading, a base that the former crew cut
-in its own higher term counts as work that the real crew may lack (`holds_more_than`), so its holder never deletes it. No fix has been tried.
+The audit found it again in seeds 330054, 330056, 331001 and 331002, in sessions that had been recovered before. A base that the former crew cut in its own higher term counted as work that the real crew may lack,
+so its holder never deleted it. Now a base that the host's own log leads to is judged with that log, whose crew shows that nothing in it was acknowledged (`holds_more_than`).
+`a_former_crew_of_a_recovered_session_is_deleted_although_it_has_made_a_base` waits for that base, and failed with "the former crew keeps its hosts". `after_an_earlier_recovery` does the same with real hosts.

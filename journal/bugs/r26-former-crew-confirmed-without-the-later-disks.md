@@ -1,4 +1,4 @@
-Open. **R26: a former crew serves if every trace of the later one is missing, and goes on when that returns.** It carries on without acknowledged inputs. The later crew's disks are kept.
+Open. **R26: a former crew serves if every trace of the later one is missing.** It carries on without acknowledged inputs. It used to go on when the later crew's disks returned, and now stops.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -7,17 +7,24 @@ By an attack on [R1's fix](r1-former-crew-forks-a-session.md). All three hosts o
 The same can happen if the later crew is out of reach, and every host in between has lost its tombstone ([R25](r25-real-crew-has-set.md)).
 
 ## Cause
-A host with an empty disk answers a census as one that never held the session. And the census is taken only before the confirmation.
+A host with an empty disk answered a census as one that never held the session. And the census was taken only before the confirmation, and what was older than a confirmation counted for nothing in later ones.
 
 ## Fix
-None has been tried. While those disks are away, nothing present differs from a session that never moved, which is [R19](r19-unseen-rollback.md). Once they are back it can be told.
-Left to try: a recovered replica that holds a commit which a serving crew lacks has that crew suspended, for an operator to choose between them.
+A host that knows of a commit which a confirmed crew lacks tells that crew's hosts (`node/contradictions.rs`). One log or one tombstone is enough. They give up their identities, and the recovery that follows is held by its census,
+which names the host. So no new state was needed, the wait outlasts restarts, and `session resume --accept-loss` ends it. To keep the later history instead, stop the former crew's hosts and empty their disks.
+
+The first attempt counted a recovery's own first entry as a commit. A host whose damaged log had been passed over then held up a sound crew, as `one_unreadable_entry_that_was_never_committed_does_not_stall_a_recovery_for_ever` showed.
+
+What is left has no fix. If the later crew's disks are put back to before they held the session, and the former crew's to before it left, every disk is byte for byte what a power cut at that time would have left.
+That is [R19](r19-unseen-rollback.md), and refusing would mean an operator after every power cut.
 
 ## Cost
-None.
+A new message between hosts. A session that is serving stops if such a disk turns up. After more than eight recoveries, a disk from before the second that the crew remembers stops nothing, since the oldest are merged.
 
 ## Tests
-Expected to fail: `a_former_crew_stops_when_the_later_ones_disks_return`.
+`a_former_crew_stops_when_the_later_ones_disks_return` failed with "the former crew goes on serving". `a_former_crew_that_one_returning_disk_has_stopped_waits_for_an_operator_even_after_a_power_cut` has one log, and one tombstone.
+The model finds the bug in `a_disk_that_returns_must_stop_a_crew_that_was_confirmed_without_it`.
+Expected to fail: `a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back`.
 
 ## Attacks
-None yet.
+Fresh simulator seeds, plain and harsh, found no sound crew that was stopped.

@@ -14,6 +14,8 @@ const NONE: Bounds = Bounds {
     empty_disks: 0,
     rotten_entries: 0,
     lies: 0,
+    absent_disks: 0,
+    connected: 0,
 };
 
 /// Within these bounds every property holds, and with the flaw this one fails.
@@ -53,6 +55,18 @@ fn two_sound_disks_are_enough_and_a_strangers_word_is_not() {
 }
 
 #[test]
+fn a_disk_that_returns_must_stop_a_crew_that_was_confirmed_without_it() {
+    let bounds = Bounds { inputs: 0, moves: 1, old_disks: 3, absent_disks: 3, ..NONE };
+    only_the_flaw_breaks("a disk that has returned knows of no more", Flaw::AskOnlyOnce, bounds);
+}
+
+#[test]
+fn a_recovery_must_hear_from_every_client_that_was_connected() {
+    let bounds = Bounds { old_disks: 3, connected: 0b11, ..NONE };
+    only_the_flaw_breaks("a client that was connected has seen no more", Flaw::TrustOneClient, bounds);
+}
+
+#[test]
 fn a_former_crew_is_recovered_twice() {
     let bounds = Bounds { inputs: 0, moves: 1, recoveries: 2, old_disks: 2, empty_disks: 1, ..NONE };
     let verdict = check(RecoveryModel { bounds, flaw: None }, THREADS);
@@ -80,7 +94,8 @@ fn a_later_crew_that_is_silent_cannot_be_told_from_hosts_that_are_just_down() {
     );
 }
 
-/// With no client present the protocol waits in both (R17). With another client present it serves in both (R19).
+/// The log does not have the writer as connected. With no client present the protocol waits in both (R17). With
+/// another client present it serves in both (R19).
 #[test]
 fn a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away() {
     let harmful = [Step::Commit { group: 0, client: 1, is_late: false }, Step::Stop(0)];

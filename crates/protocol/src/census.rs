@@ -3,14 +3,14 @@
 //! A crew's own disks cannot tell a power cut from a crew that the session left long ago. The hosts that it moved
 //! to can, since each keeps its log or a tombstone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_sky::SkyTime;
 
 use crate::context::Context;
 use crate::wire::PeerBody;
-use crate::{Action, Crew, Evidence, HostId, SiteName, Time};
+use crate::{Action, Crew, Evidence, HostId, MemberId, SiteName, Time};
 
 /// How often a host is asked that has not answered yet, at first and later.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,6 +25,7 @@ pub(crate) struct Census {
     stopped_at: SkyTime,
     /// `None` until the sky has said which hosts could hold the session.
     hosts: Option<Vec<HostId>>,
+    asks_crew: bool,
     /// Rounds are readings of the clock plus this, which no earlier census will have used.
     nonce: u64,
     since: Time,
@@ -41,12 +42,18 @@ impl Census {
             site,
             stopped_at,
             hosts: None,
+            asks_crew: false,
             nonce,
             since: now,
             list_at: now,
             ask_at: now,
             answers: BTreeMap::new(),
         }
+    }
+
+    /// Asks the crew's own voters too. A recovery has their answers already, but a source does not.
+    pub fn with_crew(self) -> Self {
+        Self { asks_crew: true, ..self }
     }
 
     pub fn on_hosts(&mut self, now: Time, hosts: Vec<HostId>) {
@@ -86,7 +93,7 @@ impl Census {
         ctx.is_due(self.since + span)
     }
 
-    /// The hosts outside `crew` that have not answered lately. `None` while it is not known whom to ask.
+    /// The hosts that are asked and have not answered lately. `None` while it is not known whom to ask.
     pub fn silent(&self, ctx: &Context, crew: &Crew) -> Option<Vec<HostId>> {
         self.unanswered_within(ctx, crew, ANSWER_LIFE)
     }
@@ -101,8 +108,11 @@ impl Census {
     }
 
     fn unanswered_within(&self, ctx: &Context, crew: &Crew, span: Duration) -> Option<Vec<HostId>> {
-        let is_outside = |host| host != ctx.host.id && crew.electors().all(|member| member.host() != host);
+        let voters = || crew.electors().map(MemberId::host);
+        let outside =
+            self.hosts.as_ref()?.iter().copied().filter(|&host| voters().all(|voter| voter != host));
+        let asked: BTreeSet<_> = outside.chain(voters().filter(|_| self.asks_crew)).collect();
         let is_due = |host| self.answers.get(&host).is_none_or(|&(_, asked_at)| ctx.now >= asked_at + span);
-        Some(self.hosts.as_ref()?.iter().copied().filter(|&host| is_outside(host) && is_due(host)).collect())
+        Some(asked.into_iter().filter(|&host| host != ctx.host.id && is_due(host)).collect())
     }
 }

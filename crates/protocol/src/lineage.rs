@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, Position, Term};
+use crate::{Crew, MemberId, Position, Term};
 
 const MOST_GAPS: usize = 16;
 
@@ -15,12 +15,16 @@ const MOST_GAPS: usize = 16;
 pub struct Evidence {
     /// The newest crew on its disk.
     pub crew: Crew,
-    /// The newest position in that crew's log that it knows to be committed.
+    /// The newest position in that crew's log that it knows to be committed, or that a recovery has set out to commit.
     pub committed: Position,
+    /// The same without such a recovery, whose log may end in entries that nobody was told of.
+    pub least_end: Position,
     /// It has a base, and is a member of a crew that has a source.
     pub is_running: bool,
     /// Its tombstone, if the session has been closed.
     pub ended: Option<Tombstone>,
+    /// A base that shows that its log was put back; the genesis if it has found none.
+    pub unexpected_base: Position,
 }
 
 impl Crew {
@@ -58,12 +62,37 @@ impl Crew {
 
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
     /// another recovery of that log is under way.
-    pub fn is_contradicted_by(&self, Evidence { crew: other, committed, is_running, .. }: &Evidence) -> bool {
-        // What was there to be found before the last confirmation has been weighed already.
-        let is_settled = committed.term < self.confirmed && !is_running;
+    pub fn is_contradicted_by(&self, evidence: &Evidence) -> bool {
+        let Evidence { crew: other, committed, is_running, .. } = evidence;
+        // A rival recovery from before the last confirmation has lost, unless it acknowledged something.
+        let is_settled = committed.term < self.confirmed && !is_running && !self.has_lost(evidence);
         let is_behind = !self.lacks_work_of(other, *committed)
             && self.served_end().is_some_and(|end| other.lacks(self, end));
         !is_settled && !is_behind && self.lacks(other, *committed)
+    }
+
+    /// Whether this crew may serve, although a host with this evidence shows that it should not.
+    pub(crate) fn serves_without(&self, evidence: &Evidence) -> bool {
+        self.is_confirmed() && self.has_lost(evidence)
+    }
+
+    /// Whether the evidence is of a commit that this crew's log lacks, and that no operator has given up.
+    fn has_lost(&self, Evidence { crew: other, least_end, .. }: &Evidence) -> bool {
+        // Gaps that have been merged cover work that is in the log. The list is long if any have.
+        let merged = self.gaps.get(1).filter(|_| self.gaps.len() > MOST_GAPS / 2);
+        let is_known_from = merged.map_or(Term(0), |&(_, term)| term).max(self.loss_accepted);
+        least_end.term >= is_known_from && self.lacks_work_of(other, *least_end)
+    }
+
+    /// Whether `writer`'s host has become a voter of this crew under an identity that its disk, on which `stored` is
+    /// the newest crew, has never heard of. A learner syncs its metadata before it can vote, so it did that on another
+    /// disk. Only a recovery makes voters without waiting for their disks.
+    pub(crate) fn has_outlived(&self, stored: &Self, writer: MemberId) -> bool {
+        let is_unknown = |voter: MemberId| voter.host() == writer.host() && !stored.contains(voter);
+        let is_earlier = stored.since < self.since && stored.reformed == self.reformed;
+        is_earlier
+            && !self.learners.contains(&writer)
+            && self.electors().any(|it| it != writer && is_unknown(it))
     }
 
     /// Where the log ended before the recoveries that are not confirmed. Nothing after that has been acknowledged.
@@ -118,8 +147,19 @@ mod tests {
         Crew { confirmed: crew.reformed, ..crew }
     }
 
+    fn evidence(crew: &Crew, committed: Position) -> Evidence {
+        Evidence {
+            crew: crew.clone(),
+            committed,
+            least_end: committed,
+            is_running: false,
+            ended: None,
+            unexpected_base: Position::GENESIS,
+        }
+    }
+
     fn contradicts(other: &Crew, committed: Position, crew: &Crew) -> bool {
-        crew.is_contradicted_by(&Evidence { crew: other.clone(), committed, is_running: false, ended: None })
+        crew.is_contradicted_by(&evidence(other, committed))
     }
 
     #[test]
@@ -185,9 +225,26 @@ mod tests {
     }
 
     #[test]
+    fn work_in_a_gap_that_has_been_merged_stops_no_crew() {
+        let (mut crew, mut earlier) = (unrecovered(), Vec::new());
+        for term in (10..).step_by(10).take(3 * MOST_GAPS) {
+            earlier.push(evidence(&crew, at(term - 5, term)));
+            (crew.gaps, crew.reformed) =
+                (crew.gaps_after_recovery(at(term - 5, term), Term(term)), Term(term));
+            crew = confirmed(crew);
+            assert!(!earlier.iter().any(|it| crew.serves_without(it)), "after {} recoveries", earlier.len());
+            assert!(crew.serves_without(&evidence(&earlier.last().unwrap().crew, at(term - 5, term + 1))));
+        }
+    }
+
+    #[test]
     fn a_tombstone_from_before_the_last_confirmation_contradicts_no_later_recovery() {
         let mut crew = confirmed(recovered_crew(at(2, 5), 9));
         (crew.gaps, crew.reformed) = (crew.gaps_after_recovery(at(9, 20), Term(15)), Term(15));
+        assert!(!contradicts(&unrecovered(), at(2, 5), &crew));
+        assert!(!contradicts(&recovered_crew(at(2, 5), 7), at(7, 6), &crew));
+        assert!(contradicts(&unrecovered(), at(2, 8), &crew), "it shows a commit that the log lacks");
+        crew.loss_accepted = Term(9);
         assert!(!contradicts(&unrecovered(), at(2, 8), &crew));
         assert!(contradicts(&confirmed(recovered_crew(at(2, 5), 9)), at(9, 21), &crew));
     }

@@ -92,6 +92,7 @@ impl Topic {
             },
             PeerBody::RecoveryProbe(_)
             | PeerBody::ProbeReply(_)
+            | PeerBody::Contradiction(_)
             | PeerBody::Census { .. }
             | PeerBody::CensusReply { .. }
             | PeerBody::Release { .. } => Self::RecoveryProbes,

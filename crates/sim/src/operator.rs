@@ -115,10 +115,20 @@ impl World {
         for number in 0..self.sessions.len() {
             for (host, status) in self.survey(self.sessions[number].id).0 {
                 let SessionStatus {
-                    session, role, term, crew, log_start, log_end, committed, base, lag, ..
+                    session,
+                    role,
+                    term,
+                    crew,
+                    log_start,
+                    log_end,
+                    committed,
+                    base,
+                    lag,
+                    state,
+                    ..
                 } = status;
                 let log = format!(
-                    "log {log_start} to {log_end}, committed {committed}, base {base:?}, lag {lag:?}"
+                    "log {log_start} to {log_end}, committed {committed}, base {base:?}, lag {lag:?}, {state:?}"
                 );
                 trace!(
                     self,
@@ -179,8 +189,10 @@ impl World {
 
     fn decide(&mut self, number: usize, state: &State) -> Option<Resume> {
         let (now, operator) = (self.agenda.now(), self.plan.incidents.operator);
-        let is_unconfirmed =
-            matches!(state, State::Unconfirmed { .. } | State::Closing { unconfirmed: true, .. });
+        let is_unconfirmed = matches!(
+            state,
+            State::Unconfirmed { .. } | State::AwaitsClients(_) | State::Closing { unconfirmed: true, .. }
+        );
         let since = &mut self.sessions[number].unconfirmed_since;
         *since = is_unconfirmed.then(|| since.unwrap_or(now));
         let has_waited = since.is_some_and(|since| now > since + CONFIRMATION);
@@ -192,7 +204,7 @@ impl World {
         match state {
             State::Suspended { .. } => Some(Resume::default()),
             State::Disputed(dispute) => Some(accept_loss(dispute.clients.keys().copied().collect())),
-            _ if is_unconfirmed && (is_hasty || (has_waited && self.may_lack_anyone_to_confirm(number))) => {
+            _ if is_unconfirmed && (is_hasty || (has_waited && self.may_lack_a_client(number, state))) => {
                 Some(accept_loss(Vec::new()))
             }
             _ => None,

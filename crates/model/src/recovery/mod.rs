@@ -27,6 +27,10 @@ pub enum Flaw {
     InsistOnLongestLog,
     /// A client that the log does not know can dispute it without a seal (R15).
     BelieveStrangers,
+    /// Nothing stops a crew once it has been confirmed (R26).
+    AskOnlyOnce,
+    /// One client confirms a log, whoever else was connected (R19).
+    TrustOneClient,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +61,9 @@ pub enum Step {
     /// A disk is put back to the first log that it held, or emptied.
     PutBack(usize),
     Empty(usize),
+    /// A host runs on a disk from before it held the session, and later gets its own back.
+    Unmount(usize),
+    Mount(usize),
     Reform {
         group: usize,
         term: u8,
@@ -90,7 +97,9 @@ impl Model for RecoveryModel {
     /// Offers more steps than are enabled. Each step checks its own conditions.
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         steps.extend([Step::Learn, Step::Move]);
-        steps.extend((0..HOSTS).flat_map(|host| [Step::PutBack(host), Step::Empty(host)]));
+        steps.extend((0..HOSTS).flat_map(|host| {
+            [Step::PutBack, Step::Empty, Step::Unmount, Step::Mount].map(|step| step(host))
+        }));
         steps.extend((0..CLIENTS).map(Step::Deliver));
         for group in 0..GROUPS {
             steps.extend([Step::Stop(group), Step::Rot(group), Step::Lie(group)]);
@@ -124,12 +133,21 @@ impl Model for RecoveryModel {
                     confirmers.into_iter().all(|(_, client)| crew.log.starts_with(&client.seen))
                 })
             }),
+            Property::<Self>::always("a client that was connected has seen no more", |model, world| {
+                let connected = (0..CLIENTS).filter(|client| model.bounds.connected >> client & 1 == 1);
+                connected.into_iter().all(|client| world.is_served_with(&world.clients[client].seen))
+            }),
+            Property::<Self>::always("a disk that has returned knows of no more", |_, world| {
+                let mut returned = (0..HOSTS).filter(|host| world.returned >> host & 1 == 1);
+                returned.all(|host| world.is_served_with(world.disks[host].known_commits()))
+            }),
             Property::<Self>::always("only a fault deletes the last copy", |_, world| {
                 !world.deleted_last_copy
             }),
             Property::<Self>::always("one bad disk and a stranger stop nothing", |model, world| {
-                let bad_disks =
-                    |bounds: Bounds| bounds.old_disks + bounds.empty_disks + bounds.rotten_entries;
+                let bad_disks = |bounds: Bounds| {
+                    bounds.old_disks + bounds.empty_disks + bounds.absent_disks + bounds.rotten_entries
+                };
                 !world.refused || bad_disks(model.bounds) - bad_disks(world.left) > 1
             }),
             Property::<Self>::sometimes("a recovered crew serves", |_, world| {
@@ -153,6 +171,11 @@ impl RecoveryModel {
 }
 
 impl World {
+    /// Whether every crew that serves holds these entries.
+    fn is_served_with(&self, log: &[world::Entry]) -> bool {
+        self.crews.iter().all(|crew| crew.phase != Phase::Serving || crew.log.starts_with(log))
+    }
+
     pub fn view(&self, answering: &[usize], present: &[usize]) -> View {
         let disks = answering.iter().map(|&host| self.disks[host].clone());
         View(disks.collect(), present.iter().map(|&client| self.clients[client].seen.clone()).collect())

@@ -43,6 +43,13 @@ pub fn take(flaw: Option<Flaw>, world: &mut World, step: Step) -> Option<()> {
         Step::Empty(host) => {
             replace_disk(world, host, Disk::default()).and_then(|()| spend(&mut world.left.empty_disks))
         }
+        Step::Unmount(host) => {
+            // It matters only once the session has left the first crew, and that has been put back.
+            require(host >= 3 && world.left.old_disks == 0 && world.returned == 0)?;
+            require(world.absent[host].replace(world.disks[host].clone()).is_none())?;
+            replace_disk(world, host, Disk::default()).and_then(|()| spend(&mut world.left.absent_disks))
+        }
+        Step::Mount(host) => mount(flaw, world, host),
         Step::Reform { group, term } => reform(flaw, world, group, term),
         Step::Hear { client, group } => {
             let (crew, client) = (&world.crews[group], &mut world.clients[client]);
@@ -79,6 +86,18 @@ fn replace_disk(world: &mut World, host: usize, disk: Disk) -> Option<()> {
     require(world.crews[host / 3].phase == Phase::Stopped && world.disks[host] != disk)?;
     world.disks[host] = disk;
     Some(())
+}
+
+/// The model leaves out the time that the host takes to find the other crew and contradict it.
+fn mount(flaw: Option<Flaw>, world: &mut World, host: usize) -> Option<()> {
+    let disk = world.absent[host].take()?;
+    let other = &mut world.crews[1 - host / 3];
+    let is_contradicted = other.phase == Phase::Serving && !other.log.starts_with(disk.known_commits());
+    if is_contradicted && flaw != Some(Flaw::AskOnlyOnce) {
+        *other = Crew::default();
+    }
+    world.returned |= 1 << host;
+    replace_disk(world, host, disk)
 }
 
 /// Whether the client's hello is a complete record for a crew of this term.
@@ -167,6 +186,7 @@ fn confirm(flaw: Option<Flaw>, world: &mut World, group: usize, present: u8, sil
         world.refused = true;
         return Some(());
     }
+    require(world.left.connected & !present == 0 || flaw == Some(Flaw::TrustOneClient))?;
 
     // The silent hosts are the ones that would have objected.
     let objects = |&host: &usize| !crew.log.starts_with(world.disks[host].known_commits());

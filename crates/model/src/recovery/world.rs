@@ -15,6 +15,9 @@ pub struct Bounds {
     pub empty_disks: u8,
     pub rotten_entries: u8,
     pub lies: u8,
+    pub absent_disks: u8,
+    /// Not a count: a bit for each client that every log has as connected.
+    pub connected: u8,
 }
 
 /// Each is numbered as it is made, so that no two histories have the same.
@@ -104,6 +107,9 @@ pub struct Client {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
     pub disks: [Disk; HOSTS],
+    /// The disks that hosts are running without, and a bit for each host that has got its own back.
+    pub absent: [Option<Disk>; HOSTS],
+    pub returned: u8,
     pub crews: [Crew; GROUPS],
     pub clients: [Client; CLIENTS],
     pub left: Bounds,

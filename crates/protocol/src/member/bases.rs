@@ -74,6 +74,12 @@ impl Bases {
         newest.is_some_and(|base| base.index > consensus.applied() && Some(*base) != self.suspect)
     }
 
+    /// Whether a base is being fetched or saved, or has got to the disk ahead of the log.
+    pub fn may_outrun_log(&self, consensus: &Consensus) -> bool {
+        let synced = consensus.unsynced().map_or(consensus.end(), |(_, synced)| synced);
+        self.job.is_some() || self.stored.last().is_some_and(|&base| base > synced)
+    }
+
     pub fn can_start(&self, ctx: &Context) -> bool {
         self.job.is_none() && ctx.now >= self.retry_at
     }

@@ -25,6 +25,11 @@ impl StoredLog {
         (self.start.index..=self.last).contains(&index).then_some(Position { term, index })
     }
 
+    /// Those of these positions that the log does not hold.
+    pub(crate) fn lacking(&self, positions: &[Position]) -> Vec<Position> {
+        positions.iter().copied().filter(|&it| self.judge(it) != Verdict::Holds).collect()
+    }
+
     pub(crate) fn judge(&self, position: Position) -> Verdict {
         if self.position(position.index) == Some(position) {
             Verdict::Holds

@@ -1,24 +1,29 @@
 //! What this host can show of a session, and what it must not give up to a crew that holds less.
 
 use super::Node;
+use crate::member::ReplicaMetadata;
 use crate::wire::Tombstone;
-use crate::{Crew, Evidence, Position, SessionId};
+use crate::{Crew, Evidence, Position, SessionId, StoredLog};
 
 impl Node {
     pub(super) fn evidence(&self, session: SessionId) -> Option<Evidence> {
         if let Some(member) = self.replicas.get(&session).map(|replica| &replica.member) {
-            let (consensus, metadata) = (&member.consensus, member.consensus.metadata());
+            let consensus = &member.consensus;
             let is_running = consensus.hears_leader() && member.base().is_some();
-            let committed = metadata.committed(&consensus.log().outline).max(consensus.committed_position());
-            Some(Evidence { crew: metadata.newest_crew, committed, is_running, ended: None })
+            Some(Evidence { is_running, ..evidence_of(&consensus.metadata(), &consensus.log().outline) })
         } else if let Some(recovered) = self.recovered_replicas.get(&session) {
-            let committed = recovered.metadata.committed(&recovered.log);
-            let crew = recovered.metadata.newest_crew.clone();
-            Some(Evidence { crew, committed, is_running: false, ended: None })
+            let unexpected_base = recovered.unexpected_base();
+            Some(Evidence { unexpected_base, ..evidence_of(&recovered.metadata, &recovered.log) })
         } else {
             let tombstone = self.tombstones.get(&session)?;
-            let (crew, ended) = (tombstone.crew.clone(), tombstone.ending.map(|_| tombstone.clone()));
-            Some(Evidence { committed: crew.since, crew, is_running: false, ended })
+            Some(Evidence {
+                crew: tombstone.crew.clone(),
+                committed: tombstone.crew.since,
+                least_end: tombstone.crew.since,
+                is_running: false,
+                ended: tombstone.ending.map(|_| tombstone.clone()),
+                unexpected_base: Position::GENESIS,
+            })
         }
     }
 
@@ -48,11 +53,24 @@ impl Node {
         later.ended.clone().filter(is_final).or(has_gone_on.then_some(released))
     }
 
-    /// Whether deleting the session here could delete work that `crew` lacks.
+    /// Whether deleting the session here could delete work that `crew` lacks. A base that the log leads to holds no
+    /// more than the log, whose crew says whether that may have been acknowledged.
     pub(super) fn holds_more_than(&self, crew: &Crew, session: SessionId) -> bool {
-        let joined = self.replicas.get(&session).map(|replica| replica.member.stored_bases());
-        let bases = joined.or(self.recovered_replicas.get(&session).map(|recovered| &recovered.bases[..]));
-        let is_beyond = |&base: &Position| crew.may_lack(base, crew.since.term);
-        self.has_more_log_than(crew, session) || bases.unwrap_or_default().iter().any(is_beyond)
+        let joined = self.replicas.get(&session).map(|replica| replica.member.stray_bases());
+        let recovered = || self.recovered_replicas.get(&session).map(|it| it.log.lacking(&it.bases));
+        let bases = joined.or_else(recovered).unwrap_or_default();
+        self.has_more_log_than(crew, session)
+            || bases.iter().any(|&base| crew.may_lack(base, crew.since.term))
+    }
+}
+
+fn evidence_of(metadata: &ReplicaMetadata, log: &StoredLog) -> Evidence {
+    Evidence {
+        crew: metadata.newest_crew.clone(),
+        committed: metadata.committed(log),
+        least_end: metadata.least_end(log),
+        is_running: false,
+        ended: None,
+        unexpected_base: metadata.bounds.unexpected_base,
     }
 }

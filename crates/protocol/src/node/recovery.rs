@@ -242,17 +242,24 @@ impl Recovery {
         hopeless || self.stalemate_since.is_some_and(|since| ctx.now.since(since) > STALEMATE)
     }
 
+    /// A disk that its host has since done without lacks whatever the host acknowledged meanwhile, as an empty one does.
+    fn judged(&self, log: HeldLog, stored: &Crew, writer: MemberId) -> HeldLog {
+        HeldLog { is_incomplete: log.is_incomplete || self.crew.has_outlived(stored, writer), ..log }
+    }
+
     fn decide_recovery(&self, ctx: &mut Context, own: HeldLog) -> Option<Finding> {
         let me = ctx.host.id;
         self.crew.electors().find(|member| member.host() == me)?;
 
         // Every host must answer, not just a majority. Any one disk may be old, and only another host's log can
         // reveal that.
-        let mut logs = BTreeMap::from([(me, own)]);
+        let mut logs = BTreeMap::from([(me, self.judged(own, &self.own.0, self.member))]);
         let mut fresh = BTreeMap::new();
         for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {
             let (log, spare) = match self.answer(host)? {
-                Holding::Recovered { log, spare, .. } => (Some(*log), *spare),
+                Holding::Recovered { log, spare, stored, .. } => {
+                    (Some(self.judged(*log, &stored.0, stored.1)), *spare)
+                }
                 Holding::Nothing { spare } => (None, *spare),
                 Holding::Replica { .. } | Holding::Retired(_) => return None,
             };

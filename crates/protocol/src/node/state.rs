@@ -29,6 +29,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             State::Closing { clients, unconfirmed }
         }
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
+        _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_clients) => state,
         _ if unconfirmed => {
             let clients = ledger.clients.iter().map(|(client, _)| client).take(CLIENTS_NAMED).collect();
             State::Unconfirmed { clients, awaits_service: source.is_some_and(Source::awaits_service) }

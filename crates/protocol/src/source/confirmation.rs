@@ -1,7 +1,8 @@
-//! A recovered log may have been read from old disks. The session does nothing with it until the other hosts, a
-//! client and the outside service have shown that it holds all they know of, or an operator has accepted that it may
-//! not.
+//! A recovered log may have been read from old disks. The session does nothing with it until the other hosts, the
+//! clients that were connected and the outside service have shown that it holds all they know of, or an operator has
+//! accepted that it may not.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::effects::Effects;
@@ -12,13 +13,15 @@ use crate::member::LocalClients;
 use crate::wire::{Hello, Resume};
 use crate::{ClientId, Clients, Crew, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
 
-/// How long the other clients get to object once one has confirmed the log.
+/// How long clients that the log has as away get to object, once one client has confirmed it.
 const OBJECTION_WINDOW: Duration = Duration::from_millis(300);
 
 pub(super) struct Confirmation {
     reformed: Term,
     is_final: bool,
     vouched_at: Option<Time>,
+    /// The clients that were connected when the log ended, and have not confirmed it. Each may have seen more.
+    awaited: BTreeSet<ClientId>,
     /// As of the newest entry.
     dispute: Dispute,
     /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
@@ -32,10 +35,11 @@ impl Confirmation {
     /// `None` if the log needs no confirmation.
     pub fn of(newest: &Ledger, reformed: Term) -> Option<Self> {
         let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
-        (newest.vouched < reformed).then_some(Self {
+        (newest.vouched < reformed).then(|| Self {
             reformed,
             is_final,
             vouched_at: None,
+            awaited: newest.clients.connected().collect(),
             dispute,
             waiver: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
@@ -44,7 +48,12 @@ impl Confirmation {
     }
 
     pub fn awaits_clients(&self) -> bool {
-        !self.is_final && self.vouched_at.is_none() && self.waiver.is_none()
+        !self.is_final && (self.vouched_at.is_none() || !self.awaited.is_empty()) && self.waiver.is_none()
+    }
+
+    /// The clients that are still waited for, once another has confirmed the log.
+    pub fn missing_clients(&self) -> Option<Vec<ClientId>> {
+        (self.awaits_clients() && self.vouched_at.is_some()).then(|| self.awaited.iter().copied().collect())
     }
 
     /// Nothing is concluded until the next review has taken this into account.
@@ -90,7 +99,7 @@ impl Confirmation {
             ));
         }
         if !resume.accept_loss {
-            return Err("nobody has confirmed that the recovered log holds every acknowledged input, \
+            return Err("it is not confirmed that the recovered log holds every acknowledged input, \
                         so resuming needs that risk to be accepted"
                 .into());
         }
@@ -179,10 +188,11 @@ impl Confirmation {
             vouching += usize::from(remembers);
             if remembers || clients.iter().len() == 0 {
                 self.vouched_at.get_or_insert(ctx.now);
+                self.awaited.remove(&client);
             }
         }
-        self.vouched_at
-            .is_some_and(|at| vouching == clients.iter().len() || ctx.is_due(at + OBJECTION_WINDOW))
+        let has_waited = |at| vouching == clients.iter().len() || ctx.is_due(at + OBJECTION_WINDOW);
+        self.awaited.is_empty() && self.vouched_at.is_some_and(has_waited)
     }
 
     /// A service that has applied more than the log holds has proof of a loss. One whose record only differs may have

@@ -93,6 +93,11 @@ impl Source {
         Some(State::AwaitsHosts { silent: rivals.silent.clone(), ahead: rivals.ahead.clone() })
     }
 
+    /// The same, if some clients have confirmed it and others have yet to.
+    pub fn awaits_clients(&self) -> Option<State> {
+        self.pipeline.as_ref()?.missing_clients().map(State::AwaitsClients)
+    }
+
     pub fn role(&self, now: Time) -> Role {
         let next = self.placement.next(now);
         let (successor, fence_after) = (next.map(|next| next.to), next.map(|next| next.after));

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::census::Census;
 use crate::context::Context;
-use crate::{Crew, HostId};
+use crate::member::Member;
+use crate::{Evidence, HostId};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
@@ -13,7 +14,7 @@ const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 pub(super) struct Rivals {
     /// The hosts that have not answered. Any one of them may hold the last disk of a later crew.
     pub silent: Vec<HostId>,
-    /// The hosts that know of a commit which the recovered log lacks.
+    /// The hosts that know of a commit which the recovered log lacks, or hold a base from beyond it.
     pub ahead: Vec<HostId>,
     /// One of those that is a member of a crew which may serve.
     pub running: Option<HostId>,
@@ -22,19 +23,28 @@ pub(super) struct Rivals {
 }
 
 impl Rivals {
-    pub fn found_by(ctx: &mut Context, census: &Census, crew: &Crew) -> Self {
+    pub fn found_by(ctx: &mut Context, census: &Census, member: &Member) -> Self {
+        let (crew, term) = (member.consensus.crew(), member.consensus.term());
         let Some(silent) = census.silent(ctx, crew) else {
             return Self { is_early: true, ..Self::default() };
         };
-        let ahead: Vec<_> = census.evidence().filter(|(_, it)| crew.is_contradicted_by(it)).collect();
-        let running = ahead.iter().find(|(host, it)| {
-            it.is_running && it.crew.is_confirmed() && census.has_answered_lately(ctx.now, *host)
+        // The voters' logs were weighed when the crew was re-formed.
+        let contradicts = |host, it: &Evidence| {
+            crew.electors().all(|voter| voter.host() != host) && crew.is_contradicted_by(it)
+        };
+        let running = census.evidence().find(|&(host, it)| {
+            let may_serve = it.is_running && it.crew.is_confirmed();
+            may_serve && contradicts(host, it) && census.has_answered_lately(ctx.now, host)
         });
+        let is_beyond = |base| crew.may_lack(base, term);
+        let ahead =
+            census.evidence().filter(|&(host, it)| contradicts(host, it) || is_beyond(it.unexpected_base));
+        let own = is_beyond(member.consensus.unexpected_base()).then_some(ctx.host.id);
         Self {
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
             silent,
-            running: running.map(|&(host, _)| host),
-            ahead: ahead.iter().map(|&(host, _)| host).collect(),
+            running: running.map(|(host, _)| host),
+            ahead: own.into_iter().chain(ahead.map(|(host, _)| host)).collect(),
         }
     }
 

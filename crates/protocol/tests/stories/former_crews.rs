@@ -46,6 +46,15 @@ impl Story {
         self.stage.send(self.away, "after");
     }
 
+    fn confirm_the_founders_alone(&mut self) {
+        REAL.into_iter().for_each(|host| self.stage.restart_with(host, Disk::default()));
+        self.stage.wanted = vec![0, 1, 2];
+        self.stage.applied.clear();
+        self.bring_back_the_founders(self.old[2].clone());
+        self.return_and_send();
+        self.stage.settle(self.away);
+    }
+
     fn founders_state(&mut self) -> Option<State> {
         let source = self.stage.source().filter(|&host| host < 3)?;
         self.stage.status(source)?.state
@@ -148,6 +157,31 @@ fn a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_later_one_
     story.stage.run_until("it is gone", |stage| stage.disks().iter().all(Disk::is_retired));
     story.return_and_send();
     story.expect_one_history();
+}
+
+/// A host of the former crew has come back empty, and is sent a base that is cut in that crew's own, higher term.
+#[test]
+fn a_former_crew_of_a_recovered_session_is_deleted_although_it_has_made_a_base() {
+    let mut stage = Stage::serving();
+    stage.run_until("the log is trimmed", |stage| stage.disks().iter().all(|disk| disk.start.index.0 > 0));
+    stage.cut_power();
+    stage.expect_service();
+    stage.run(1000);
+    let [first, second, _] = stage.disks();
+    stage.wanted = REAL.into();
+    stage.move_to(3);
+    stage.run_until("the founders have retired", |stage| stage.disks().iter().all(Disk::is_retired));
+
+    stage.client_away = true;
+    stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    stage.restart_with_disks([first, second, Disk::default()]);
+    stage.run_until("the former crew has made a base", |stage| {
+        let reformed = stage.status(2).map(|status| status.crew.reformed);
+        stage.hosts[2].disk.bases.keys().any(|base| Some(base.term) >= reformed)
+    });
+    stage.heal();
+    stage.run(10_000);
+    assert!(stage.disks().iter().all(Disk::is_retired), "the former crew keeps its hosts");
 }
 
 #[test]
@@ -292,12 +326,7 @@ fn confirmed_while_the_later_disks_were_away() -> (Story, [Disk; 3]) {
     let mut story = moved_on();
     story.stage.quit(story.present);
     let real = REAL.map(|host| story.stage.hosts[host].disk.clone());
-    REAL.into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
-    story.stage.wanted = vec![0, 1, 2];
-    story.stage.applied.clear();
-    story.bring_back_the_founders(story.old[2].clone());
-    story.return_and_send();
-    story.stage.settle(story.away);
+    story.confirm_the_founders_alone();
 
     story.stage.wanted = REAL.into();
     REAL.into_iter().zip(real.clone()).for_each(|(host, disk)| story.stage.restart_with(host, disk));
@@ -305,14 +334,55 @@ fn confirmed_while_the_later_disks_were_away() -> (Story, [Disk; 3]) {
     (story, real)
 }
 
-/// Known issue R26: nothing stops a crew once it has been confirmed.
 #[test]
-#[should_panic(expected = "the former crew goes on serving")]
 fn a_former_crew_stops_when_the_later_ones_disks_return() {
     let (mut story, _) = confirmed_while_the_later_disks_were_away();
     story.stage.send(story.away, "after their return");
     story.stage.run(2000);
     assert!(!story.stage.processes[story.away].is_saved(), "the former crew goes on serving");
+}
+
+/// Known issue R26: a disk from before its host held the session is that of a host which never did.
+#[test]
+#[should_panic(expected = "the former crew serves")]
+fn a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    REAL.into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story.return_and_send();
+    story.stage.run(5000);
+    assert!(!story.stage.processes[story.away].is_saved(), "the former crew serves");
+}
+
+/// One disk is enough, whether it holds a log or a tombstone, and whether or not the sky wants its host.
+#[test]
+fn a_former_crew_that_one_returning_disk_has_stopped_waits_for_an_operator_even_after_a_power_cut() {
+    for is_tombstone in [false, true] {
+        let mut story = moved_on();
+        story.stage.quit(story.present);
+        let host = if is_tombstone { 1 } else { 3 };
+        let disk = story.stage.hosts[host].disk.clone();
+        story.confirm_the_founders_alone();
+        let Story { mut stage, away, .. } = story;
+        stage.restart_with(3, disk);
+        stage.wanted = if is_tombstone { vec![0, 3, 1] } else { vec![0, 1, 2] };
+
+        let waiting = State::AwaitsHosts { silent: Vec::new(), ahead: hosts(&[3]) };
+        stage.await_state(|state| *state == waiting);
+        stage.send(away, "after its return");
+        stage.cut_power();
+        stage.run(5000);
+        assert_eq!((stage.state(), stage.processes[away].is_saved()), (Some(waiting), false));
+
+        assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+        stage.expect_exact_service(away);
+        stage.notices.clear();
+        stage.run(5000);
+        assert!(stage.notices.iter().all(|(_, notice)| *notice != Notice::Sealed), "it is stopped again");
+    }
 }
 
 #[test]

@@ -26,6 +26,7 @@ mod owners;
 mod recovery;
 mod redundancy;
 mod repair;
+mod rollbacks;
 mod second_recoveries;
 mod slow_hosts;
 mod stage;

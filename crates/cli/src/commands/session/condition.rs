@@ -36,6 +36,10 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::Unconfirmed { clients, .. }) => {
             format!("a client that remembers it ({}) to confirm its recovered log", numbers(clients))
         }
+        Some(State::AwaitsClients(clients)) => format!(
+            "{} to confirm its recovered log, since whoever was connected when that ended may have seen more",
+            numbers(clients)
+        ),
         Some(State::AwaitsHosts { silent, ahead }) if ahead.is_empty() => {
             format!(
                 "{} to answer, since the session may have moved there before its log was recovered",
@@ -100,6 +104,9 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         }
         State::Disputed(Dispute { service: None, .. }) | State::Unconfirmed { .. } => {
             "`session resume` says what carrying on would risk"
+        }
+        State::AwaitsClients(_) => {
+            "have them connect again; if one is gone for good, `session resume` says what carrying on would risk"
         }
         State::AwaitsHosts { ahead, .. } if ahead.is_empty() => {
             "start those hosts, or revoke any that is gone for good; `session resume` says what carrying on would risk"

@@ -82,7 +82,12 @@ fn replica(member: MemberId, leader: Option<u32>) -> Option<Holding> {
 }
 
 fn disk(host: u32, log: Position, has_base: bool) -> Option<Holding> {
-    Some(Holding::Recovered { crew: three(), log: held(log, has_base), spare: restarted(host) })
+    recovered(host, held(log, has_base))
+}
+
+fn recovered(host: u32, log: HeldLog) -> Option<Holding> {
+    let stored = Box::new((three(), member(host)));
+    Some(Holding::Recovered { crew: three(), log, spare: restarted(host), stored })
 }
 
 fn held(end: Position, has_base: bool) -> HeldLog {
@@ -227,7 +232,7 @@ fn a_recovery_needs_a_base_whose_log_joins_on_to_the_most_advanced() {
 #[test]
 fn a_log_that_may_have_lost_its_end_does_not_count_towards_the_majority() {
     let log = HeldLog { is_incomplete: true, ..held(at(1, 8), true) };
-    let incomplete = Some(Holding::Recovered { crew: three(), log, spare: restarted(1) });
+    let incomplete = recovered(1, log);
     let finds = |third| Asker::new(three(), false).finds([incomplete.clone(), third]);
     assert!(matches!(finds(nothing(2)), Some(Finding::Lost)));
     assert!(matches!(finds(disk(2, at(1, 8), true)), Some(Finding::Reform(_))));

@@ -1,0 +1,43 @@
+//! Stops a crew that is serving without something that was committed.
+//!
+//! A census finds only the disks that are there. One that turns up after the confirmation may still show that the
+//! crew came back from old disks. Its members then give up their identities, so the session is recovered again,
+//! and that recovery's census holds it for an operator.
+
+use super::Node;
+use crate::wire::PeerBody;
+use crate::{Crew, Evidence, HostId, SessionId, Term, Time};
+
+/// The host that last stopped a crew, and the recovery that the crew had then confirmed.
+pub(super) struct Contradiction {
+    by: HostId,
+    confirmed: Term,
+}
+
+impl Node {
+    /// Call it whenever a message shows that `crew` is running.
+    pub(super) fn contradict(&mut self, now: Time, session: SessionId, crew: &Crew) {
+        let Some(evidence) = self.evidence(session).filter(|it| crew.serves_without(it)) else { return };
+        let ctx = &mut self.host.at(now, session);
+        let me = ctx.host.id;
+        for host in crew.hosts().into_iter().filter(|&host| host != me) {
+            ctx.send(host, PeerBody::Contradiction(Box::new(evidence.clone())));
+        }
+    }
+
+    /// The sender may have judged by an earlier crew, from before an operator accepted the loss.
+    pub(super) fn on_contradiction(&mut self, by: HostId, session: SessionId, evidence: &Evidence) {
+        let Some(replica) = self.replicas.get_mut(&session) else { return };
+        let crew = replica.member.consensus.log().newest_crew();
+        if crew.serves_without(evidence) {
+            self.contradictions.insert(session, Contradiction { by, confirmed: crew.confirmed });
+            replica.is_contradicted = true;
+        }
+    }
+
+    /// The next census must ask that host even if the sky does not list it, or the crew would be confirmed again.
+    pub(super) fn contradicted_by(&self, session: SessionId) -> Option<HostId> {
+        let Contradiction { by, confirmed } = *self.contradictions.get(&session)?;
+        (self.newest_crew(session)?.confirmed == confirmed).then_some(by)
+    }
+}

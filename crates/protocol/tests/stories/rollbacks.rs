@@ -1,0 +1,178 @@
+//! Disks that are put back while the only client that saw more is away.
+
+use statite_protocol::wire::{Reason, Response, Resume, State};
+use statite_protocol::{ClientId, HostId, Position, Start};
+
+use crate::stage::{Disk, Pid, Stage};
+
+/// Client 1 stays. Client 2 has been served too, and is still connected.
+fn with_two_clients() -> (Stage, Pid, Pid) {
+    let mut stage = Stage::without_clients();
+    let (present, other) = (stage.join(1), stage.join(2));
+    stage.run(600);
+    (stage, present, other)
+}
+
+fn write_and_leave(stage: &mut Stage, writer: Pid) {
+    stage.send(writer, "acknowledged");
+    stage.settle(writer);
+    stage.quit(writer);
+}
+
+#[track_caller]
+fn expect_no_service(stage: &mut Stage, present: Pid) {
+    stage.send(present, "after");
+    stage.run(5000);
+    assert!(!stage.processes[present].is_saved(), "the session carried on without an acknowledged input");
+}
+
+fn accept_the_loss(stage: &mut Stage) {
+    assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
+    assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+}
+
+#[test]
+fn a_recovery_names_the_connected_client_that_it_waits_for_and_goes_on_when_it_or_an_operator_says_so() {
+    for returns in [true, false] {
+        let (mut stage, present, other) = with_two_clients();
+        stage.processes[other].cut_off = true;
+        stage.cut_power();
+        expect_no_service(&mut stage, present);
+        assert_eq!(stage.state(), Some(State::AwaitsClients(vec![ClientId(2)])));
+        assert_eq!(stage.processes[present].reason(), Some(&Reason::Recovering));
+        if returns {
+            stage.processes[other].cut_off = false;
+        } else {
+            accept_the_loss(&mut stage);
+        }
+        stage.expect_exact_service(present);
+    }
+}
+
+#[test]
+fn a_process_that_opens_the_token_afresh_does_not_stand_in_for_a_connected_client() {
+    let (mut stage, present, other) = with_two_clients();
+    let old = stage.disks();
+    write_and_leave(&mut stage, other);
+    stage.restart_with_disks(old);
+    stage.open(2, Start::Fresh);
+    expect_no_service(&mut stage, present);
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_a_client_that_had_left() {
+    let (mut stage, present, other) = with_two_clients();
+    write_and_leave(&mut stage, other);
+    stage.run(3000);
+    stage.cut_power();
+    stage.send(present, "after");
+    stage.expect_exact_service(present);
+}
+
+/// Every log is put back to before the writer joined, and one host keeps the base that it has made since.
+#[test]
+fn a_base_from_beyond_the_recovered_log_holds_the_session_for_an_operator() {
+    for host in 0..3 {
+        let (mut stage, present, _) = with_two_clients();
+        stage.processes[present].cut_off = true;
+        stage.quit(1);
+        stage.run(3000);
+        let mut disks = stage.disks();
+        let writer = stage.join(3);
+        stage.send_many(writer, &"long ".repeat(200), 150);
+        stage.run_until("the host has a base", |stage| !stage.hosts[host].disk.bases.is_empty());
+        write_and_leave(&mut stage, writer);
+        assert_eq!(disks[host].start, Position::GENESIS);
+        disks[host].bases = stage.hosts[host].disk.bases.clone();
+
+        stage.restart_with_disks(disks);
+        stage.processes[present].cut_off = false;
+        expect_no_service(&mut stage, present);
+        let ahead = vec![HostId(host as u32)];
+        assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead }));
+        accept_the_loss(&mut stage);
+        stage.expect_exact_service(present);
+    }
+}
+
+/// The copies run on while no log syncs, so a base that was begun in time ends beyond them all.
+#[test]
+fn a_base_that_a_power_cut_leaves_ahead_of_every_log_holds_nothing_up() {
+    for has_begun in [true, false] {
+        let mut stage = Stage::serving();
+        stage.payload = "long ".repeat(200).leak();
+        stage.hosts[0].transfers_stalled = has_begun;
+        stage.run_until("a base is being saved", |stage| !has_begun || stage.hosts[0].save.is_some());
+        stage.hosts.iter_mut().for_each(|host| host.disk_stalled = true);
+        stage.run(400);
+        stage.hosts[0].transfers_stalled = false;
+        stage.run(10);
+        let end = stage.disks().iter().map(|disk| disk.entries.last().unwrap().position).max();
+        assert!(!has_begun || stage.hosts[0].disk.bases.keys().last().copied() > end);
+        stage.cut_power();
+        stage.expect_service();
+    }
+}
+
+/// Each host in turn restarts without its disks, and catches up. Returns those disks.
+fn run_without_their_disks(stage: &mut Stage, hosts: &[usize]) -> [Disk; 3] {
+    let mut disks = stage.disks();
+    for &host in hosts {
+        disks[host] = stage.hosts[host].disk.clone();
+        let founder = stage.spec.founders[host];
+        stage.restart_with(host, Disk::default());
+        stage.run_until("it votes again", |stage| {
+            let Some(source) = stage.source() else { return false };
+            stage.voters(source) == Some(vec![0, 1, 2])
+                && !stage.status(source).unwrap().crew.contains(founder)
+        });
+        stage.run(1000);
+    }
+    disks
+}
+
+/// The last of those disks knows of voters that the other two have never heard of.
+#[test]
+fn disks_that_are_mounted_again_after_their_hosts_ran_without_them_do_not_pass_for_whole() {
+    let (mut stage, present, _) = with_two_clients();
+    stage.processes[present].cut_off = true;
+    stage.quit(1);
+    stage.run(3000);
+    let unmounted = run_without_their_disks(&mut stage, &[0, 1, 2]);
+    let writer = stage.join(3);
+    write_and_leave(&mut stage, writer);
+    stage.run(3000);
+    let current = stage.disks();
+
+    stage.restart_with_disks(unmounted);
+    stage.processes[present].cut_off = false;
+    expect_no_service(&mut stage, present);
+    assert_eq!(stage.status(2).unwrap().state, Some(State::Lost));
+
+    stage.restart_with_disks(current);
+    let back = stage.reopen(writer, 1, stage.processes[writer].outputs.len());
+    stage.send(back, "again");
+    stage.expect_exact_service(back);
+}
+
+#[test]
+fn one_disk_that_is_mounted_again_stops_nothing() {
+    let (mut stage, present, _) = with_two_clients();
+    let [unmounted, ..] = run_without_their_disks(&mut stage, &[0, 1, 2]);
+    let [_, second, third] = stage.disks();
+    stage.restart_with_disks([unmounted, second, third]);
+    stage.send(present, "after");
+    stage.expect_exact_service(present);
+}
+
+/// Known issue R19: the disks are the very bytes that a power cut at the time of the copy would have left.
+#[test]
+#[should_panic(expected = "the session carried on without an acknowledged input")]
+fn a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from() {
+    let (mut stage, present, _) = with_two_clients();
+    let old = stage.disks();
+    let writer = stage.join(3);
+    write_and_leave(&mut stage, writer);
+    stage.restart_with_disks(old);
+    expect_no_service(&mut stage, present);
+}
