@@ -8,11 +8,10 @@ import re
 import signal
 import time
 
-from harness import case, demand, expected_to_fail, machine, need, scenarios
+from harness import case, demand, machine, need, scenarios
 
 
 @case("K8", seconds=25)
-@expected_to_fail("the verdict does not mention the lab")
 def while_it_is_stopped():
     out = machine.new_directory("run")
     overrides = scenarios.overriding(["faults=[]", "expect.faults=0", "expect.timing=true", "lab.poll=false"])

@@ -1,4 +1,4 @@
-Open. **K8: the lab's relay can fall behind, and the verdict blames the hosts.** Its lateness is only a figure in the report.
+Fixed. **K8: the lab's relay could fall behind, and the verdict blamed the hosts.** Its lateness was only a figure in the report.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -7,18 +7,17 @@ In one run of 18 sessions under faults, the relay's two live threads were 34 ms 
 idle. With `lab.live_threads=6` it was 0.3 ms late and dropped none, and the control's p95 fell from 125 to 19 ms. That is one run of each.
 
 ## Cause
-`crates/lab/src/cores.rs` gives the relay too few threads for some loads, and nothing in the verdict looks at how late it was.
+The relay's threads were counted from the clients' load alone, and nothing in the verdict looked at how late it was.
 
 ## Fix
-None has been made. Left to do: report a run in which the relay was late as one that tested no promise about time, and size the relay for the loads
-that the lab accepts.
+- A relay that polls has three times as many threads, up to a fifth of the cores. That run now gets six.
+- Where time is judged, a run fails if its relay was over 3 ms late at p99 or dropped a packet of its own accord, and the verdict says that the lab fell behind. The hosts are judged as before, so this excuses nothing.
 
 ## Cost
-None.
+The lab polls on up to four more of 32 cores, which the hosts then lack. All of the recorded fleet runs but one would now have this failure too: their relays were 6 to 12 ms late at p99.
 
 ## Tests
-`audit/cases/run lab_falls_behind` stops the lab for 50 ms in every 250, and is expected to fail. At `171906a` the relay was 50 ms late at p99, and
-the verdict named only promises 8 and 9. No test shows that the relay has too few threads, which needs a quiet machine.
+`audit/cases/run lab_falls_behind` stops the lab for 50 ms in every 250. Without the fix the verdict named only promises 8 and 9. `eighteen_sessions_get_six_relay_threads_on_32_cores` has the count.
 
 ## Attacks
 None yet.
