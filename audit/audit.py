@@ -37,14 +37,14 @@ def address(text):
 def sky_for(options):
     if options.still:
         return skies.still(options.hosts)
-    if options.plan in ("crossings", "relays"):
+    if options.plan in ("crossings", "relays", "stripes"):
         return (skies.far if options.plan == "crossings" else skies.thin)(options.speedup)
     return skies.train(options.hosts, options.seed, options.speedup, 170 if options.plan == "empty-sky" else 0)
 
 
 def start_host(deployment, process, options):
     command = [deployment.statite, "host", deployment.directory / f"host-{process}.toml"]
-    if options.plan == "overload":
+    if options.plan in ("overload", "pauses"):
         cores = sorted(os.sched_getaffinity(0))
         command = ["taskset", "-c", cores[(options.net * 7 + process) % len(cores)], *command]
     # The first sources are hosts 0 and 1, so this one soon leads.
@@ -177,7 +177,7 @@ def main():
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
     plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
     plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays", "rebounds", "satellites"]
-    plans += ["crossings", "relays", "backlogs", "overload", "disasters", *MachineFaults.PLANS]
+    plans += ["crossings", "relays", "stripes", "backlogs", "overload", "pauses", "disasters", *MachineFaults.PLANS]
     commands[local].add_argument("--plan", choices=plans, required=True)
     commands[local].add_argument("--hosts", type=int, default=6)
     commands[local].add_argument("--cells", type=int, default=1, help="processes on each host")

@@ -55,6 +55,10 @@ RUNS += [
 ]
 RUNS += [("disasters", "disasters", 1, f"--duration 120 {flags}") for flags in ["--still"] * 6 + ["--hosts 8"] * 3]
 RUNS += [("disasters", "disasters", 1, "--duration 120 --still --state-mib 256")]
+RUNS += [
+    ("audit", "stripes", 1, "--duration 120 --sessions 2 --rate 500"),
+    ("attacks", "pauses", 1, "--duration 120 --hosts 4 --still --await-repair"),
+]
 
 
 def run(options, index):

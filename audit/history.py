@@ -343,7 +343,9 @@ class Story:
             answers += [answer for _, _, answer in applied[: len(made)]] + [None] * (len(made) - len(applied))
         self.counts["effects"] += len(self.applied[session.name])
         if session.closed_at and not session.is_forced:
-            applied = sum(at < session.closed_at for at, _, _ in self.applied[session.name])
+            # The service has a restored session's earlier effects under the names of the sessions that made them.
+            made = Counter(owner for owner, _ in effects)
+            applied = sum(at < session.closed_at for owner, count in made.items() for at, _, _ in self.applied[owner.name][:count])
             self.check(DISCARDS, applied >= len(effects), f"{name} was called closed with {applied} of {len(effects)} effects")
         # The app fails on the answers that begin with an odd byte, so those alone leave no turn.
         due = [(200, n, answer and zlib.crc32(bytes.fromhex(answer))) for n, answer in enumerate(answers, 1)]

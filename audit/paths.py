@@ -3,6 +3,7 @@
 Each is aimed by the traffic that the audit's own network counts, and notes whether it found its mark.
 """
 
+import re
 import signal
 import time
 
@@ -18,7 +19,7 @@ FLOW_BYTES_PER_S = 60_000
 class PathFaults(Faults):
     def __init__(self, ground, *rest):
         super().__init__(ground, *rest)
-        self.site = ground.programs.get("forwarder")
+        self.site, self.read_to = ground.programs.get("forwarder"), {}
 
     def watch(self, what, find):
         """`find` is given the (from, to, plane) that have just carried a flow. None if it found nothing in time."""
@@ -69,6 +70,59 @@ class PathFaults(Faults):
         if party := self.watch(what, find):
             self.strike(party - FIRST_HOST)
 
+    def await_stripes(self):
+        """A donor, the hosts that pass its pieces on, and their receiver. The sky's thin links join different planes."""
+
+        def find(flows):
+            ends = {(one - FIRST_HOST, other - FIRST_HOST) for one, other, plane in flows if plane == BULK and other <= len(self.hosts)}
+            senders, takers = {one for one, _ in ends}, {other for _, other in ends}
+            donors = [host for host in sorted(senders) if sum(one == host for one, _ in ends) > 1]
+            receivers = [host for host in sorted(takers) if sum(other == host for _, other in ends) > 1]
+            return [(a, sorted(senders & takers - {a, b}), b) for a in donors for b in receivers if a != b and senders & takers - {a, b}]
+
+        return self.watch("striped base", find)
+
+    def strike_stripes(self, whom):
+        if not (found := self.await_stripes()):
+            return
+        donor, relays, receiver = found
+        if whom == "relays":
+            self.restart("multiple", dict.fromkeys(relays, "kept"))
+        elif whom == "ends":
+            bad, other = self.draw.sample([donor, receiver], 2)
+            self.restart("multiple", {bad: self.draw.choice(["kept", "emptied", "rolled back"]), other: "kept"})
+        elif whom == "pieces":
+            links = [(FIRST_HOST + one, FIRST_HOST + other) for one in self.everyone for other in self.everyone]
+            rule = self.draw.choice([{"loss": 0.2, "repeat": 0.3, "jitter_s": 0.2}, {"hold_s": 2.5}, {"loss": 1}])
+            self.disturb("multiple", f"{rule} for every base", links, only_bulk=True, **rule)
+        else:
+            self.strike({"donor": donor, "receiver": receiver}[whom])
+
+    def await_pause(self):
+        """A host whose log says that it has paused a copy, and not yet started it again."""
+
+        def has_paused(host):
+            log = (self.ground.out / f"host-{host}.log").read_text(errors="replace")
+            notices = re.findall(r"(Paused|Retired|Sealed) session=(\w+)(.*)", log[self.read_to.get(host, 0) :])
+            return any({session: "(true)" in detail for _, session, detail in notices}.values())
+
+        return self.watch("paused copy", lambda _: [host for host in self.everyone if has_paused(host)])
+
+    def strike_in_pause(self, whom):
+        """One disk at most goes bad each time. Use `--await-repair`, or two such may lose a session."""
+        if (paused := self.await_pause()) is None:
+            return
+        source, disk = self.source(), self.draw.choice(["kept", "emptied", "rolled back", "corrupted"])
+        victims = {
+            "paused": {paused: disk},
+            "source": {source: disk},
+            "both": {paused: "kept", source: disk},
+            "others": {host: "kept" for host in self.everyone if host != paused} | {self.neighbour(paused, 1): disk},
+            "all": dict.fromkeys(self.everyone, "kept") | {source: disk},
+        }[whom]
+        self.restart("single" if len(victims) == 1 else "multiple", victims)
+        self.read_to |= {host: len((self.ground.out / f"host-{host}.log").read_text(errors="replace")) for host in victims}
+
     def strike_in_backlog(self):
         """Clients run up a backlog in an outage, and lose their source while it is being worked off."""
         self.freeze(3, 5, hosts=self.everyone)
@@ -87,6 +141,8 @@ class PathFaults(Faults):
                 lambda: self.strike_in_crossing("successor"),
             ],
             "relays": [lambda: self.strike_middle("relayed log", LIVE), lambda: self.strike_middle("striped base", BULK)],
+            "stripes": [lambda whom=whom: self.strike_stripes(whom) for whom in ("donor", "receiver", "relays", "ends", "pieces")],
+            "pauses": [lambda whom=whom: self.strike_in_pause(whom) for whom in ("paused", "source", "both", "others", "all")],
             "backlogs": [self.strike_in_backlog],
         }
 

@@ -361,4 +361,4 @@ def hogs(scene):
 
 def stories_for(plan):
     together = "visitors liars twins bursts traps depths closes restores races"
-    return {"all-old": "wrecks", "strays": "strays", "overload": "hogs"}.get(plan, together).split()
+    return {"all-old": "wrecks", "strays": "strays", "overload": "hogs", "pauses": "hogs"}.get(plan, together).split()

@@ -582,3 +582,52 @@ No run had an output with two values, a lost input, a repeated effect or a diver
 - **Fresh seeds, at `4d6219f`,** 332000 to 332003: nothing wrong. The cases of O20 and O22 now pass, and that of R22 still fails.
 
 The same reading covered the one change that others made to the audit's client, `98da99b`: it repeats only a `confirm` that it really sent, which is as strict.
+
+### `93cb9a9`, the whole check
+
+A release build, with load averages of 20 to 120. The audit's network was at most 0.14 s behind in the late runs.
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| `everything.py`: 63 runs with 76 disasters. Three had 256 MiB at the reference load | 417000 to 417062 | No output had two values, and no input was lost. **Wrong:** a new client was refused (R17; 417059, 417061, 417062), and `status` succeeded 0.6 s after all other hosts froze (O12; 417061) |
+| The same | 417023, 417030, 417032, 417037, 417049, 417060 | Late. The longest silence was 7.3 s. In 417023 an answer was timed out of range, and in 417060 a former crew kept its hosts (R21) |
+| The same | 417035, 417036 | Broke down, since they had no network with which to build the app in JavaScript. With one, nothing was wrong |
+| The same | 417055 | Called wrong by a mistake of the checker's. It sought a restored session's 15 effects under that session's id, and 8 had been applied under the original's. It now counts each under its maker's, and the same record passes |
+| More disasters, 29 in all | 418021 to 418023 | Nothing wrong |
+| New: `stripes`, with 41 faults on donors, relays, receivers and pieces | 418001 to 418003 | Nothing wrong. In 418001 and 418003 clients were refused after single faults, and inputs waited up to 24 s. That was not traced, and resembles T11 |
+| New: `pauses`, with 27 faults on hosts while a copy was paused | 418012 to 418014 | Nothing wrong. Before them, 418011 dealt no fault, since it misread the hosts' logs |
+| New: the case `full_disks_at_random` | 419001 to 419012 | Nothing wrong |
+| All the cases | | 117 kept their demand, 16 failed as they are marked to, and 13 were advisory. None failed otherwise. The 12 of `other_promises` are new, and try rows that nothing did |
+| `sim --harsh` | 12,000 from 41700000 | 41708758 never served again, after a damaged entry and a kill in mid-recovery. It was not repeated on real hosts |
+
+Reading the code found more than the seeds did. Each of these was shown on real processes, and passes with its trigger left out.
+
+| | What happens | Case |
+|---|---|---|
+| N1 | A former crew whose clocks are as old as its disks does not ask the paused real crew, and both serve (R25 again) | `former_crew_with_old_clocks` |
+| N2 | A former crew serves if the session left it across a gap in the sky (R25 again) | `former_crew_before_a_gap` |
+| N3 | A former crew does not ask hosts that were added since, and both serve (R1 again) | `former_crew_with_an_old_book` |
+| N4 | A forced close erases the record of the owner, and two restored copies serve | `forced_close_forgets_the_owner` |
+| N5 | A closed session that is put back from backups serves beside its copy | `original_returns_beside_its_copy` |
+| N6 | A save passes over the one disk that has every input, and the close deletes that | `save_skips_the_newest_disk` |
+| N7 | Followers that cannot afford a session are never replaced, and one fault then stops it for good | `followers_that_cannot_afford_a_session` |
+| N8 | After a power cut the largest session is refused memory on every host that had served it | `sessions_fit_only_in_one_order` |
+| N9 | After 17 recoveries a member is never released, so a drain never ends | `many_power_cuts` |
+| N10 | A restarted host declines a session of its own that has grown past a limit | `restart_past_a_limit` |
+| N11 | A drain succeeds while a restore is founding a session on that host | `drain_misses_a_founding` |
+| N12 | After an accepted loss, a host with the lost history becomes a voter and never catches up | `host_of_a_lost_history` |
+| N13 | The app's clock leaps at a handover, so timers fire early | `clock_leaps_at_a_move` |
+| N14 | An answer that a reset cut short reaches the app as whole | `answer_cut_by_a_reset` |
+| N15 | JavaScript inputs are acknowledged, and neither handled nor reported as failed | `js_waits_for_a_joining` |
+| N16 | A headset is told `closed` with half of its outputs | `closed_without_its_outputs` |
+| N17 | Headsets that confirm promptly are ended as `fell_behind` | `prompt_clients_fall_behind` |
+| N18 | A command's output is cut at 1 MiB, or dropped after a restore | `command_write_is_cut`, `restored_command_loses_output` |
+| N19 | `status` succeeds while a whole crew is down | `status_misses_a_silent_crew` |
+| N20 | An upgrade says that the old version runs, while a new one is on its way | `upgrade_back_is_overtaken` |
+| N21 | A restore runs a dropped line again, or ends an app's hold on its inputs | `restore_runs_a_dropped_line`, `restore_ends_a_hold` |
+| N22 | A service's rejections make a harmless restart `disputed` | `unlogged_rejection_disputes_recovery` |
+| N23 | A restore is refused for good | `restore_is_refused_for_good` |
+| N24 | A large output never arrives over a slow link | `large_output_on_a_slow_link` |
+| N25 | A client that waits for room is ended as `expired` | `waiting_client_expires` |
+
+The kernel's own killer of processes has still not been used.
