@@ -185,6 +185,7 @@ class Story:
         expiry = int(session.limits.get("client_expiry", "3600s")[:-1])
         has_cause = {
             "closed": session.is_closing,
+            "discarded": session.is_closing and (session.is_forced or actor.role != "honest" or actor.longest_absence > 2),
             "expired": not actor.served_at or actor.longest_absence > expiry - EXPIRY_SLACK_S,
             "fell_behind": actor.role == "silent",
             "displaced": is_shared,

@@ -173,7 +173,13 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
         loss_accepted: reformed,
         stopped_at: Default::default(),
     };
-    let tombstone = wire::encode(&Tombstone { crew, ending: None, progress: None, owner: None });
+    let tombstone = wire::encode(&Tombstone {
+        crew,
+        ending: None,
+        progress: None,
+        owner: None,
+        undelivered: Default::default(),
+    });
     store.log.submit(Ticket(1), vec![(SESSION, Write::Retire(tombstone))], Duration::ZERO).unwrap();
     assert!(matches!(syncs.recv(), Ok(LogEvent::Synced(_))));
 

@@ -109,6 +109,7 @@ impl From<Refusal> for ToHeadset {
             Reason::Overloaded | Reason::Behind => "overloaded",
             Reason::TooManyClients => "too_many_clients",
             Reason::Ended(Ending::Closed) => "closed",
+            Reason::Ended(Ending::Discarded) => "discarded",
             Reason::Ended(Ending::Lost) => "lost",
             Reason::Removed(Removal::Expired) => "expired",
             Reason::Removed(Removal::FellBehind) => "fell_behind",

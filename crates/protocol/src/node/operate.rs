@@ -129,7 +129,13 @@ impl Node {
     fn discard(&mut self, now: Time, session: SessionId) {
         if let Some(crew) = self.newest_crew(session).cloned() {
             let owner = self.logged_owner(session);
-            let tombstone = Tombstone { crew, ending: Some(Ending::Closed), progress: None, owner };
+            let tombstone = Tombstone {
+                crew,
+                ending: Some(Ending::Closed),
+                progress: None,
+                owner,
+                undelivered: Default::default(),
+            };
             self.retire(now, session, tombstone);
             self.host.at(now, session).sync_within(Duration::ZERO);
         }

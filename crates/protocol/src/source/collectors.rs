@@ -43,6 +43,10 @@ impl Collectors {
                 self.0.remove(&client);
             }
         }
+        // One that has been given up is not waited for again, unless it returns.
+        self.0.retain(|client, heard_at| {
+            now.since(*heard_at) <= AWAY_AFTER || local_clients.contains_key(client)
+        });
         self.awaited(now).next().is_none()
     }
 }

@@ -439,3 +439,42 @@ fn a_close_names_the_silent_client_that_it_waits_for() {
     stage.run(1500);
     assert_eq!(stage.state(), Some(State::Closing { clients: vec![ClientId(2)], unconfirmed: false }));
 }
+
+#[test]
+fn a_client_that_returns_after_the_deletion_is_told_closed_only_if_it_has_all_its_outputs() {
+    let mut stage = Stage::without_clients();
+    let [sender, lacking, hoarder] = [1, 2, 3].map(|client| stage.join(client));
+    (stage.processes[lacking].cut_off, stage.processes[hoarder].hoards) = (true, true);
+    stage.send(sender, "broadcast");
+    stage.run(500);
+    stage.processes[hoarder].cut_off = true;
+    stage.close(false);
+    expect_deletion(&mut stage);
+    stage.cut_power();
+    (stage.processes[lacking].cut_off, stage.processes[hoarder].cut_off) = (false, false);
+    assert_eq!(stage.final_refusal(hoarder).reason, CLOSED);
+    assert_eq!(stage.final_refusal(lacking).reason, Reason::Ended(Ending::Discarded));
+}
+
+#[test]
+fn a_closed_session_stays_through_handovers_for_a_client_that_has_returned_for_its_outputs() {
+    let mut stage = Stage::without_clients();
+    let [sender, faded] = [1, 2].map(|client| stage.join(client));
+    stage.processes[faded].cut_off = true;
+    stage.send_many(sender, "shout", 20);
+    stage.settle(sender);
+    stage.close(false);
+    stage.await_state(|state| *state == State::Closed);
+    stage.processes[faded].cut_off = false;
+    for next in [1, 2, 0] {
+        stage.wanted_source = Some(next);
+        for _ in 0..6000 {
+            stage.lose_after_first_datagram();
+            stage.run(1);
+        }
+    }
+    assert_eq!(stage.processes[faded].refusals.iter().find(|it| !it.can_reopen()), None);
+    assert_eq!(stage.final_refusal(faded).reason, CLOSED);
+    assert_eq!(stage.processes[faded].outputs.len(), 20 * 16);
+    expect_deletion(&mut stage);
+}

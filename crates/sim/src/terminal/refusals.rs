@@ -51,6 +51,7 @@ impl World {
             Reason::Overloaded => (self.plan.intensity > Intensity::Single, "refusals: overloaded"),
             Reason::TooManyClients => (others.count() > MOST_CONNECTED, "refusals: too many clients"),
             Reason::Ended(Ending::Closed) => (requests.closed, "refusals: closed"),
+            Reason::Ended(Ending::Discarded) => (requests.closed, "refusals: closed"),
             Reason::Ended(Ending::Lost) => (is_wrong, "refusals: lost"),
             Reason::OutOfStep { .. } => (is_wrong || is_shared, "refusals: out of step"),
             Reason::Displaced { .. } => (is_wrong || is_shared, "refusals: displaced"),

@@ -77,6 +77,10 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     if args.force && session.is_open() {
         return force(&args, session, operator, out);
     }
+    // A closed session stays for as long as clients collect their outputs, unless it is told not to.
+    if let Some(source) = session.source().filter(|_| args.force) {
+        let _ = operator.call(source, &Call::Node(Request::Close { session: session.id(), force: true }));
+    }
     let saved =
         archive.map(|archive| stop_and_save(operator, &mut session, &archive, args.wait)).transpose()?;
     let unlogged = UnloggedSave::of(session.id(), out.cluster_path());

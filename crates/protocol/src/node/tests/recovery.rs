@@ -107,7 +107,7 @@ fn nothing(host: u32) -> Option<Holding> {
 }
 
 fn retired(crew: Crew, ending: Option<Ending>) -> Holding {
-    Holding::Retired(Tombstone { crew, ending, progress: None, owner: None })
+    Holding::Retired(Tombstone { crew, ending, progress: None, owner: None, undelivered: Default::default() })
 }
 
 #[test]

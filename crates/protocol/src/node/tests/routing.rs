@@ -22,6 +22,7 @@ fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
             ending,
             progress: None,
             owner: None,
+            undelivered: Default::default(),
         }),
     }
 }

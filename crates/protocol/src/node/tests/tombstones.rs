@@ -8,7 +8,13 @@ use crate::wire::{PeerBody, Request, Response, Tombstone, Trace};
 fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
     let (mut alone, member) = Alone::joined();
     let older = crew(at(1, 2), &[1, 2, 4]);
-    let tombstone = Tombstone { crew: older, ending: Some(Ending::Closed), progress: None, owner: None };
+    let tombstone = Tombstone {
+        crew: older,
+        ending: Some(Ending::Closed),
+        progress: None,
+        owner: None,
+        undelivered: Default::default(),
+    };
     alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone) });
     alone.sync();
 

@@ -1,0 +1,29 @@
+Fixed. **O30: a headset that was downloading was told `closed` with half of its outputs,** and so was any client that returned after a close, whatever it lacked.
+
+## How it showed
+
+Found by a tester of the clients and connectors.
+
+Its terminal stalled for 3 s during a close. It came back, was served for 9 s, and was ended with 730 of 1,401 outputs. The case is `audit/cases/closed_without_its_outputs.py`.
+
+## Cause
+
+The close gives a silent client up after 2 s ([O11](o11-close-loses-outputs.md)). The closed session was then deleted 10 s later, whoever was collecting outputs, and its tombstone answered `closed` to everybody.
+
+## Fix
+
+The 10 s count from when a client last collected outputs, and a closed session moves on while one does. Only `--force` or a restore cuts that short.
+
+A tombstone keeps the last output of each client that has not confirmed it, and the numbers of those that were dropped (`ledger/undelivered.rs`). A client that has fewer is told a new reason, `discarded`.
+So is every client if the tombstone cannot tell: more than 64 would be listed, or the close was forced without a source.
+
+A close still does not wait for a client that stays away, since one that has gone for good would hold up every close.
+
+## Cost
+
+A new final reason for clients, and up to about 1 KB in a tombstone. A closed session keeps its hosts for as long as a client downloads.
+
+## Tests
+
+The case had about half of the outputs without the fix. The stories are `a_client_that_returns_after_the_deletion_is_told_closed_only_if_it_has_all_its_outputs` and
+`a_closed_session_stays_through_handovers_for_a_client_that_has_returned_for_its_outputs`.
