@@ -14,6 +14,9 @@ pub(crate) const HOLD_CLIENT_BYTES: usize = 4 << 20;
 pub(crate) const HOLD_SESSION_BYTES: usize = 16 << 20;
 /// With this much, the client is removed, since timers and other clients can go on producing output for it.
 pub(crate) const CLIENT_LIMIT: usize = 32 << 20;
+/// With this much for all clients together, the source runs no turns while any client that is still confirming, at
+/// whatever speed, has more than [`OWN_CONGESTION_BYTES`]. So such a client is never the largest at the limit.
+pub(crate) const HOLD_TOTAL_BYTES: usize = 112 << 20;
 /// The limit for all clients together, so that a base always has room for its ledger.
 pub(crate) const TOTAL_LIMIT: usize = 128 << 20;
 
@@ -32,5 +35,6 @@ const _: () = {
     );
     // Up to `HOLD_CLIENT_BYTES` of output may still be uncommitted when turns stop.
     assert!(HOLD_SESSION_BYTES + HOLD_CLIENT_BYTES < CLIENT_LIMIT, "a prompt client must not be removed");
+    assert!(HOLD_TOTAL_BYTES + HOLD_CLIENT_BYTES < TOTAL_LIMIT, "a client that confirms must not be removed");
     assert!(CLIENT_LIMIT < TOTAL_LIMIT, "the total is checked only once it exceeds one client's limit");
 };

@@ -1,0 +1,30 @@
+"""A client is dropped as `fell_behind` only at 32 MiB. Here fifteen are each sent 12 MiB, and confirm all that they get."""
+
+from harness import Cluster, apps, case, demand, wait, wait_for
+from harness.headset import Headset, Radio
+
+APP = """(module %s (memory 2)
+ (func (export "statite_input") (param $from i32) (param i32) (local $to i32)
+  (if (local.get $from) (then (drop (call $send (local.get $from) (i32.const 0) (i32.const 1))) return))
+  (local.set $to (i32.const %d))
+  (loop $next
+   (drop (call $send (local.get $to) (i32.const 0) (i32.const 60000)))
+   (br_if $next (local.tee $to (i32.sub (local.get $to) (i32.const 1)))))))"""
+HEADSETS, OUTPUTS = 15, 210
+
+
+@case("O31", seconds=30, cores=4, memory_gib=4)
+def fifteen():
+    cluster = Cluster()
+    session, sender = cluster.serve("s", apps.from_text(APP % (apps.IMPORTS, HEADSETS)))
+    radio = Radio(cluster)
+    radio.bytes_a_second_down = 1_250_000
+    headsets = [Headset(radio, cluster.token(session, number + 1)) for number in range(HEADSETS)]
+    for each in headsets:
+        each.send("hello")
+    wait_for(lambda: all(each.outputs for each in headsets), "the headsets")
+    sender.must_be_served(*[b"x"] * OUTPUTS)
+    wait(lambda: all(each.ending or each.outputs == OUTPUTS + 1 for each in headsets), 60)
+    ended = [str(each) for each in headsets if each.ending]
+    demand(not ended, f"{len(ended)} of {HEADSETS} headsets were ended: {ended[:1]}")
+    demand(all(each.outputs == OUTPUTS + 1 for each in headsets), f"outputs are missing: {[each.outputs for each in headsets]}")
