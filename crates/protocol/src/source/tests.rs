@@ -348,3 +348,14 @@ fn a_client_that_has_expired_contradicts_a_log_only_by_its_inputs() {
     let seen = |inputs| Hello { acknowledged: Seq(inputs), outputs: Seq(9), ..hello() };
     assert_eq!([0, 1].map(|inputs| seen(inputs).is_held_by(&it.ledger.clients, CLIENT)), [true, false]);
 }
+
+#[test]
+fn a_client_that_a_new_source_serves_is_not_left_in_the_log_as_away() {
+    let mut it = Harness::connected();
+    let committed = it.ledger.clients.clone();
+    it.ledger.then(Step::Took(CLIENT, [0; 4]));
+    it.ledger.noting(Note::Left(CLIENT));
+    it.connections = Connections::new(ms(0), &committed, &it.ledger.clients, it.connections.seals);
+    assert_eq!(it.on_hello(hello()).len(), 1);
+    assert_eq!(it.commit(), [Note::Returned(CLIENT)]);
+}
