@@ -78,17 +78,12 @@ impl Backlog {
     }
 
     fn digest_through(&self, number: Seq) -> Digest {
-        self.chain_through(self.digest, number)
+        let items = self.items().take(number.beyond(self.settled) as usize);
+        items.skip(self.inherited.beyond(self.settled) as usize).fold(self.digest, Digest::chain)
     }
 
     pub(crate) fn is_inherited(&self, number: Seq) -> bool {
         number <= self.inherited
-    }
-
-    /// Continues a digest over the items that are not settled, up to `number`.
-    pub(crate) fn chain_through(&self, digest: Digest, number: Seq) -> Digest {
-        let items = self.items().take(number.beyond(self.settled) as usize);
-        items.skip(self.inherited.beyond(self.settled) as usize).fold(digest, Digest::chain)
     }
 
     /// An empty stream whose next items will be this one's after `settled`, and whose digest starts after those.

@@ -94,25 +94,32 @@ impl ServiceClient {
     pub fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, Unanswered> {
         self.gate.open_until(not_after);
         match call {
-            Call::Effect { number, effect } => {
-                let (status, body) = self.post(term, *number, effect)?;
-                Ok(ServiceAnswer::Effect { number: *number, status: status.as_u16(), body })
-            }
+            Call::Effect { number, effect } => self.post(term, *number, effect),
             Call::Position => self.position(self.session, term).map(ServiceAnswer::Position),
         }
     }
 
-    fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<(StatusCode, Bytes), Unanswered> {
+    fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
+        let substitute = |status: StatusCode, why: String, original| ServiceAnswer::Substitute {
+            number,
+            status: status.as_u16(),
+            body: why.into(),
+            original,
+        };
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
         let Some(target) = self.target(&effect.path) else {
-            return Ok((StatusCode::FORBIDDEN, "the path leads outside the granted service".into()));
+            return Ok(substitute(
+                StatusCode::FORBIDDEN,
+                "the path leads outside the granted service".into(),
+                None,
+            ));
         };
-        let EffectKey { session, number } = EffectKey::of(number, self.session, &self.ancestors);
+        let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let response = (self.agent.post(target))
-            .header("Idempotency-Key", format!("{session}/{number}"))
+            .header("Idempotency-Key", format!("{session}/{key}"))
             .header("Statite-Session", session.to_string())
-            .header("Statite-Effect", number.0)
+            .header("Statite-Effect", key.0)
             .header("Statite-Term", term.0)
             .content_type("application/octet-stream")
             .send(&effect.body[..])?;
@@ -125,8 +132,12 @@ impl ServiceClient {
             }
             status if TRY_AGAIN.contains(&status) => Err(Unanswered::Status(status)),
             status => Ok(match bounded_body(response)? {
-                Some(body) => (status, body),
-                None => (StatusCode::BAD_GATEWAY, format!("the answer exceeds {MAX_PAYLOAD} bytes").into()),
+                Some(body) => ServiceAnswer::Effect { number, status: status.as_u16(), body },
+                None => substitute(
+                    StatusCode::BAD_GATEWAY,
+                    format!("the answer exceeds {MAX_PAYLOAD} bytes"),
+                    Some(status.as_u16()),
+                ),
             }),
         }
     }

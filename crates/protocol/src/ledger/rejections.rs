@@ -3,15 +3,26 @@
 //! Such an answer may have come from a gateway, or from a service that counts only what it has carried out. Its
 //! position then differs from the log's for good, although nothing was lost.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Backlog, Digest, Seq};
 
-/// The least status of an effect that is left out: a server's error, or any that is no success.
-const LEFT_OUT_FROM: [u16; 2] = [500, 300];
+/// Stands for the status of an effect that the host could not send.
+pub(crate) const UNSENT: u16 = u16::MAX;
+pub(crate) const REJECTED_FROM: u16 = 300;
+/// The least status of an effect that is left out: only one that was not sent, a server's error, or any that is no
+/// success.
+const LEFT_OUT_FROM: [u16; 3] = [UNSENT, 500, REJECTED_FROM];
+const SUCCESS: u16 = 200;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Rejections([Record; 2]);
+pub(super) struct Rejections {
+    records: [Record; 3],
+    /// The service's own status for each rejected effect whose answer is not logged yet.
+    unsettled: BTreeMap<Seq, u16>,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
@@ -20,30 +31,59 @@ struct Record {
     digest: Digest,
 }
 
+impl Record {
+    /// An inherited effect is in another session's record, and is only counted here.
+    fn add(&mut self, effects: &Backlog, number: Seq, is_left_out: bool) {
+        match effects.get(number).filter(|_| !effects.is_inherited(number)) {
+            Some(_) if is_left_out => self.left_out += 1,
+            Some(body) => self.digest = self.digest.chain(body),
+            None => {}
+        }
+    }
+}
+
 impl Rejections {
-    /// The first of these effects is about to be settled with this status.
-    pub fn note(&mut self, effects: &Backlog, status: u16) {
+    /// The service's status for an effect that is not settled, if it is no success.
+    pub fn status(&self, number: Seq) -> Option<u16> {
+        self.unsettled.get(&number).copied()
+    }
+
+    pub fn set_status(&mut self, number: Seq, status: u16) {
+        match status {
+            REJECTED_FROM.. => self.unsettled.insert(number, status),
+            _ => self.unsettled.remove(&number),
+        };
+    }
+
+    /// The first of these effects is about to be settled.
+    pub fn settle(&mut self, effects: &Backlog) {
         let number = effects.settled().next();
-        for (record, least) in self.0.iter_mut().zip(LEFT_OUT_FROM) {
-            if status >= least && !effects.is_inherited(number) {
-                record.left_out += 1;
-            } else {
-                record.digest = effects.chain_through(record.digest, number);
-            }
+        let status = self.unsettled.remove(&number).unwrap_or(SUCCESS);
+        for (record, least) in self.records.iter_mut().zip(LEFT_OUT_FROM) {
+            record.add(effects, number, status >= least);
         }
     }
 
     /// Whether the service could have applied `count` of these effects, which hash to `digest`.
     pub fn allow(&self, effects: &Backlog, count: Seq, digest: Digest) -> bool {
-        let fits = |&Record { left_out, digest: so_far }: &Record| {
-            let number = count + left_out;
-            (effects.settled()..=effects.last()).contains(&number)
-                && effects.chain_through(so_far, number) == digest
+        let fits = |mut record: Record, least: u16, repeated: Option<Seq>| {
+            let mut number = effects.settled();
+            while number < effects.last() && number < count + record.left_out {
+                number = number.next();
+                let status = self.status(number).filter(|_| Some(number) != repeated);
+                record.add(effects, number, status.is_some_and(|status| status >= least));
+            }
+            number == count + record.left_out && record.digest == digest
         };
         // Fewer than it has answered with success means that it has forgotten some, which says nothing of the log.
-        let has_forgotten = count + self.0[1].left_out < effects.settled();
+        let has_forgotten = count + self.records[2].left_out < effects.settled();
         let has_all = count >= effects.settled() && effects.accounts_for(count, Some(digest));
-        has_forgotten || has_all || self.0.iter().any(fits)
+        // A later source may have repeated the last rejected call with success, and not have logged that yet.
+        let last = self.unsettled.keys().next_back().copied();
+        let mut records = self.records.into_iter().zip(LEFT_OUT_FROM);
+        has_forgotten
+            || has_all
+            || records.any(|(record, least)| fits(record, least, None) || fits(record, least, last))
     }
 }
 
@@ -56,7 +96,8 @@ mod tests {
         let (mut effects, mut rejections) = (Backlog::default(), Rejections::default());
         b"abcde".iter().for_each(|&body| effects.push(&[body]));
         for status in [200, 500, 404, 200] {
-            rejections.note(&effects, status);
+            rejections.set_status(effects.settled().next(), status);
+            rejections.settle(&effects);
             effects.settle(effects.settled().next());
         }
         let allows = |applied: &str| {
@@ -65,5 +106,20 @@ mod tests {
         };
         assert!(["a", "ad", "ade", "acd", "acde", "abcd", "abcde"].into_iter().all(allows));
         assert!(!["adx", "adef", "acdef", "abcdef"].into_iter().any(allows));
+    }
+
+    #[test]
+    fn effects_are_left_out_before_their_answers_are_logged_and_one_that_was_not_sent_always_is() {
+        let (mut effects, mut rejections) = (Backlog::default(), Rejections::default());
+        b"abcde".iter().for_each(|&body| effects.push(&[body]));
+        (1..)
+            .zip([UNSENT, 500, 200, 404])
+            .for_each(|(number, status)| rejections.set_status(Seq(number), status));
+        let allows = |applied: &str| {
+            let digest = applied.bytes().fold(Digest::default(), |digest, body| digest.chain(&[body]));
+            rejections.allow(&effects, Seq(applied.len() as u64), digest)
+        };
+        assert!(["", "bcde", "cde", "ce", "c"].into_iter().all(allows));
+        assert!(!["abcde", "de", "cef"].into_iter().any(allows));
     }
 }

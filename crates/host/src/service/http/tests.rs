@@ -44,7 +44,9 @@ fn call(service: &ServiceClient, call: &Call) -> Result<ServiceAnswer, Unanswere
 }
 
 fn status(answer: Result<ServiceAnswer, Unanswered>) -> u16 {
-    let Ok(ServiceAnswer::Effect { status, .. }) = answer else { panic!("{answer:?}") };
+    let Ok(ServiceAnswer::Effect { status, .. } | ServiceAnswer::Substitute { status, .. }) = answer else {
+        panic!("{answer:?}")
+    };
     status
 }
 
