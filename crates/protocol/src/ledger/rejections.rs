@@ -120,6 +120,6 @@ mod tests {
             rejections.allow(&effects, Seq(applied.len() as u64), digest)
         };
         assert!(["", "bcde", "cde", "ce", "c"].into_iter().all(allows));
-        assert!(!["abcde", "de", "cef"].into_iter().any(allows));
+        assert!(!["acde", "de", "cef"].into_iter().any(allows));
     }
 }

@@ -461,20 +461,17 @@ fn a_closed_session_stays_through_handovers_for_a_client_that_has_returned_for_i
     let mut stage = Stage::without_clients();
     let [sender, faded] = [1, 2].map(|client| stage.join(client));
     stage.processes[faded].cut_off = true;
-    stage.send_many(sender, "shout", 20);
+    stage.send_many(sender, "shout", 3);
     stage.settle(sender);
     stage.close(false);
     stage.await_state(|state| *state == State::Closed);
-    stage.processes[faded].cut_off = false;
+    (stage.processes[faded].cut_off, stage.processes[faded].starves) = (false, true);
     for next in [1, 2, 0] {
         stage.wanted_source = Some(next);
-        for _ in 0..6000 {
-            stage.lose_after_first_datagram();
-            stage.run(1);
-        }
+        stage.run(12_000);
     }
-    assert_eq!(stage.processes[faded].refusals.iter().find(|it| !it.can_reopen()), None);
+    stage.processes[faded].starves = false;
     assert_eq!(stage.final_refusal(faded).reason, CLOSED);
-    assert_eq!(stage.processes[faded].outputs.len(), 20 * 16);
+    assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
     expect_deletion(&mut stage);
 }

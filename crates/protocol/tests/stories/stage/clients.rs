@@ -17,6 +17,8 @@ pub struct Process {
     pub cut_off: bool,
     /// It takes outputs and does not confirm them.
     pub hoards: bool,
+    /// It stays connected, and every datagram with an output for it is lost.
+    pub starves: bool,
     /// These two include what it resumed from.
     pub inputs: Vec<Bytes>,
     pub outputs: Vec<Digest>,
@@ -208,7 +210,9 @@ impl Stage {
         let now = self.time();
         for &pid in &self.running {
             let process = &mut self.processes[pid];
-            if process.id == client && !process.cut_off {
+            let is_lost =
+                process.starves && matches!(message, HostMessage::Emit(it) if !it.outputs.is_empty());
+            if process.id == client && !process.cut_off && !is_lost {
                 process.client.handle(now, HostId(from as u32), message.clone());
             }
         }
