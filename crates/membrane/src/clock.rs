@@ -1,8 +1,10 @@
 //! The session's monotonic clock, in nanoseconds since its first turn.
 //!
 //! No two hosts' clocks are compared. Each reading that a copy replays proves that the session's clock
-//! has reached that value, so the copy runs its own clock forward from the highest such reading. When it
+//! has reached that value, so the copy runs its own clock forward from the latest such reading. When it
 //! becomes the source, the session's clock carries on, and loses only the time that the reading took to arrive.
+//!
+//! A reading lowers the estimate too. The source may have left out a standstill that this copy has counted.
 
 use std::time::{Duration, Instant};
 

@@ -125,6 +125,9 @@ impl Membrane {
             return Err(Failure::Diverged("the recorded monotonic clock went back"));
         }
         self.advance_clock(reading);
+        if self.tape.is_replaying() {
+            self.clock_estimate = ClockEstimate::starting_at(reading);
+        }
         Ok(reading)
     }
 
