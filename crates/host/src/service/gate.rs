@@ -76,7 +76,11 @@ impl Transport for Gated {
     }
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
-        self.inner.await_input(timeout)
+        // The HTTP client takes some kinds of error for the end of an answer that states no length.
+        self.inner.await_input(timeout).map_err(|error| match error {
+            Error::Io(broken) => io::Error::other(broken).into(),
+            other => other,
+        })
     }
 
     fn is_open(&mut self) -> bool {
