@@ -31,6 +31,8 @@ pub(crate) struct Process {
     has_client: bool,
     /// When the `poll_oneoff` that is blocked was first made. Its timeouts count from then.
     pub polling_since: Option<u64>,
+    /// How much of the write that is blocked went out in earlier turns.
+    pub written_so_far: u32,
 }
 
 impl Process {

@@ -58,18 +58,30 @@ pub(super) fn reaches_clients(membrane: &Membrane, fd: u32) -> bool {
     is_output && membrane.is_command() && membrane.grants(Capability::Output)
 }
 
+/// Returns only once all is written, in however many turns, since a program need not expect a short write.
 fn send(caller: &mut Caller, at: u32, count: u32) -> Result<Poll<u32>> {
-    let room = caller.data_mut().room_for_output() as u32;
-    if room == 0 {
+    if caller.data_mut().room_for_output() == 0 {
         return Ok(Poll::Pending);
     }
-    let mut written = 0;
+    let mut written = std::mem::take(&mut caller.data_mut().process().written_so_far);
+    let mut skip = written;
     for (at, len) in buffers(caller, at, count)? {
-        let (guest, membrane) = reading(caller);
-        let text = guest.read(at, len.min(room - written))?;
-        membrane.turn.written.send(text);
-        membrane.turn.written.remember(text);
-        written += text.len() as u32;
+        let skipped = skip.min(len);
+        skip -= skipped;
+        let mut left = (len - skipped).min(u32::MAX - written);
+        let mut at = at.saturating_add(skipped);
+        while left > 0 {
+            let (guest, membrane) = reading(caller);
+            let part = left.min(membrane.room_for_output() as u32);
+            if part == 0 {
+                membrane.process().written_so_far = written;
+                return Ok(Poll::Pending);
+            }
+            let text = guest.read(at, part)?;
+            membrane.turn.written.send(text);
+            membrane.turn.written.remember(text);
+            (at, left, written) = (at.saturating_add(part), left - part, written + part);
+        }
     }
     Ok(Poll::Ready(written))
 }
