@@ -13,6 +13,8 @@ use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, Transport,
 };
 
+use super::trim::Trimmed;
+
 #[derive(Clone, Debug)]
 pub(super) struct LeaseGate(Arc<Mutex<Instant>>);
 
@@ -55,14 +57,14 @@ impl Connector for GatedConnector {
             *self.spare.lock() = Some(inner);
             return Err(too_late);
         }
-        Ok(Some(Gated { gate: self.gate.clone(), inner }))
+        Ok(Some(Gated { gate: self.gate.clone(), inner: Trimmed::new(inner) }))
     }
 }
 
 #[derive(Debug)]
 struct Gated {
     gate: LeaseGate,
-    inner: Box<dyn Transport>,
+    inner: Trimmed,
 }
 
 impl Transport for Gated {

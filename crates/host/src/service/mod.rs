@@ -4,6 +4,7 @@
 mod gate;
 mod http;
 mod resolver;
+mod trim;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -192,3 +192,18 @@ fn an_inherited_effect_gets_past_a_service_that_does_not_say_which_term_it_has_s
     let term = service.inherited_terms.lock()[&original.session];
     assert!(term >= Term(1 << 20), "after 100 rejections the term has only reached {term}");
 }
+
+#[test]
+fn an_answer_is_taken_however_many_headers_and_chunk_extensions_it_has() {
+    let many: String = (0..500).map(|number| format!("\r\nH{number}: v")).collect();
+    let long = format!("\r\nH: {}", "v".repeat(300_000));
+    let heads = [many, long].map(|headers| format!("200 OK{headers}"));
+    let chunk = format!("6;signature={}\r\n5;a\r\n!\r\n", "a".repeat(80));
+    let chunks = format!("{chunk}{chunk}0;signature={}\r\n\r\n", "a".repeat(80));
+    let chunked = "103 Early Hints\r\nLink: </a>\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked";
+    let (service, _) = service_answering(&[(&heads[0], "one"), (&heads[1], "two"), (chunked, &chunks)]);
+    for body in ["one", "two", "5;a\r\n!5;a\r\n!"] {
+        let answer = call(&service, &effect("/")).unwrap();
+        assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: body.into() });
+    }
+}

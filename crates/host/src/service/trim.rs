@@ -1,0 +1,143 @@
+//! Drops the parts of an answer that nothing here reads: most headers, and the extensions of chunks.
+//!
+//! The HTTP client rejects an answer with too much of either. The call would then be repeated for ever.
+
+use std::time::Instant;
+
+use ureq::Error;
+use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
+
+const NEEDED_HEADERS: [&str; 5] =
+    ["connection", "content-encoding", "content-length", "statite-stale-term", "transfer-encoding"];
+/// The rest of a longer line is dropped.
+const LONGEST_LINE: usize = 4096;
+
+#[derive(Debug)]
+pub(super) struct Trimmed {
+    inner: Box<dyn Transport>,
+    answer: Answer,
+}
+
+impl Trimmed {
+    pub fn new(inner: Box<dyn Transport>) -> Self {
+        Self { inner, answer: Answer::default() }
+    }
+}
+
+impl Transport for Trimmed {
+    fn buffers(&mut self) -> &mut dyn Buffers {
+        self.inner.buffers()
+    }
+
+    fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
+        self.answer = Answer::default();
+        self.inner.transmit_output(amount, timeout)
+    }
+
+    /// Returning with nothing new would be taken for the end of the answer.
+    fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
+        let began = Instant::now();
+        while self.answer.kept.is_empty() {
+            if began.elapsed() > *timeout.after {
+                return Err(Error::Timeout(timeout.reason));
+            }
+            let earlier = self.buffers().input().len();
+            if !self.inner.await_input(timeout)? {
+                return Ok(false);
+            }
+            let mut input = self.buffers().input().to_vec();
+            self.buffers().input_consume(input.len());
+            input.drain(earlier..).for_each(|byte| self.answer.take(byte));
+            append(self.buffers(), &mut input);
+        }
+        Ok(append(self.inner.buffers(), &mut self.answer.kept) > 0)
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.inner.is_open()
+    }
+
+    fn is_tls(&self) -> bool {
+        self.inner.is_tls()
+    }
+}
+
+/// Moves as many of `bytes` as fit.
+fn append(buffers: &mut dyn Buffers, bytes: &mut Vec<u8>) -> usize {
+    let room = buffers.input_append_buf();
+    let amount = room.len().min(bytes.len());
+    room[..amount].copy_from_slice(bytes.drain(..amount).as_slice());
+    buffers.input_appended(amount);
+    amount
+}
+
+#[derive(Debug, Default)]
+struct Answer {
+    part: Part,
+    line: Vec<u8>,
+    kept: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Part {
+    #[default]
+    StatusLine,
+    Headers {
+        is_interim: bool,
+        is_chunked: bool,
+    },
+    ChunkSize,
+    /// This many bytes are left of it, with the end of its line.
+    Chunk(usize),
+    Rest,
+}
+
+impl Answer {
+    fn take(&mut self, byte: u8) {
+        match self.part {
+            Part::Rest => self.kept.push(byte),
+            Part::Chunk(left) => {
+                self.kept.push(byte);
+                self.part = if left > 1 { Part::Chunk(left - 1) } else { Part::ChunkSize };
+            }
+            _ if byte == b'\n' => {
+                let line = std::mem::take(&mut self.line);
+                if let Some(kept) = self.end_line(line.trim_ascii_end()) {
+                    self.kept.extend([kept, b"\r\n"].concat());
+                }
+            }
+            _ if self.line.len() < LONGEST_LINE => self.line.push(byte),
+            _ => {}
+        }
+    }
+
+    /// Returns what is kept of it. A malformed line is kept, for the HTTP client to judge.
+    fn end_line<'a>(&mut self, line: &'a [u8]) -> Option<&'a [u8]> {
+        let text = String::from_utf8_lossy(line).to_ascii_lowercase();
+        match &mut self.part {
+            Part::StatusLine if line.is_empty() => {}
+            Part::StatusLine => {
+                let is_interim = text.split(' ').nth(1).is_some_and(|status| status.starts_with('1'));
+                self.part = Part::Headers { is_interim, is_chunked: false };
+            }
+            Part::Headers { is_interim: true, .. } if line.is_empty() => self.part = Part::StatusLine,
+            Part::Headers { is_chunked: true, .. } if line.is_empty() => self.part = Part::ChunkSize,
+            Part::Headers { .. } if line.is_empty() => self.part = Part::Rest,
+            Part::Headers { is_chunked, .. } => {
+                *is_chunked |= text.starts_with("transfer-encoding:") && text.ends_with("chunked");
+                let name =
+                    text.split_once(':').map(|(name, _)| name).filter(|name| !name.contains([' ', '\t']));
+                return name.is_none_or(|name| NEEDED_HEADERS.contains(&name)).then_some(line);
+            }
+            _ => {
+                let size = line.split(|&byte| byte == b';').next()?.trim_ascii_end();
+                self.part = match usize::from_str_radix(&String::from_utf8_lossy(size), 16) {
+                    Ok(length @ 1..) => Part::Chunk(length.saturating_add(2)),
+                    _ => Part::Rest,
+                };
+                return Some(size);
+            }
+        }
+        Some(line)
+    }
+}
