@@ -1,5 +1,7 @@
 const RECONNECT_MS = 200;
 const REFUSE_MS = 1800;
+const LONGEST_SILENCE_MS = 120_000;
+const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
 const MAX_PAYLOAD = 65536;
@@ -19,6 +21,11 @@ export class Session {
     sentBytes = 0;
     window = 0;
     heardAt = 0;
+    stage = "opening";
+    allowedSilence = REFUSE_MS;
+    silentAt = -Infinity;
+    remindedAt = 0;
+    awaitsMessage = false;
     waitingSince = performance.now();
     unservedSince;
     awaited = 0;
@@ -72,12 +79,42 @@ export class Session {
     watch() {
         const now = performance.now();
         if (this.socket && now - this.heardAt >= REFUSE_MS)
-            this.reconnect();
+            this.onSilence(now);
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
             [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
         }
+    }
+    onSilence(now) {
+        this.silentAt = now;
+        if (this.stage === "opening" || now - this.heardAt >= this.allowedSilence) {
+            if (this.stage === "served")
+                this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+            return this.reconnect();
+        }
+        if (!this.isRefused && this.unservedSince === undefined) {
+            this.beginWaitAtSilence();
+            this.awaitsMessage = true;
+        }
+        if (now - this.remindedAt >= REFUSE_MS) {
+            this.remindedAt = now;
+            this.control({ type: "confirm", through: this.position.outputs });
+        }
+    }
+    onHeard() {
+        this.heardAt = performance.now();
+        if (this.heardAt - this.silentAt >= STEADY_MS)
+            this.allowedSilence = REFUSE_MS;
+        if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
+            this.unservedSince = undefined;
+            if (this.isRefused)
+                this.onService();
+        }
+        this.awaitsMessage = false;
+    }
+    beginWaitAtSilence() {
+        this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
     }
     beginWait(since) {
         [this.unservedSince, this.awaited] = [since, this.position.acknowledged + this.pending];
@@ -97,7 +134,9 @@ export class Session {
             this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest } : null });
         };
         socket.onmessage = ({ data }) => {
-            this.heardAt = performance.now();
+            this.onHeard();
+            if (this.socket !== socket)
+                return;
             if (typeof data === "string")
                 this.onControl(JSON.parse(data));
             else
@@ -112,10 +151,11 @@ export class Session {
         }
         this.socket = undefined;
         this.sent = this.sentBytes = this.window = 0;
+        [this.stage, this.awaitsMessage] = ["opening", false];
     }
     reconnect() {
         if (this.unservedSince === undefined)
-            this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
+            this.beginWaitAtSilence();
         this.hangUp();
         setTimeout(() => this.connect(), RECONNECT_MS);
         this.handlers.disconnected?.();
@@ -129,6 +169,8 @@ export class Session {
                 return this.handlers.opened?.(message);
             case "moved":
                 this.position.served = true;
+                if (this.stage === "opening")
+                    this.stage = "served";
                 this.pump();
                 if (message.term > this.term) {
                     this.term = message.term;
@@ -174,6 +216,7 @@ export class Session {
     }
     onOutput(frame) {
         const head = new DataView(frame);
+        this.stage = "delivering";
         this.position.outputs = Number(head.getBigUint64(0));
         this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
         if (!this.confirming) {

@@ -4,6 +4,10 @@
 const RECONNECT_MS = 200;
 /** A terminal that is silent for this long is lost. A client that has lost one, and has had no service for as long, reports a refusal itself. */
 const REFUSE_MS = 1800;
+/** Nothing is heard while a large output arrives, which on a slow link looks the same. So that wait can grow, up to this. */
+const LONGEST_SILENCE_MS = 120_000;
+/** It is as at first again once messages have come without a long silence for this long. */
+const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
 const MAX_PAYLOAD = 65536;
@@ -78,6 +82,14 @@ export class Session {
   private sentBytes = 0;
   private window = 0;
   private heardAt = 0;
+  /** Only a connection that is served can be silent because of an output. */
+  private stage: "opening" | "served" | "delivering" = "opening";
+  private allowedSilence = REFUSE_MS;
+  /** When a silence of `REFUSE_MS` or more was last seen. */
+  private silentAt = -Infinity;
+  private remindedAt = 0;
+  /** The wait for service began with a silence of the present connection, so its next message can end it. */
+  private awaitsMessage = false;
   /** Since when inputs have waited without an acknowledgement. */
   private waitingSince = performance.now();
   /** Since when there has been no service, if a terminal was lost meanwhile. The next one cannot know that. */
@@ -140,12 +152,43 @@ export class Session {
 
   private watch(): void {
     const now = performance.now();
-    if (this.socket && now - this.heardAt >= REFUSE_MS) this.reconnect();
+    if (this.socket && now - this.heardAt >= REFUSE_MS) this.onSilence(now);
     if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
       [this.isRefused, this.awaited] = [true, 0];
       const message = "the terminal was lost, and the session has not served this client since";
       this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
     }
+  }
+
+  private onSilence(now: number): void {
+    this.silentAt = now;
+    if (this.stage === "opening" || now - this.heardAt >= this.allowedSilence) {
+      if (this.stage === "served") this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+      return this.reconnect();
+    }
+    if (!this.isRefused && this.unservedSince === undefined) {
+      this.beginWaitAtSilence();
+      this.awaitsMessage = true;
+    }
+    // The terminal's pings wait behind the output too, and it hangs up on a client that says nothing.
+    if (now - this.remindedAt >= REFUSE_MS) {
+      this.remindedAt = now;
+      this.control({ type: "confirm", through: this.position.outputs });
+    }
+  }
+
+  private onHeard(): void {
+    this.heardAt = performance.now();
+    if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedSilence = REFUSE_MS;
+    if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
+      this.unservedSince = undefined;
+      if (this.isRefused) this.onService();
+    }
+    this.awaitsMessage = false;
+  }
+
+  private beginWaitAtSilence(): void {
+    this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
   }
 
   private beginWait(since: number): void {
@@ -167,7 +210,8 @@ export class Session {
       this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest } : null });
     };
     socket.onmessage = ({ data }) => {
-      this.heardAt = performance.now();
+      this.onHeard();
+      if (this.socket !== socket) return;
       if (typeof data === "string") this.onControl(JSON.parse(data));
       else this.onOutput(data);
     };
@@ -181,10 +225,11 @@ export class Session {
     }
     this.socket = undefined;
     this.sent = this.sentBytes = this.window = 0;
+    [this.stage, this.awaitsMessage] = ["opening", false];
   }
 
   private reconnect(): void {
-    if (this.unservedSince === undefined) this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
+    if (this.unservedSince === undefined) this.beginWaitAtSilence();
     this.hangUp();
     setTimeout(() => this.connect(), RECONNECT_MS);
     this.handlers.disconnected?.();
@@ -200,6 +245,7 @@ export class Session {
         return this.handlers.opened?.(message);
       case "moved":
         this.position.served = true;
+        if (this.stage === "opening") this.stage = "served";
         this.pump();
         if (message.term > this.term) {
           this.term = message.term;
@@ -243,6 +289,7 @@ export class Session {
 
   private onOutput(frame: ArrayBuffer): void {
     const head = new DataView(frame);
+    this.stage = "delivering";
     this.position.outputs = Number(head.getBigUint64(0));
     this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
     if (!this.confirming) {

@@ -116,3 +116,24 @@ test("a confirmation that may have been lost with its connection is sent again",
   world.open();
   assert.ok(world.sent.includes('{"type":"confirm","through":7}'));
 });
+
+test("an output that takes long to arrive is waited for in the end, and the wait is still reported", (t) => {
+  const world = served(t);
+  let connections = 0;
+  for (let socket; socket !== world.socket; connections++) {
+    assert.ok(connections < 5, "it never waits long enough");
+    socket = world.socket;
+    world.open();
+    world.say({ type: "moved", host: 0, term: 1 });
+    world.sent.length = 0;
+    for (let passed = 0; passed < 12_000 && socket === world.socket; passed += 10) t.mock.timers.tick(10);
+  }
+  assert.ok(!world.isServing && world.sent.length > 3);
+  world.socket.onmessage({ data: new ArrayBuffer(16) });
+  assert.ok(world.isServing);
+
+  world.run(11_000, world.serve);
+  const steady = world.socket;
+  world.run(2100, () => {});
+  assert.notEqual(world.socket, steady);
+});
