@@ -139,6 +139,8 @@ class Headset {
     }
 }
 function keepPosition(token, position) {
+    if (!position.served && localStorage.getItem(storageKey(token)) !== null)
+        return;
     const unacknowledged = position.unacknowledged.map((input) => btoa(String.fromCharCode(...input)));
     localStorage.setItem(storageKey(token), JSON.stringify({ ...position, unacknowledged }));
 }

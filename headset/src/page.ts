@@ -147,6 +147,8 @@ class Headset {
 
 /** A reload carries on as the same client, so it needs the numbers and inputs that the last page had. */
 function keepPosition(token: string, position: Position): void {
+  // A second tab with the same token is never served, and must leave the first one's position alone.
+  if (!position.served && localStorage.getItem(storageKey(token)) !== null) return;
   const unacknowledged = position.unacknowledged.map((input) => btoa(String.fromCharCode(...input)));
   localStorage.setItem(storageKey(token), JSON.stringify({ ...position, unacknowledged }));
 }

@@ -95,3 +95,20 @@ test("a technician and an expert work through every interruption", { timeout: 18
   assert.deepEqual(observers.flatMap(({ faults }) => faults), []);
   await shows(technician, "#saved", new RegExp(`^${observers[0].receipts.toLocaleString("en")}$`));
 });
+
+test("a second tab that is refused leaves the first one's position alone", { timeout: 120_000 }, async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const context = await (await launch(t)).newContext();
+  const [first, second] = [await context.newPage(), await context.newPage()];
+  const address = `${cluster.address}#token=${await cluster.token(0)}`;
+  await first.goto(address);
+  await carriesOn(first, 10);
+  await second.goto(address);
+  await shows(second, "#notice", "It cannot reopen");
+  // Pages of the same origin, so that each tab has stored its position before the next one acts.
+  for (const page of [first, second]) await page.goto(`${cluster.address}style.css`);
+  await first.goto(address);
+  await carriesOn(first, 10);
+});
