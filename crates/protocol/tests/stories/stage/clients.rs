@@ -90,11 +90,12 @@ impl Stage {
         let mut library = Client::new(start, settings, pid as u64 + 1, self.time());
         library.set_hosts_in_range(&[0, 1, 2, 3, 4, 5].map(HostId));
         let (inputs, outputs, acknowledged, failed, refusals, congested, admitted) = Default::default();
-        let (id, cut_off, hoards) = (ClientId(client), false, false);
+        let (id, cut_off, hoards, starves) = (ClientId(client), false, false, false);
         self.processes.push(Process {
             id,
             cut_off,
             hoards,
+            starves,
             inputs,
             outputs,
             acknowledged,
