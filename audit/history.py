@@ -274,7 +274,7 @@ class Story:
         if not (rerun := self.rerun(session, history)):
             return
         ran, effects = rerun
-        is_whole = is_finished or not session.is_forced and session.actors[0].ending == "closed"
+        is_whole = is_finished or not session.is_forced and session.actors[0].ending in ("closed", "discarded")
         self.check_inputs(session, ran[session], is_whole)
         if session.original:
             for actor in session.original.actors:

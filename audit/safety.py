@@ -135,7 +135,7 @@ class Safety:
         """A served or closed session must have delivered everything. A refused one may still hold some of it."""
         last = self.history.get(len(self.history))
         self.finished = bool(last and last.state_crc)
-        has_delivered = self.finished or "closed" in self.standing.values()
+        has_delivered = self.finished or any(it in ("closed", "discarded") for it in self.standing.values())
         # After a violation the rerun stops short, and what it then lacks says nothing more.
         can_judge = has_delivered and not self.violations
 

@@ -20,7 +20,7 @@ impl EndState {
     pub fn after(refusal: Option<&Refusal>) -> Self {
         match refusal.map(|refusal| &refusal.reason) {
             None => Self::Served,
-            Some(Reason::Ended(Ending::Closed)) => Self::Closed,
+            Some(Reason::Ended(Ending::Closed | Ending::Discarded)) => Self::Closed,
             Some(_) => Self::Refused,
         }
     }
