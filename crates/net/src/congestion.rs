@@ -19,6 +19,17 @@ const HEAVY_LOSS: u64 = 8;
 const SAMPLE_BYTES: u64 = 128 << 10;
 /// A packet this large is not a bare acknowledgement, so the peer will acknowledge it.
 const ACK_ELICITING_BYTES: u64 = 512;
+const MOST_COPIES: i32 = 4;
+
+/// How many times to send each of a message's `fragments`, on a path that loses the share `loss` of its packets.
+///
+/// A message is lost with any one fragment, and is then sent again whole. At a loss of a tenth, 64 KiB would get
+/// through less than once in a hundred tries. This is the number that takes the fewest packets for each message that arrives.
+pub(crate) fn copies(fragments: usize, loss: f64) -> usize {
+    let yield_of = |copies: i32| (1.0 - loss.powi(copies)).powi(fragments as i32) / f64::from(copies);
+    let better = |best, other| if yield_of(other) > yield_of(best) { other } else { best };
+    (2..=MOST_COPIES).fold(1, better) as usize
+}
 
 /// Shared between a connection's controller, which `quinn` owns, and its link. Both are on one thread.
 #[derive(Debug, Default)]
@@ -26,12 +37,19 @@ pub(crate) struct AckState {
     acks: AtomicU64,
     unanswered: AtomicBool,
     unlimited: AtomicBool,
+    /// The bits of an `f64`.
+    loss: AtomicU64,
 }
 
 impl AckState {
     /// Grows whenever the peer acknowledges something new.
     pub fn acks(&self) -> u64 {
         self.acks.load(Relaxed)
+    }
+
+    /// The share of bytes that were lost, in the last round that sent enough to tell.
+    pub fn loss(&self) -> f64 {
+        f64::from_bits(self.loss.load(Relaxed))
     }
 
     pub fn is_unanswered(&self) -> bool {
@@ -67,12 +85,14 @@ struct Window {
     ceiling: u64,
     delivered: u64,
     lost: u64,
+    /// The share that the last round lost.
+    loss: f64,
 }
 
 impl Window {
     fn new(ceiling: u64, mtu: u16) -> Self {
         let floor = SAMPLE_BYTES.max(8 * u64::from(mtu));
-        Self { bytes: ceiling, floor, ceiling, delivered: 0, lost: 0 }
+        Self { bytes: ceiling, floor, ceiling, delivered: 0, lost: 0, loss: 0.0 }
     }
 
     fn end_round(&mut self) {
@@ -80,6 +100,7 @@ impl Window {
         if sent < SAMPLE_BYTES {
             return;
         }
+        self.loss = self.lost as f64 / sent as f64;
         let congested = self.lost * HEAVY_LOSS > sent;
         let wanted = if congested { self.delivered.min(self.bytes) } else { self.bytes + self.bytes / 4 };
         self.bytes = wanted.min(self.ceiling).max(self.floor);
@@ -104,6 +125,7 @@ impl Controller for LossTolerant {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         if sent > self.round_began {
             self.window.end_round();
+            self.ack_state.loss.store(self.window.loss.to_bits(), Relaxed);
             self.round_began = now;
         }
         self.window.delivered += bytes;
@@ -146,6 +168,13 @@ mod tests {
         (window.delivered, window.lost) = (delivered, lost);
         window.end_round();
         window.bytes
+    }
+
+    #[test]
+    fn fragments_are_repeated_only_where_that_saves_packets() {
+        assert_eq!([0.0, 0.005, 0.02, 0.1, 0.3].map(|loss| copies(50, loss)), [1, 1, 2, 3, 4]);
+        assert_eq!([0.0, 0.1, 0.9, 1.0].map(|loss| copies(1, loss)), [1; 4]);
+        assert_eq!(copies(4, 0.1), 1);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use quinn_proto::{Connection, Dir, StreamId};
 use statite_sky::ProcessId;
 
 use crate::certificate::Certificate;
-use crate::congestion::AckState;
+use crate::congestion::{self, AckState};
 use crate::envelope::{EnvelopeKeys, Header};
 use crate::event::{Event, Peer};
 use crate::flows::Flows;
@@ -208,9 +208,11 @@ impl Link {
         }
         let mut taken = true;
         self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
-        fragments::split(message, self.datagrams_sent, room, |datagram| {
-            taken &= datagrams.send(datagram, false).is_ok();
-        });
+        for copy in 0..congestion::copies(message.len().div_ceil(room), self.ack_state.loss()) {
+            fragments::split(message, self.datagrams_sent, room, |datagram| {
+                taken &= datagrams.send(datagram, false).is_ok() || copy > 0;
+            });
+        }
         (self.used, self.urgent) = (true, true);
         self.ack_state.expect_answer();
         taken

@@ -105,6 +105,18 @@ fn datagrams_of_every_size_arrive_whole_at_any_mtu() {
 }
 
 #[test]
+fn large_datagrams_get_through_a_path_that_loses_a_tenth() {
+    let mut pair = Pair::connected(Identity::Client(grant()));
+    pair.path.lose(10);
+    for number in 0..40 {
+        pair.caller.endpoint.send_datagram(B, &numbered(number, 64 << 10)).unwrap();
+        run(pair.both(), |[caller, _]| caller.endpoint.is_settled(B));
+    }
+    let arrived = std::collections::BTreeSet::from_iter(pair.host.datagrams()).len();
+    assert!(arrived >= 10, "{arrived} of 40 arrived");
+}
+
+#[test]
 fn a_lost_datagram_is_never_sent_again() {
     let mut pair = Pair::connected(Identity::Client(grant()));
     pair.path.lose(100);
