@@ -12,22 +12,25 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 1. A donor cut all of its striped bases at once, and they shared the links equally. Each was then up to a minute old on arrival, and needed a delta sync over the same links.
 2. A voter whose base was only waiting for others counted as stuck after 30 s. Its replacement's base crossed as well, and then a third.
 3. A crew that had lost one voter treated the bases of both hosts that it wanted as repairs.
-4. A learner's base that is under way goes on when a new source chooses another host for the repair, so the state crosses twice.
+4. A learner's base that was under way went on when a new source chose another host for the repair, so the state crossed twice.
 
 ## Fix
 1. A donor cuts its striped bases one after another, repairs first, as it does those for one receiver.
 2. The sky says which bases share their links with other sessions', and the 30 s do not run for those.
 3. Only one host is the replacement. Any other waits for its turn, and is usually seeded from the first.
+4. Such a learner gives up its base, and is seeded from the voter afterwards.
 
-The fourth is left. Making a new source prefer the learner as its successor changed nothing, since the other host is a hop nearer. Left to try: make that learner the replacement, whoever the successor is.
+What is left shows in draw 186, with one seed of 16. The state still crosses twice if that learner is the successor and is due to vote. With that draw's links 15% thinner the load after the loss is 0.84,
+and all of eight seeds have refusals, two of them for good. Every crew's log crosses from the loss on, and repairs go in the order in which they were asked for.
+Making a new source prefer the learner as its successor changed nothing. Left to try: make that learner the replacement, and order repairs as the sky orders other bases.
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
 
 ## Cost
-A voter whose base will never come is replaced only 30 s after its links have become quiet. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
+What a learner had of its base is wasted when it gives it up. A voter whose base will never come is replaced only 30 s after its links have become quiet. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
 
 ## Tests
-`audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 still has refusals with about a third of its seeds, for up to 5 s, and is expected to fail.
-The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes.
+`audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links is expected to fail.
+The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` without the fourth.
 
 ## Attacks
 None yet.

@@ -7,17 +7,18 @@ Found by the independent review of `171906a`.
 In the runs of [the results](../../docs/results/README.md). Among slow hosts one successor took 55 s.
 
 ## Cause
-Not traced. [T1](t1-jitter-starves-bases.md) and [T2](t2-donors-flood-a-link.md) each make bases late, and those machines were full.
+Not traced in those runs. [T1](t1-jitter-starves-bases.md), [T2](t2-donors-flood-a-link.md) and [T6](t6-refused-for-good.md) each made bases late, and those machines were full.
 
 ## Fix
-None has been tried. A trial of a fix for T1 took the plane pass's late successors from 9, 10 and 11 to 6, 6 and 4.
+Since the fixes to those three, the 134 of draws 1000 to 1199 that have a load up to 1 have no late successor, and four of the case's five runs have none. The large runs have not been repeated.
+Successors are still late after the loss of a host ([T11](t11-repairs-crowd-a-link.md)), and where a copy needs most of a core, since its delta syncs are not booked on links.
 
 ## Cost
 None.
 
 ## Tests
-`audit/cases/run successors_are_late` is expected to fail for as long as any of five dry runs at loads under 1 has a successor that is not hot when it
-is needed. At `171906a` draw 100 had 5, and draw 165 had 7. The runs above are too large for a test, and it is not known whether their late successors
+`audit/cases/run successors_are_late` is expected to fail for as long as any of five dry runs at planned loads under 1 has a successor that is not hot when it
+is needed. At `171906a` draw 100 had 5, and draw 165 had 7. Only draw 165 still has any. The runs above are too large for a test, and it is not known whether their late successors
 have the same causes as these.
 
 ## Attacks

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::Request;
+use statite_protocol::wire::{PeerBody, Request};
 use statite_protocol::{HostId, Notice, Position, Upgrade};
 
-use crate::stage::{Disk, Link, Stage};
+use crate::stage::{Disk, Fate, Link, Stage};
 
 /// Every log has been trimmed, so a newcomer needs a base.
 fn trimmed() -> Stage {
@@ -194,6 +194,10 @@ fn one_lost_voter_lets_only_one_base_jump_the_queue() {
     let mut stage = trimmed();
     (stage.wanted, stage.notice_period) = (vec![0, 3, 4], Duration::from_secs(60));
     stage.queued = vec![HostId(3), HostId(4)];
+    stage.intercept(|_, to, body| {
+        assert!(to != 4 || !matches!(body, PeerBody::Invite { .. }), "the second host was invited");
+        Fate::Deliver
+    });
     stage.kill(2);
     stage.run(3000);
     assert_eq!([3, 4].map(|host| has_base(&mut stage, host)), [true, false]);

@@ -193,3 +193,23 @@ fn no_log_is_sent_over_the_link_of_a_host_that_is_down() {
     };
     assert!(logs(1) > 0 && logs(2) == 0, "{advice:?}");
 }
+
+#[test]
+fn a_learner_gives_up_its_base_if_a_voters_must_cross_as_well() {
+    let fetch = |host| Fetching { host: HostId(host), donor: Some(HostId(1)), bytes_left: Some(200 * MIB) };
+    // Host 2 is lost, and host 4 has taken its place.
+    let repairing = Situation {
+        members: [1, 3, 4].map(HostId).into(),
+        hot: vec![HostId(1)],
+        avoid: vec![HostId(2)],
+        fetching: vec![fetch(3), fetch(4)],
+        successor: Some(HostId(3)),
+        ..session(0, 256)
+    };
+    let advice = three_links().advise(&repairing, secs(150.0));
+    assert_eq!(
+        advice.booking.bases.iter().filter(|base| base.status == BaseStatus::Started).count(),
+        1,
+        "{advice:?}"
+    );
+}
