@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use statite_protocol::wire::{HostStatus, Role, SessionStatus, State};
-use statite_protocol::{HostId, SessionId};
+use statite_protocol::{HostId, Position, SessionId};
 use statite_sky::{CellId, ProcessId};
 
 use super::{Callee, Operator, OperatorError};
@@ -218,6 +218,12 @@ impl SessionSurvey {
         let mut sources = self.holders.iter().filter(|(_, held)| leads(held));
         self.is_open()
             && (!is_stopped(self.state()) || sources.any(|(_, held)| !is_stopped(held.state.as_ref())))
+    }
+
+    /// The holders of entries that a recovery has left out of the session's log, and where their own logs end.
+    pub fn left_out(&self) -> impl Iterator<Item = (HostId, Position)> {
+        let holders = self.holders.iter().filter(|(_, held)| self.status().leaves_out(held));
+        holders.map(|(host, held)| (*host, held.served_end()))
     }
 
     /// The session in which its state began. Sessions with the same one are copies of one app's run.

@@ -100,6 +100,13 @@ impl Crew {
         self.gaps.iter().find(|&&(_, term)| term > self.confirmed).map(|&(end, _)| end)
     }
 
+    /// How much of a log that ends at `end` may have been acknowledged. A host can know of a recovery that it has no
+    /// part in, and its log then ends in an earlier term.
+    pub(crate) fn served_part(&self, end: Position) -> Position {
+        let joined = self.gaps.iter().find(|&&(_, term)| self.confirmed < term && term <= end.term);
+        joined.map_or(end, |&(recovered, _)| recovered)
+    }
+
     /// Whether this crew's recoveries show that its log will never hold this position of `other`'s.
     fn lacks(&self, other: &Self, position: Position) -> bool {
         let recovery = other.recovery_before(position);

@@ -44,10 +44,11 @@ pub(super) struct Stretch {
 pub(super) fn newest_end(operator: &mut Operator, session: &mut SessionSurvey) -> End {
     let may_commit = session.holders.iter().any(|(_, held)| held.role != Role::Recovered);
     let committed = may_commit.then(|| committed_end(operator, session)).flatten();
-    committed.unwrap_or_else(|| {
-        let through = own_crew(session).map(|(_, held)| held.log_end).max();
-        unconfirmed_end(session, through.expect("a surveyed session has a holder"))
-    })
+    let ends = own_crew(session).map(|(_, held)| (held.served_end(), held.log_end));
+    let (served, through) = ends.max().expect("a surveyed session has a holder");
+    // A recovery that nobody has confirmed may have missed a disk, which has returned since.
+    let is_newest = |end: &End| end.confirmed || served <= session.status().served_end();
+    committed.filter(is_newest).unwrap_or_else(|| unconfirmed_end(session, through))
 }
 
 fn committed_end(operator: &mut Operator, session: &mut SessionSurvey) -> Option<End> {
@@ -82,7 +83,9 @@ fn unconfirmed_end(session: &SessionSurvey, through: Position) -> End {
         session.status().crew.majority(has_it)
     };
     let replicated = in_term().map(|(_, held)| held.log_end.index).filter(is_on_a_majority);
-    let committed = replicated.chain(own_crew(session).map(|(_, held)| held.committed)).max();
+    // A log that ends in a later term has committed other entries.
+    let told = own_crew(session).filter(|(_, held)| held.log_end.term <= through.term);
+    let committed = replicated.chain(told.map(|(_, held)| held.committed)).max();
     End { through, confirmed: false, is_last: false, committed: committed.unwrap_or_default() }
 }
 

@@ -19,10 +19,10 @@ pub(super) fn readable_plans(
     logs.sort_by_key(|(_, held)| Reverse(held.log_end));
     let mut plans = Vec::new();
     for (base_host, held) in &logs {
-        let Some(base) = held.base else { continue };
+        let Some(base) = held.base.filter(|base| base.term <= end.through.term) else { continue };
         let (mut stretches, mut last, mut committed) =
             (vec![stretch(*base_host, held, base)], base, base.index);
-        while let Some((next, held)) = next_stretch(operator, &logs, last, end.through.index)? {
+        while let Some((next, held)) = next_stretch(operator, &logs, last, end.through)? {
             last = next.through;
             // A log that ends in an earlier term may have entries that were replaced.
             let known = if held.log_end.term == end.through.term { end.committed } else { held.committed };
@@ -56,11 +56,11 @@ fn next_stretch<'a>(
     operator: &mut Operator,
     logs: &[&'a (HostId, SessionStatus)],
     last: Position,
-    limit: Index,
+    limit: Position,
 ) -> Result<Option<(Stretch, &'a SessionStatus)>, OperatorError> {
     for (host, held) in logs {
         let mut after = positions(operator, *host, held, last.index.next())?;
-        after.retain(|position| position.index <= limit);
+        after.retain(|position| position.index <= limit.index && position.term <= limit.term);
         let (Some(first), Some(&through)) = (after.first(), after.last()) else { continue };
         let next = stretch(*host, held, through);
         // Only one source writes in each term. Across terms, the log must be seen to have `last`.

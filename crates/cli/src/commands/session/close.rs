@@ -13,6 +13,7 @@ use statite_protocol::{Index, Saving, SessionId};
 
 use super::condition::{numbers, waits_for};
 use super::find;
+use super::save::beyond_the_recovery;
 use super::unlogged_save::UnloggedSave;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -74,6 +75,9 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             return Ok(ExitCode::SUCCESS);
         }
     };
+    for line in beyond_the_recovery(&session, None) {
+        out.say(&format!("{line} Closing deletes them."));
+    }
     if args.force && session.is_open() {
         return force(&args, session, operator, out);
     }

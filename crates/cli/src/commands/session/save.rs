@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::Operator;
+use statite_admin::{Operator, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::{Position, Saving};
 
@@ -56,6 +56,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     if !confirmed {
         text += &format!("\n{UNCONFIRMED}");
     }
+    for line in beyond_the_recovery(&session, Some(through)) {
+        text += &format!("\n{line} This save lacks them. Keep that disk if you need them.");
+    }
     // First, since this command may be cut short. Without a confirmation, the log that takes the note may be a stale one.
     let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
     let recorded = unlogged.record();
@@ -79,6 +82,16 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     );
     let is_known = is_logged || (!confirmed && (is_remembered || recorded.is_ok()));
     Ok(exit::verdict(is_known && short_of.is_none()))
+}
+
+/// A line for each host that holds entries which the session's own log lacks, unless a save ends with them.
+pub fn beyond_the_recovery(session: &SessionSurvey, saved: Option<Position>) -> Vec<String> {
+    // Within a term, a log holds every shorter one.
+    let is_saved = |end: Position| saved.is_some_and(|it| it.term == end.term && it.index >= end.index);
+    let line = |(host, end)| {
+        format!("{host} holds entries up to {end} that a recovery left out, and that may have been acknowledged.")
+    };
+    session.left_out().filter(|&(_, end)| !is_saved(end)).map(line).collect()
 }
 
 pub fn left_out(through: Position, end: Position) -> String {
