@@ -44,8 +44,7 @@ impl Unfinished {
 
     /// Inputs that come later may wait for the event too. But an app that held them back for it fails them itself.
     pub fn on_failure(&mut self, event: &Event, held_inputs: bool) {
-        // An answer that is discarded during a close has no status, and has not failed.
-        let is_awaited = matches!(event, Event::Timer { .. } | Event::Answer { status: 1.., .. });
+        let is_awaited = matches!(event, Event::Timer { .. } | Event::Answer { .. });
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);
         } else if is_awaited && (self.inputs > 0 || !held_inputs) {

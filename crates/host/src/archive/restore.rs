@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};
 use statite_membrane::Engine;
-use statite_protocol::{Ancestor, Event, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
+use statite_protocol::{Ancestor, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
 use statite_transfer::Base;
 
 use super::replay::{Run, app_error};
@@ -33,9 +33,7 @@ impl Archive {
         }
         let (ledger, base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
-        // Answers that came during a close were discarded, and the restored session asks for them again.
-        let effect = ledger.last_answer_told().next();
-        machine.app.undo_discard(&Event::Answer { effect, status: 0, body: Bytes::new() });
+        machine.app.leave_session(ledger.last_answer_told());
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
         let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));

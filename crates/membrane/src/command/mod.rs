@@ -36,6 +36,10 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    pub fn await_client(&mut self) {
+        self.has_client = false;
+    }
+
     pub fn is_within_limits(&self) -> bool {
         self.stdin.len() <= limits::UNREAD_INPUT_BYTES
             && self.stack.as_ref().is_none_or(|stack| stack.len() <= limits::BLOCKED_STACK_BYTES)

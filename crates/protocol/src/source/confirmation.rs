@@ -186,12 +186,12 @@ impl Confirmation {
             // client's state.
             let remembers = clients.get(client).is_some_and(|it| local_client.hello.remembers(clients, it));
             vouching += usize::from(remembers);
-            if remembers || clients.iter().len() == 0 {
+            if remembers || clients.iter().count() == 0 {
                 self.vouched_at.get_or_insert(ctx.now);
                 self.awaited.remove(&client);
             }
         }
-        let has_waited = |at| vouching == clients.iter().len() || ctx.is_due(at + OBJECTION_WINDOW);
+        let has_waited = |at| vouching == clients.iter().count() || ctx.is_due(at + OBJECTION_WINDOW);
         self.awaited.is_empty() && self.vouched_at.is_some_and(has_waited)
     }
 
@@ -210,7 +210,7 @@ impl Confirmation {
 /// A process that was restarted has no seal. Its word counts if the log knows its client, or knows no client whose
 /// word would be better. Otherwise anyone with a token could stop the recovery.
 fn may_object_unproven(clients: &Clients, client: ClientId) -> bool {
-    clients.get(client).is_some() || clients.departed(client).is_some() || clients.iter().len() == 0
+    clients.get(client).is_some() || clients.departed(client).is_some() || clients.iter().count() == 0
 }
 
 fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objection> {
