@@ -155,7 +155,26 @@ impl Operator {
             }
             None => Owner { epoch: 0, session: lineage[0] },
         };
-        newest_visible.filter(|owner| owner.epoch > start.epoch).unwrap_or(start)
+        // Last, so that a copy which has closed meanwhile is not missed.
+        let newest = newest_visible.into_iter().chain(self.newest_anywhere(survey, lineage[0]));
+        newest.fold(start, |best, owner| if owner.epoch > best.epoch { owner } else { best })
+    }
+
+    /// The newest owner that any host shows to have had the state. The records that lead to a closed one may have been
+    /// lost, by a forced close or with a disk, and its epoch must not be given out twice.
+    fn newest_anywhere(&mut self, survey: &Survey, origin: SessionId) -> Option<Owner> {
+        let replies = self.call_each(&survey.answering_in(None), &Call::Node(Request::NewestOwner(origin)));
+        let owners = replies.into_iter().filter_map(|reply| match reply {
+            Ok(Reply::Node(Response::Owner(Some((session, owner))))) if owner.session == session => {
+                Some(owner)
+            }
+            // A record of a successor may be half written, but only the owner before that one makes it.
+            Ok(Reply::Node(Response::Owner(Some((session, next))))) => {
+                Some(Owner { epoch: next.epoch.saturating_sub(1), session })
+            }
+            _ => None,
+        });
+        owners.max_by_key(|owner| owner.epoch)
     }
 
     fn read_ownership(&mut self, survey: &Survey, session: SessionId) -> Ownership {

@@ -52,6 +52,7 @@ impl Node {
             progress: None,
             owner: None,
             undelivered: Default::default(),
+            origin: None,
         };
         // A close by force may have reached only a minority, which this crew replaced before it served on.
         let is_final =

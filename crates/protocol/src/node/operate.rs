@@ -51,6 +51,7 @@ impl Node {
             }
             Request::LogOwner { session, owner } => return self.log_owner(now, session, owner),
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
+            Request::NewestOwner(origin) => return Response::Owner(self.newest_owner(origin)),
             Request::Bar { session, client } => return self.bar(now, session, client),
             Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade),
             Request::LogSaving { session, saving } => return self.log_saving(now, session, saving),
@@ -129,12 +130,15 @@ impl Node {
     fn discard(&mut self, now: Time, session: SessionId) {
         if let Some(crew) = self.newest_crew(session).cloned() {
             let owner = self.logged_owner(session);
+            let origin =
+                if let Trace::Held { spec, .. } = self.trace(session) { spec.origin() } else { None };
             let tombstone = Tombstone {
                 crew,
                 ending: Some(Ending::Closed),
                 progress: None,
                 owner,
                 undelivered: Default::default(),
+                origin,
             };
             self.retire(now, session, tombstone);
             self.host.at(now, session).sync_within(Duration::ZERO);

@@ -11,6 +11,17 @@ impl Node {
         self.replicas.get(&session)?.member.ledger()?.ownership.recorded
     }
 
+    /// The newest owner of a state that this host has a record of, and the session whose record that is.
+    pub(super) fn newest_owner(&self, origin: SessionId) -> Option<(SessionId, Owner)> {
+        let open = self.replicas.iter().map(|(&session, replica)| {
+            (session, replica.member.consensus.spec.origin(), self.logged_owner(session))
+        });
+        let closed = self.tombstones.iter().map(|(&session, it)| (session, it.origin, it.owner));
+        let copies = open.chain(closed).filter(|&(session, first, _)| first.unwrap_or(session) == origin);
+        let records = copies.filter_map(|(session, _, owner)| Some((session, owner?)));
+        records.max_by_key(|&(session, owner)| (owner.epoch, owner.session == session))
+    }
+
     pub(super) fn log_owner(&mut self, now: Time, session: SessionId, owner: Owner) -> Response {
         if self.logged_owner(session) == Some(owner) {
             return Response::Done;

@@ -89,7 +89,9 @@ pub fn beyond_the_recovery(session: &SessionSurvey, saved: Option<Position>) -> 
     // Within a term, a log holds every shorter one.
     let is_saved = |end: Position| saved.is_some_and(|it| it.term == end.term && it.index >= end.index);
     let line = |(host, end)| {
-        format!("{host} holds entries up to {end} that a recovery left out, and that may have been acknowledged.")
+        format!(
+            "{host} holds entries up to {end} that a recovery left out, and that may have been acknowledged."
+        )
     };
     session.left_out().filter(|&(_, end)| !is_saved(end)).map(line).collect()
 }

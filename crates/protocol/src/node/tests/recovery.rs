@@ -107,7 +107,14 @@ fn nothing(host: u32) -> Option<Holding> {
 }
 
 fn retired(crew: Crew, ending: Option<Ending>) -> Holding {
-    Holding::Retired(Tombstone { crew, ending, progress: None, owner: None, undelivered: Default::default() })
+    Holding::Retired(Tombstone {
+        crew,
+        ending,
+        progress: None,
+        owner: None,
+        undelivered: Default::default(),
+        origin: None,
+    })
 }
 
 #[test]

@@ -23,6 +23,7 @@ fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
             progress: None,
             owner: None,
             undelivered: Default::default(),
+            origin: None,
         }),
     }
 }

@@ -14,6 +14,7 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
         progress: None,
         owner: None,
         undelivered: Default::default(),
+        origin: None,
     };
     alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone) });
     alone.sync();
