@@ -76,6 +76,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     out.print(
         json!({
             "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed,
+            "left_out": beyond_the_recovery(&session, Some(through)),
             "short_of": short_of.map(|end| end.index),
         }),
         &text,

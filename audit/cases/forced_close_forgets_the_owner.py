@@ -1,0 +1,49 @@
+"""Of a session's restored copies only one runs, whichever hosts are out of reach. No disk is lost, and nothing is asserted."""
+
+import json
+
+from harness import Cluster, apps, case, changes, demand, need, say, wait_for
+
+FIRST, SECOND = (0, 1, 2), ("0.1", "1.1", "2.1")
+
+
+def restore_in(cluster, cell, name, save):
+    """Drains the other cell, only to choose where the copy goes."""
+    for host in cluster.hosts:
+        cluster.operate("host", "drain", host, "--undo")
+        cluster.attempt("host", "drain", f"{host}.{1 - cell}", "--wait", "0s")
+    restored = json.loads(cluster.operate("session", "restore", name, "--from", save, "--json"))
+    need(restored["cell"] == cell, f"{name} is in the wrong cell")
+    for host in cluster.hosts:
+        cluster.operate("host", "drain", host, "--undo")
+    return cluster.client(restored["id"])
+
+
+@case("O39", seconds=30)
+def closed_without_a_source():
+    cluster = Cluster()
+    changes.add_cell(cluster)
+    earlier, later = cluster.directory / "earlier", cluster.directory / "later"
+    _, client = cluster.serve("original", apps.probe(), "--cell", 0)
+    client.send(b"T", b"T", b"T")
+    wait_for(lambda: cluster.state("original") == "suspended", "the suspension", every=0.2)
+    cluster.operate("session", "save", "original", "--out", earlier)
+    restore_in(cluster, 0, "first", earlier).must_be_served()
+    cluster.operate("session", "close", "first", "--save", later)
+
+    cluster.kill(*FIRST)
+    cluster.start(0, 1)
+    say(cluster.operate("session", "close", "original", "--force"))
+    cluster.start(2)
+    wait_for(lambda: not cluster.sessions(), "both to be deleted", every=0.3)
+
+    second = restore_in(cluster, 1, "second", earlier)
+    second.must_be_served()
+    cluster.freeze(*SECOND)
+    done = cluster.attempt("session", "restore", "third", "--from", later)
+    say(done.text)
+    cluster.thaw(*SECOND)
+    if done.status == 0:
+        served = second.is_served(10), cluster.client("third").is_served(10)
+        say(cluster.operate("session", "list"))
+        demand(not all(served), "two copies of one state serve")

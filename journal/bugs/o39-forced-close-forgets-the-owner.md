@@ -1,0 +1,28 @@
+Fixed. **O39: a forced close forgot who owned the state, and two restored copies served.**
+
+## How it showed
+
+Found by a tester of the operator's tools.
+
+A suspended session was restored, and the copy was closed and saved. The original was then closed by force while it had no source, and restored again. While that copy's hosts were frozen, the first copy's save was restored too, and both served.
+
+## Cause
+
+A host without a live copy cannot read the owner from its log, so its tombstone had none. The search then asked every host, but only about open copies. It missed the closed owner and gave out its epoch again, and the line of owners forked.
+
+## Fix
+
+A tombstone names the session in which its state began. The search asks every host that answers for the newest owner in any of its logs and tombstones, and starts there.
+This also covers a record that was lost with an old disk, which keeping the owner in a replica's metadata would not.
+
+## Cost
+
+One field in a tombstone, and one more request to every host in each search.
+
+## Tests
+
+Case `forced_close_forgets_the_owner`. Without the fix: `two copies of one state serve`.
+
+## Attacks
+
+The first case was run again, and the bug did not show. Nobody else has attacked the fix.
