@@ -25,6 +25,8 @@ pub(crate) struct Bases {
     /// How much of the state that a fetch is bringing has yet to arrive.
     bytes_left: Option<u64>,
     failures: usize,
+    /// Whether the fetch that last failed had asked for a stored base.
+    failed_for_stored: bool,
     retry_at: Time,
     /// How much had been appended to the log when the newest base was stored.
     log_bytes_then: u64,
@@ -84,9 +86,11 @@ impl Bases {
         self.job.is_none() && ctx.now >= self.retry_at
     }
 
-    /// The donor to ask. After each failed fetch, the next one is tried.
-    pub fn donor(&self, donors: &[HostId]) -> Option<HostId> {
-        donors.get(self.failures.checked_rem(donors.len())?).copied()
+    /// The donor to ask. After each failed fetch, the next one is tried. One that could not cut a base may well
+    /// send a stored one.
+    pub fn donor(&self, donors: &[HostId], urgency: Urgency) -> Option<HostId> {
+        let failures = if urgency.stored_from.is_some() && !self.failed_for_stored { 0 } else { self.failures };
+        donors.get(failures.checked_rem(donors.len())?).copied()
     }
 
     pub fn fetch(&mut self, ctx: &mut Context, donor: HostId, urgency: Urgency) {
@@ -108,7 +112,8 @@ impl Bases {
         let Some(BaseJob::Fetch { donor, due, urgency: asked }) = self.job else { return };
         let goes_sooner = (urgency.vital && !asked.vital) || (urgency.is_repair && !asked.is_repair);
         if goes_sooner || due.since(ctx.now) > urgency.within * 3 / 2 + RETRY_AFTER {
-            self.ask(ctx, donor, Urgency { within: urgency.within.min(due.since(ctx.now)), ..urgency });
+            let within = urgency.within.min(due.since(ctx.now));
+            self.ask(ctx, donor, Urgency { within, stored_from: asked.stored_from, ..urgency });
         }
     }
 
@@ -129,9 +134,11 @@ impl Bases {
     }
 
     pub fn on_stored(&mut self, now: Time, consensus: &Consensus, base: Option<Position>) {
-        self.job = None;
+        let job = self.job.take();
         let Some(base) = base else {
-            self.failures += 1;
+            let for_stored = matches!(job, Some(BaseJob::Fetch { urgency, .. }) if urgency.stored_from.is_some());
+            let earlier = if for_stored && !self.failed_for_stored { 0 } else { self.failures };
+            (self.failures, self.failed_for_stored) = (earlier + 1, for_stored);
             self.retry_at = now + RETRY_AFTER;
             return;
         };
