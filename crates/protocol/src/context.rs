@@ -43,6 +43,10 @@ pub(crate) struct Host {
     pub id: HostId,
     pub settings: Settings,
     pub draining: bool,
+    /// Its copies would need more processor time than it has, if all of them ran.
+    pub is_overloaded: bool,
+    /// Until then it may be sending or receiving a base that a crew with long turns has lost.
+    pub repairs_until: Time,
     /// As of the last poll. It only widens the choice of hosts that a recovery asks.
     pub sky_time: statite_sky::SkyTime,
     /// See [`ProbeReply::lacks_a_disk`](crate::wire::ProbeReply::lacks_a_disk).
@@ -75,6 +79,8 @@ impl Host {
             id,
             settings,
             draining: false,
+            is_overloaded: false,
+            repairs_until: Time::ZERO,
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
             replicas: 0,

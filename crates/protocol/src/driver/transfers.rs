@@ -27,6 +27,8 @@ struct Held {
     unwanted: BTreeSet<Position>,
     /// With its donor, unless it is a save.
     awaited: Option<(TransferId, Option<HostId>)>,
+    /// Whether that donor was asked for a stored base.
+    takes_stored: bool,
 }
 
 impl Transfers {
@@ -40,9 +42,11 @@ impl Transfers {
         Self { sessions: stored.iter().filter_map(held).collect(), ..Self::default() }
     }
 
-    /// Replaces a transfer in progress, unless that is from the same donor: then it only hurries it.
+    /// Replaces a transfer in progress, unless that asked the same of the same donor: then it only hurries it.
     pub fn fetch(&mut self, fetch: Fetch, actions: &mut Vec<Action>) {
-        if self.held(fetch.session).awaited.is_some_and(|(_, donor)| donor == Some(fetch.donor)) {
+        let (held, takes_stored) = (self.held(fetch.session), fetch.stored_from.is_some());
+        let asks_the_same = std::mem::replace(&mut held.takes_stored, takes_stored) == takes_stored;
+        if asks_the_same && held.awaited.is_some_and(|(_, donor)| donor == Some(fetch.donor)) {
             return actions.push(Action::HurryFetch(fetch));
         }
         let transfer = self.begin(fetch.session, Some(fetch.donor), actions);

@@ -89,7 +89,8 @@ impl Bases {
     /// The donor to ask. After each failed fetch, the next one is tried. One that could not cut a base may well
     /// send a stored one.
     pub fn donor(&self, donors: &[HostId], urgency: Urgency) -> Option<HostId> {
-        let failures = if urgency.stored_from.is_some() && !self.failed_for_stored { 0 } else { self.failures };
+        let failures =
+            if urgency.stored_from.is_some() && !self.failed_for_stored { 0 } else { self.failures };
         donors.get(failures.checked_rem(donors.len())?).copied()
     }
 
@@ -105,6 +106,13 @@ impl Bases {
 
     pub fn fetch_progress(&self) -> Option<(HostId, Option<u64>)> {
         if let BaseJob::Fetch { donor, .. } = self.job? { Some((donor, self.bytes_left)) } else { None }
+    }
+
+    /// Whether a fetch is still waiting for a cut, although a stored base would now do.
+    pub fn awaits_needless_cut(&self, urgency: Urgency) -> bool {
+        let is_for_cut =
+            matches!(self.job, Some(BaseJob::Fetch { urgency, .. }) if urgency.stored_from.is_none());
+        is_for_cut && self.bytes_left.is_none() && urgency.stored_from.is_some() && urgency.is_repair
     }
 
     /// Brings a fetch forward, if it is now needed much sooner than it was, or has become vital or a repair.
@@ -136,7 +144,8 @@ impl Bases {
     pub fn on_stored(&mut self, now: Time, consensus: &Consensus, base: Option<Position>) {
         let job = self.job.take();
         let Some(base) = base else {
-            let for_stored = matches!(job, Some(BaseJob::Fetch { urgency, .. }) if urgency.stored_from.is_some());
+            let for_stored =
+                matches!(job, Some(BaseJob::Fetch { urgency, .. }) if urgency.stored_from.is_some());
             let earlier = if for_stored && !self.failed_for_stored { 0 } else { self.failures };
             (self.failures, self.failed_for_stored) = (earlier + 1, for_stored);
             self.retry_at = now + RETRY_AFTER;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{PeerBody, Request};
-use statite_protocol::{HostId, Notice, Position, Upgrade};
+use statite_protocol::{Cores, HostId, Input, Notice, Position, Speed, Upgrade};
 
 use crate::stage::{Disk, Fate, Link, Stage};
 
@@ -349,4 +349,50 @@ fn a_member_behind_a_thin_link_does_not_stop_the_others_trimming() {
         let end = stage.status(0).unwrap().log_end.index;
         stage.status(2).is_some_and(|it| it.base.is_some() && it.log_end.index + 50 > end)
     });
+}
+
+/// A request for a cut can wait for seconds behind other bases, only to be refused.
+#[test]
+fn a_learner_that_becomes_a_replacement_asks_a_follower_for_a_stored_base_at_once() {
+    let mut stage = trimmed();
+    stage.run(500);
+    stage.hosts[..3].iter_mut().for_each(|host| host.is_in_a_turn = true);
+    stage.run(1500);
+    (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
+    stage.run_until("host 3 has asked for a cut", |stage| stage.hosts[3].fetch.is_some());
+    stage.kill(2);
+    stage.run(2000);
+    let (fetch, stored_from) = (stage.hosts[3].fetch, stage.hosts[3].stored_from);
+    assert_eq!((fetch.map(|(_, donor, _)| donor), stored_from.is_some()), (Some(HostId(1)), true));
+}
+
+/// Host 1 has this many cores, and turns take 300 ms. Returns its lag a few seconds after host 2 has lost its disk, and
+/// again once that repair has had all the time that it should need.
+fn lags_during_a_stalled_repair(cores: f32) -> [Duration; 2] {
+    let mut stage = trimmed();
+    stage.client_idle = true;
+    stage.run(100);
+    stage.hosts[0].turn_cost = Duration::from_millis(300);
+    let lag_after = |stage: &mut Stage, turns| {
+        for _ in 0..turns {
+            stage.offer();
+            for _ in 0..50 {
+                stage.hosts[1]
+                    .inbox
+                    .push_back(Input::Trial(Speed::REFERENCE, Cores { total: cores, idle: 0.0 }));
+                stage.run(10);
+            }
+        }
+        stage.status(1).unwrap().lag.unwrap()
+    };
+    lag_after(&mut stage, 10);
+    empty(&mut stage, 2);
+    [8, 24].map(|turns| lag_after(&mut stage, turns))
+}
+
+#[test]
+fn an_overloaded_host_puts_off_replaying_long_turns_during_a_repair_but_not_for_ever() {
+    let is_behind = |lag| lag > Duration::from_secs(2);
+    assert_eq!(lags_during_a_stalled_repair(0.1).map(is_behind), [true, false]);
+    assert_eq!(lags_during_a_stalled_repair(16.0).map(is_behind), [false, false]);
 }

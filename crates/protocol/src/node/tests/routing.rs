@@ -157,6 +157,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
         is_repair: false,
         prefers_stored: false,
         rejoin_at: None,
+        is_repairing: false,
         via_site: false,
         bundle: None,
         term: Term(0),
