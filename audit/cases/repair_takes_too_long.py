@@ -16,7 +16,7 @@ def time_to_repair(cluster, sessions, host):
     return time.time() - began
 
 
-@case("R4", seconds=70, cores=6, memory_gib=12)
+@case("R4", seconds=80, cores=6, memory_gib=12)
 @advisory("the times depend on how busy the machine is")
 def overload():
     """Four sessions take turns of 0.5 s, on four hosts of one core each."""

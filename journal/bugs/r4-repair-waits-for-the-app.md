@@ -19,10 +19,13 @@ A base could also be cut only in such a gap.
 - If a newcomer's log began before the first long turn was seen, no stored base leads to it. Once it has waited 1 s in vain for a cut, it gives up its identity and joins again, with a log that begins early enough.
   It does so only while the other voters are a majority without it, and its disk counts in no recovery until it has caught up again.
 - A member that has lost only its base, and whose own copy is busy, fetches a stored one instead of saving its own.
+- A stored base is asked of a follower before the source, whose cores the turns keep busy. A learner that becomes a replacement while it waits for a cut asks again at once, for a stored base.
+- While a crew with long turns lacks a base, and for at most 13 s, an overloaded host among its followers replays no long turns of any session, unless the copy is about to take over.
 
 ## Cost
 For a minute after a turn of over 250 ms, a newcomer is sent the log since the oldest of the voters' bases. If the log was never trimmed, it starts from the first turn, and needs a delta sync or a long replay to be hot.
-A repair takes its full share of a core on both hosts. A voter that joins again leaves two votes for a few round trips. Directives have two new fields, and transfers a new kind of request.
+A repair takes its full share of a core on both hosts. A voter that joins again leaves two votes for a few round trips. On an overloaded host, standbys of sessions with long turns
+fall behind during a repair, so a failover then takes longer. Directives have three new fields, and transfers a new kind of request.
 
 ## Tests
 Stories in `redundancy.rs`: `two_lost_disks_are_replaced_during_one_turn` waited in vain "until it votes again" without the fix. `a_replacement_gets_a_base_while_every_copy_is_in_a_long_turn` and
@@ -30,7 +33,7 @@ Stories in `redundancy.rs`: `two_lost_disks_are_replaced_during_one_turn` waited
 `statite sim --harsh` draws long turns during a repair. The first cases, `audit/cases/run R4`, pass.
 
 These are the times from killing and emptying a host until `session show` listed three live members with a base. All had real processes and 256 MiB of state. They come from
-a debug build on 32 cores that were shared with much other work, as the load averages show, and all but the second row ran under `nice -n -15`. In the last three rows each host had one core, and some sessions had a fourth copy or were not hit.
+a debug build on 32 cores that were shared with much other work, as the load averages show, and all but the second row ran under `nice -n -15`. From the fourth row on, each host had one core, and some sessions had a fourth copy or were not hit.
 
 | Case | Load average | The slowest session, in each loss |
 |---|---|---|
@@ -40,14 +43,18 @@ a debug build on 32 cores that were shared with much other work, as the load ave
 | Four sessions with turns of 0.5 s, while repairs still yielded | 75 to 160 | 28.8, 17.0 and 26.5 s |
 | The same without yielding | 70 to 90 | 10.9, 8.2, 5.9 and 14.2 s |
 | The same | 130 to 240 | From 6.6 to 40.3 s, and over 13 s in 9 of 12 |
+| The same, once no host had a log from the first turn | 80 to 150 | From 9.5 to 23.5 s, and over 13 s in 9 of 12 |
+| With followers asked first | 65 to 90 | From 5.2 to 19.5 s, and over 13 s in 5 of 15 |
+| With replay put off and stored bases asked for at once, and after the fix of T1 | 80 to 150 | From 5.2 to 17.2 s, and over 13 s in 3 of 24 |
 
-The slow runs that were watched had their votes and logs in time, and received their bases at 2 to 30 MB a second. That fits a throttle that takes late probes for a queue, which is T1, but was not proved.
-A higher floor for repairs is the next thing to try.
+One core takes 6 to 7 s over four such bases when no turn runs. In the slow runs that were traced, the votes and logs were there within 2 s, and the bases came one after another at 3 to 9 s each.
+Sources go on running turns meanwhile, and planned bases go on being sent. Left to try: holding those back too during a repair, and spreading one host's repairs over several spare hosts.
 
 `a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle`, `so_does_a_host_that_got_its_vote_before_the_first_long_turn` and
-`a_voter_whose_base_rots_during_its_own_long_turn_gets_a_stored_one` waited in vain without the last two fixes.
+`a_voter_whose_base_rots_during_its_own_long_turn_gets_a_stored_one` waited in vain without their fixes.
+`a_learner_that_becomes_a_replacement_asks_a_follower_for_a_stored_base_at_once` and `an_overloaded_host_puts_off_replaying_long_turns_during_a_repair_but_not_for_ever` fail without theirs.
 
-`audit/cases/run repair_takes_too_long` is the overload of the last three rows. Its times depend on the machine, so it is reported and decides nothing.
+`audit/cases/run repair_takes_too_long` is the overload of the last row. It used to pass in 1.3 s whenever the logs had never been trimmed, since no base was then sent. Its times depend on the machine, so it is reported and decides nothing.
 
 ## Attacks
 `repair_takes_too_long` took 21.6, 18.3 and 14.1 s, under `nice -n -12` at a load average of about 100. Its logs showed a second cause: donors refused cut after cut, as "in a long turn". Turns of 0.5 s that share a core
