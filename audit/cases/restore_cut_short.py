@@ -1,10 +1,9 @@
 """A restore that was cut short must be repeatable under the same name."""
 
-from harness import Cluster, advisory, apps, case, demand, say, wait_for
+from harness import Cluster, apps, case, demand, say, wait_for
 
 
 @case("H14", seconds=35)
-@advisory("where the command is cut short is a race")
 def by_a_kill():
     cluster = Cluster()
     _, client = cluster.serve("turbine", apps.notes(64))

@@ -22,6 +22,8 @@ Delaying the acknowledgement was rejected, since a handler may wait for a later 
 - **A promise that the app keeps** is not garbage, so its handlers waited for ever, and so did later ones. A retry now ends by rejecting each pending promise whose `resolve` and `reject` are gone and,
   if nothing caught the failure, each that the failed code could reach. This is done even if no input is waiting yet, and the event is then still dropped and not run.
   Rejecting the promise whose executor set the timer was considered. It misses an answer's callback, and a `resolve` that is kept in a variable.
+- **An input or a joining that woke the others** was dropped when one of them ran out, and they all waited on. This was found by a tester of the clients. Its turn now ends before the first job that an earlier turn began
+  (`turn_continues`), and the rest runs in the next, or in steps if that fails. A joining that fails by itself is retried as a timer is.
 - **Only 64 failures of a client were kept.** Each is now kept until no process can lack it, which the bound on repeated inputs limits. Only the latest 64 keep their reasons, and the others are sent as runs of numbers.
   The same limit applied to inputs that fail in their own turn.
 - **Inputs beyond 16,384 unfinished ones were not tracked.** Such an input now fails in its own turn.
@@ -32,6 +34,7 @@ If an input's handler fails while the app still holds a `resolve`, that promise 
 What a handler did before it failed in a later turn is not undone. While inputs are unfinished, neither is what a callback did before it threw, and an interval that throws is no longer stopped by that.
 Two host calls and a handler are new, and ledgers and images' headers have more fields. `Emit` has one more. `jobs.c` depends on the insides of the version of QuickJS that the build pins. An app must be built again to get the fix.
 A promise that failed code could reach is rejected even if other code would have resolved it later. So is one that can never be resolved on purpose. A resumed session runs a few more turns, and two collections.
+An input or a joining that wakes others takes two turns and a third host call. If it throws only after they have run, it fails late and is not undone.
 
 ## Tests
 `audit/cases/js_handler_fails_after_waiting.py` throws, and runs out of memory, stack and time, on real hosts. Before any fix it had 5 inputs acknowledged, 1 answered and none failed.
@@ -41,6 +44,7 @@ In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_rep
 `wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does` and `every_late_failure_is_reported_however_many_there_are` were expected to fail until these fixes.
 `wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept` has nine such promises, each with an exception and with a lack of memory, and with the input before and after the failure.
 `wasm_toolchain_an_input_fails_if_too_many_are_unfinished_to_keep_track_of_it` found the input "taken and not tracked".
+`wasm_toolchain_an_input_that_a_client_wakes_fails_alone` and `audit/cases/js_waits_for_a_joining.py` cover the waking input and joining.
 
 ## Attacks
 The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it.

@@ -95,6 +95,8 @@ STATITE_CALL(hold_inputs) void statite_hold_inputs(uint32_t holds);
 STATITE_CALL(input_continues) int32_t statite_input_continues(uint32_t client, uint64_t ticket);
 /* The app has finished with it. Unless `len` is 0, the client is told that the input failed, and why. */
 STATITE_CALL(input_ended) void statite_input_ended(uint32_t client, uint64_t ticket, const char *why, size_t len);
+/* After this turn, and before any other event, statite_retry is called until it returns 0. */
+STATITE_CALL(turn_continues) void statite_turn_continues(void);
 
 #ifdef __cplusplus
 }

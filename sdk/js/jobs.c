@@ -56,15 +56,33 @@ static void push_callback(JSContext *js, JSValueConst callbacks, JSValueConst ha
     push(js, callbacks, call && call->is_active ? call->func_state.frame.cur_func : handler);
 }
 
+/* The promise that the job settles, or leads towards settling. NULL if there is none. */
+static JSPromiseData *result_of(JSJobEntry *job) {
+    if (job->job_func != promise_reaction_job) return NULL;
+    JSAsyncFunctionData *call = awaiting(job->argv[HANDLER]);
+    JSPromiseFunctionData *resolver = unused_resolver(call ? call->resolving_funcs[RESOLVE] : job->argv[RESOLVE]);
+    return resolver ? JS_GetOpaque(resolver->promise, JS_CLASS_PROMISE) : NULL;
+}
+
+/* A pending promise has no result yet, so that field has room for the turn in which it was made. */
+void date_promise(JSContext *js, JSPromiseHookType type, JSValueConst promise, JSValueConst parent, void *turn) {
+    if (type != JS_PROMISE_HOOK_INIT) return;
+    ((JSPromiseData *)JS_GetOpaque(promise, JS_CLASS_PROMISE))->promise_result = js_int32(*(uint32_t *)turn);
+}
+
+/* Whether the next job goes on with something that an earlier turn began. */
+bool is_next_job_older(JSContext *js, uint32_t turn) {
+    JSPromiseData *result = result_of(next_job(js));
+    return result && (uint32_t)JS_VALUE_GET_INT(result->promise_result) != turn;
+}
+
 /* Adds the next job's function to `callbacks`, and those that will be skipped if it fails. */
 void note_next_job(JSContext *js, JSValueConst callbacks) {
     JSJobEntry *job = next_job(js);
     if (job->job_func != promise_reaction_job) return;
     push_callback(js, callbacks, job->argv[HANDLER]);
-    JSAsyncFunctionData *call = awaiting(job->argv[HANDLER]);
-    JSPromiseFunctionData *result = unused_resolver(call ? call->resolving_funcs[RESOLVE] : job->argv[RESOLVE]);
-    if (!result) return;
-    JSPromiseData *promise = JS_GetOpaque(result->promise, JS_CLASS_PROMISE);
+    JSPromiseData *promise = result_of(job);
+    if (!promise) return;
     struct list_head *link;
     list_for_each(link, &promise->promise_reactions[RESOLVE]) {
         push_callback(js, callbacks, list_entry(link, JSPromiseReactionData, link)->handler);

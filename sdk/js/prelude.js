@@ -26,6 +26,9 @@
   let lastTicket = 0;
   // The input whose turn this is, until its handler has finished.
   let current;
+  // What the handler of an input or a joining has returned, in its own turn.
+  let returned;
+  let isClientsTurn = false;
   let app;
   // The exports of main.js, once it has loaded.
   let loaded;
@@ -125,8 +128,9 @@
     if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
     const handling = (current = { client, ticket: ++lastTicket });
     let failure = "";
+    isClientsTurn = true;
     try {
-      await loaded.input(client, payload);
+      await (returned = loaded.input(client, payload));
     } catch (error) {
       if (current === handling) throw error;
       failure = `an input from client ${client} failed after waiting: ${show(error)}`;
@@ -139,6 +143,13 @@
     }
     if (current === handling) current = undefined;
     if (unfinished.delete(handling.ticket)) host.input_ended(client, handling.ticket, bytes(failure));
+  }
+
+  function joined(client) {
+    // The job holds the app's function itself, so that a retry can tell what that could have resolved.
+    const handler = loaded?.joined;
+    isClientsTurn = true;
+    app.then((main) => (returned = (handler ?? main.joined)?.(client)));
   }
 
   function track(handling) {
@@ -171,7 +182,7 @@
     start: (args) => load().then((main) => main.start?.(args)),
     import: (data) => upgrade(async () => required(await load(), "importData")(data)),
     export: () => upgrade(async () => host.export_data(bytes(await required(await app, "exportData")()))),
-    joined: (client) => app.then((main) => main.joined?.(client)),
+    joined,
     input,
     // Nothing waits for a timer or an answer that an earlier version asked for.
     timer: (id) => Promise.resolve().then(take(timers, id)),
@@ -186,16 +197,25 @@
     get hasUnhandled() {
       return unhandled.size > 0;
     },
+    // An event that has failed already must fail in its own turn, which is then undone.
+    get mayYield() {
+      return isClientsTurn && unfinished.size > 0 && unhandled.size === 0 && !host.is_rejected(returned);
+    },
     // The app's code cannot resolve a promise through these.
     get private() {
       return [timers, effects, loaded];
     },
     // The failure has suspended the session once already.
-    retried: () => unhandled.clear(),
+    retried() {
+      unhandled.clear();
+      [returned, isClientsTurn] = [undefined, false];
+    },
     collected,
-    finish() {
+    finish(hasYielded) {
       if (current) track(current);
-      current = undefined;
+      current = returned = undefined;
+      isClientsTurn = false;
+      if (hasYielded) return;
       if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) host.hold_inputs(0);
       if (unhandled.size > 0) throw show(unhandled.values().next().value);
       if (isUpgrading) throw "`exportData` and `importData` cannot wait for a later turn";

@@ -20,11 +20,16 @@ enum { MOST_STEPS = 1 << 16 };
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
 uint32_t count_jobs(JSContext *js);
+JSPromiseHook date_promise;
+bool is_next_job_older(JSContext *js, uint32_t turn);
 void note_next_job(JSContext *js, JSValueConst callbacks);
 void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst error);
 void reject_orphans(JSContext *js, JSValueConst error);
 
 static JSContext *js;
+static uint32_t turns;
+/* The last turn has left its jobs to the next. */
+static bool has_yielded;
 /* While a failed turn is retried, each job has a turn of its own. */
 static bool is_retrying;
 static uint32_t steps;
@@ -144,6 +149,9 @@ HOST_CALL(input_ended) {
     return statite_input_ended(number(argv[0]), number(argv[1]), (const char *)why.at, why.len), JS_UNDEFINED;
 }
 
+/* Takes any value. */
+HOST_CALL(is_rejected) { return JS_NewBool(js, JS_PromiseState(js, argv[0]) == JS_PROMISE_REJECTED); }
+
 HOST_CALL(clock) { return JS_NewFloat64(js, statite_clock()); }
 
 /* Date reaches this clock through WASI, and would not notice a refusal. Importing it has
@@ -188,7 +196,7 @@ HOST_CALL(effect) {
 static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
     ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
-    ENTRY(input_continues), ENTRY(input_ended),
+    ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif
@@ -224,15 +232,27 @@ static bool run_job(void) {
     return ran;
 }
 
-/* A turn lasts until no promise can make progress. */
+/* A turn lasts until no promise can make progress, or until a client's event has woken other inputs' handlers. If one
+ * of those ran out of something in this turn, the event would be dropped, and they would all wait for ever. */
+static void run_jobs(void) {
+    while (JS_IsJobPending(JS_GetRuntime(js))) {
+        has_yielded = is_next_job_older(js, turns) && JS_ToBool(js, get("mayYield"));
+        if (has_yielded) break;
+        run_job();
+    }
+    call("finish", 1, (JSValue[]){JS_NewBool(js, has_yielded)});
+    if (has_yielded) statite_turn_continues();
+}
+
 static void turn(const char *name, int argc, JSValue *argv) {
+    turns++;
+    has_yielded = false;
     call(name, argc, argv);
     if (is_retrying) {
         dropped_jobs = JS_ToBool(js, get("hasUnfinished")) ? 0 : count_jobs(js);
         return;
     }
-    while (run_job()) {}
-    call("finish", 0, NULL);
+    run_jobs();
 }
 
 static void track_rejection(JSContext *js, JSValueConst promise, JSValueConst reason, bool handled, void *unused) {
@@ -265,6 +285,7 @@ static void create_engine(void) {
     if (!runtime || !(js = JS_NewContext(runtime))) abort();
     JS_SetMaxStackSize(runtime, STACK_BYTES);
     JS_SetModuleLoaderFunc(runtime, NULL, load_module, NULL);
+    JS_SetPromiseHook(runtime, date_promise, &turns);
     JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
     JSValue host = checked(JS_NewObject(js));
     JS_SetPropertyFunctionList(js, host, host_calls, sizeof host_calls / sizeof *host_calls);
@@ -303,7 +324,10 @@ static void reject_stranded(bool may_search) {
 
 /* A job that has failed once gets an exception in its place. If it fails on that too, it is dropped. */
 int32_t statite_retry(int32_t failures) {
-    if (failures < 0) return steps = 0, callbacks = checked(JS_NewArray(js)), is_retrying = true;
+    bool begins = failures < 0 || has_yielded;
+    if (has_yielded && !failures) return has_yielded = false, run_jobs(), false;
+    has_yielded = false;
+    if (begins) return steps = 0, callbacks = checked(JS_NewArray(js)), is_retrying = true;
     if (!JS_IsJobPending(JS_GetRuntime(js))) {
         if (!JS_IsUndefined(callbacks)) return reject_stranded(!failures), true;
         call("retried", 0, NULL);

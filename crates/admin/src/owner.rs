@@ -178,7 +178,10 @@ impl Operator {
     }
 
     fn read_ownership(&mut self, survey: &Survey, session: SessionId) -> Ownership {
-        Ownership::of(session, &self.traces(survey, session), &self.cluster.file.book.processes())
+        // A revoked host can no longer take part in any session.
+        let mut everyone = self.cluster.file.book.processes();
+        everyone.retain(|process| !self.cluster.file.revoked.hosts.contains(&process.host));
+        Ownership::of(session, &self.traces(survey, session), &everyone)
     }
 
     /// Returns whether it is durable. If not, the record must be read again, since the session may have moved.
@@ -235,10 +238,11 @@ impl Ownership {
         let owner = tombstones().filter_map(|(_, it)| it.owner).max_by_key(|owner| owner.epoch);
         let is_settled = crew.majority(|voter| tombstone(host(voter)).is_some_and(|it| it.owner == owner));
         // As in a recovery, every voter must answer, since any one disk may be old. If no tombstone has the
-        // log's final progress, or a majority of the disks are lost, a later owner could be on any host, so
-        // every host must answer.
+        // log's final progress, or a majority of the disks are lost, or a voter has been removed from the cluster, a
+        // later owner could be on any host, so every host must answer.
         let is_whole = tombstones().any(|(_, it)| it.progress.is_some())
-            && crew.majority(|voter| tombstone(host(voter)).is_some());
+            && crew.majority(|voter| tombstone(host(voter)).is_some())
+            && voters.iter().all(|voter| everyone.contains(voter));
         let silent = silent_among(if is_whole { &voters } else { everyone }, traces);
         voters.retain(|&voter| tombstone(voter).is_some());
         let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };

@@ -61,6 +61,7 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("hold_inputs", &[I32], &[], None),
     function("input_continues", &[I32, I64], &[I32], None),
     function("input_ended", &[I32, I64, I32, I32], &[], None),
+    function("turn_continues", &[], &[], None),
 ];
 
 /// Why a host call declined. Each depends only on the app's state, so every copy is told the same.

@@ -44,6 +44,8 @@ pub(crate) struct Turn {
     pub payload: Bytes,
     /// In an input's turn, until the app has said that it continues.
     pub input_from: Option<ClientId>,
+    /// The app has left work for the steps of a [retry](crate::unfinished).
+    pub continues: bool,
     /// The caller's own vector, which may hold earlier turns' emissions.
     pub emitted: Vec<Emission>,
     pub time_limit: TimeLimit,

@@ -3,6 +3,9 @@
 //! They are acknowledged with their first turn, so a failure is reported to the client by itself. And they may be
 //! waiting for a timer or an answer whose turn fails. That event is then not dropped, but given to the app again to be
 //! handled in steps, a turn for each, so that only the step at fault fails.
+//!
+//! An input cannot be given again, since its client has been told that it failed. So an app whose input wakes others
+//! ends that turn first, and has the rest run as steps.
 
 use std::{collections::VecDeque, mem};
 
@@ -44,7 +47,7 @@ impl Unfinished {
 
     /// Inputs that come later may wait for the event too. But an app that held them back for it fails them itself.
     pub fn on_failure(&mut self, event: &Event, held_inputs: bool) {
-        let is_awaited = matches!(event, Event::Timer { .. } | Event::Answer { .. });
+        let is_awaited = matches!(event, Event::Joined { .. } | Event::Timer { .. } | Event::Answer { .. });
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);
         } else if is_awaited && (self.inputs > 0 || !held_inputs) {
@@ -58,6 +61,10 @@ impl Unfinished {
         } else {
             self.events.pop_back_if(|last| last == event);
         }
+    }
+
+    pub fn continue_in_steps(&mut self) {
+        self.has_steps = true;
     }
 
     pub fn next_turn(&self) -> Retry {

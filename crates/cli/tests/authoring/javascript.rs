@@ -106,6 +106,10 @@ impl Moving {
         let why = self.turn(event.clone()).unwrap_err();
         assert!(why.contains(reason), "{why}");
         self.unmoved.discard(&event);
+        self.run_steps()
+    }
+
+    fn run_steps(&mut self) -> String {
         let mut emitted = Vec::new();
         while self.unmoved.holds_inputs() {
             let step = Event::Timer { id: self.unmoved.next_timer().unwrap().0 };
@@ -452,4 +456,44 @@ fn wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail() 
     }
     let is_of_joining = |it: &Note| matches!(it, Note::Failed { failure, .. } if failure.why.contains("'y'"));
     assert!(failures.iter().any(is_of_joining), "its exception was swallowed");
+}
+
+const WOKEN_BY_A_CLIENT: &str = "let open;
+    const ready = new Promise((wake) => (open = wake));
+    export const joined = (client) => (client == 1 ? open() : client == 3 && open(null.x));
+    export async function input(client, payload) {
+        const code = statite.text(payload);
+        if (!code.startsWith('open')) await ready;
+        statite.send(client, `${eval(code)}`);
+    }";
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_input_that_a_client_wakes_fails_alone() {
+    let program = Program::load(&with_main(&BUILT, 16, WOKEN_BY_A_CLIENT), Engine::Winch).unwrap();
+    let waiting = |second| {
+        let mut app = Moving::start_on(&program, String::new());
+        ["1", second, "3"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
+        app
+    };
+    let by_input = Event::Input { client: ClientId(2), payload: "open()".into() };
+    for waker in [Event::Joined { client: ClientId(1) }, by_input] {
+        for (second, emitted) in [
+            ("2", "1, 2, 3"),
+            ("null.x", "1, 3, 2 failed"),
+            ("new Uint8Array(1 << 30)", "1, 3, 2 failed"),
+            ("const down = () => down() + 1; down()", "1, 3, 2 failed"),
+        ] {
+            let mut app = waiting(second);
+            app.turn(waker.clone()).expect("the waking event is not at fault");
+            assert_eq!(app.run_steps(), emitted);
+            assert_eq!(app.run("4").unwrap(), "4");
+        }
+    }
+
+    let mut app = waiting("2");
+    assert!(app.run("open(); null.x").is_err(), "an input that is at fault is still undone");
+    assert!(!app.unmoved.holds_inputs());
+    let emitted = app.fail_and_resume(Event::Joined { client: ClientId(3) }, "TypeError");
+    assert_eq!(emitted, "1 failed, 2 failed, 3 failed");
 }

@@ -136,3 +136,53 @@ fn a_restore_that_was_cut_short_can_be_repeated_under_its_name() {
     eventually("the name means the second", || fleet.show("job")["id"] == restored["id"]);
     assert_eq!(fleet.client("job", 0).ask("?").count, 2);
 }
+
+#[test]
+fn a_restore_that_was_cut_short_can_be_repeated_after_a_power_cut() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    fleet.client(&fleet.create_probe("job", &service), 0).ask("..");
+    fleet.json("session close job --save saved --wait 60s");
+    let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
+    let attempt = state.restore(&mut fleet.operator(), "job", SiteId(0)).unwrap().id().to_string();
+    fleet.await_state(&attempt, "restoring");
+    eventually("every founder has committed", || {
+        let holders = fleet.operator().find(&attempt).unwrap().holders;
+        holders.len() == 3
+            && holders.iter().all(|(_, it)| it.committed > statite_protocol::Position::RESTORED.index)
+    });
+    fleet.cut_power();
+    fleet.await_state(&attempt, "restoring");
+
+    let restored = fleet.json("session restore job --from saved");
+    eventually("the name means the second", || fleet.show("job")["id"] == restored["id"]);
+    assert_eq!(fleet.client("job", 0).ask("?").count, 2);
+}
+
+fn restore_without_a_last_voter(remove: fn(&Fleet, u32)) {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    fleet.client(&fleet.create_probe("job", &service), 0).ask("..");
+    let [removed, ..] = fleet.crew("job");
+    fleet.json("session close job --save saved --wait 60s");
+    eventually("it is deleted", || fleet.operator().survey().is_ok_and(|it| it.sessions().is_empty()));
+    remove(&fleet, removed);
+    fleet.kill(removed);
+
+    fleet.json("session restore job --from saved");
+    assert_eq!(fleet.client("job", 0).ask("?").count, 2);
+}
+
+#[test]
+fn a_save_can_be_restored_after_a_last_voter_has_been_removed_from_the_cluster() {
+    restore_without_a_last_voter(|fleet, host| {
+        fleet.edit_cluster("cluster.toml", |file| file.book.hosts.retain(|it| it.host != HostId(host)));
+        fleet.json("cluster apply");
+    });
+}
+
+#[test]
+fn a_save_can_be_restored_after_a_last_voter_has_been_revoked() {
+    restore_without_a_last_voter(|fleet, host| {
+        // The host itself may be cut off before it has confirmed this.
+        fleet.output(&format!("cluster revoke host {host}"));
+    });
+}

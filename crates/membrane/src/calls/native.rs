@@ -33,7 +33,8 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "export_data", export_data)?
         .func_wrap(MODULE, "hold_inputs", hold_inputs)?
         .func_wrap(MODULE, "input_continues", input_continues)?
-        .func_wrap(MODULE, "input_ended", input_ended)?;
+        .func_wrap(MODULE, "input_ended", input_ended)?
+        .func_wrap(MODULE, "turn_continues", turn_continues)?;
     Ok(())
 }
 
@@ -116,6 +117,10 @@ fn export_data(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
 
 fn hold_inputs(mut caller: Caller, holds: u32) {
     caller.data_mut().state.holds_inputs = holds != 0;
+}
+
+fn turn_continues(mut caller: Caller) {
+    caller.data_mut().turn.continues = true;
 }
 
 fn input_continues(mut caller: Caller, client: u32, ticket: u64) -> i32 {

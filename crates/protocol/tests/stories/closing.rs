@@ -397,6 +397,7 @@ fn a_save_without_a_source_is_logged_by_the_next_one_and_outlives_the_host_that_
         remember_save(&mut stage, giver);
         stage.kill(giver);
         (0..3).for_each(|host| stage.start(host));
+        stage.await_state(|state| *state == State::Serving);
         stage.run_until("it is logged", |stage| stage.status(giver).is_some_and(|it| !it.has_unlogged_save));
         stage.kill(giver);
         expect_close_to_keep_a_later_input(&mut stage, pid);
