@@ -1,4 +1,4 @@
-Open. **O21: a restored session's effects can wait for ever on a service that does not say which term it has seen.** Nothing is lost, but no later effect is sent.
+Open. **O21: a restored session's effects can wait for ever on a service that does not say which term it has seen.** Nothing is lost, but no later effect is sent. That is fixed unless no host over the copy's site knows of the original's recovery.
 
 ## How it showed
 
@@ -13,16 +13,21 @@ An inherited effect then counts upwards by one term in 100 ms, from the start ag
 
 ## Fix
 
-None. Larger steps would pass the original's term, and the service would then reject the original for ever, which is O6 and is worse. Left to try: the copy asks the original's hosts for their term.
+While an inherited effect is unanswered, the copy's source asks the other hosts over its site, once a second, which term the original has reached (`source/ancestors.rs`). Only a confirmed crew's log or tombstone counts.
+
+Larger steps would pass the original's term, and the service would then reject the original for ever, which is O6 and is worse. Sending the effect under the copy's own id would make a service that counts by session apply it twice.
+
+**Still open:** the original is over another site, in another cell or out of reach, or its recovery is never confirmed. Left to try: asking every host, through the other cells too.
 A service avoids it by putting the term that it has seen in that header.
 
 ## Cost
 
-None.
+Two messages between hosts.
 
 ## Tests
 
-`an_inherited_effect_gets_past_a_service_that_does_not_say_which_term_it_has_seen` is expected to fail.
+`an_inherited_effect_is_answered_after_the_original_has_been_recovered_though_the_service_names_no_term` waited in vain for the answer without the fix.
+`an_inherited_effect_gets_past_a_service_that_does_not_say_which_term_it_has_seen` has no hosts to ask, and is expected to fail.
 
 ## Attacks
 

@@ -309,3 +309,31 @@ fn a_repeated_close_does_not_rely_on_its_save_of_a_history_that_was_lost() {
     fleet.json("session close job --save later --wait 60s");
     assert_eq!(fleet.inputs_in("later"), 3);
 }
+
+#[test]
+fn an_inherited_effect_is_answered_after_the_original_has_been_recovered_though_the_service_names_no_term() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    service.hide_positions();
+    let original = fleet.create_probe("job", &service);
+    let client = fleet.client(&original, 0);
+    client.ask("E");
+    eventually("the first is answered", || client.ask("?").last_answer == 1);
+    service.fail_with(Some(503));
+    client.ask("E");
+    fleet.json("session save job --out saved");
+    client.ask("A");
+    fleet.await_state("job", "suspended");
+    fleet.json("session restore copy --from saved");
+    let copy = fleet.client("copy", 0);
+    copy.ask("?");
+
+    fleet.crew("job");
+    fleet.crew("copy");
+    fleet.cut_power();
+    fleet.await_state("job", "suspended");
+    let term = |fleet: &Fleet| fleet.show("job")["term"].as_u64().unwrap();
+    service.raise_term(&original, term(&fleet));
+    service.fail_with(None);
+    eventually("the copy has its answer", || copy.ask("?").last_answer == 2);
+    assert!(service.term(&original) <= term(&fleet));
+}

@@ -18,6 +18,7 @@ pub struct Service {
 #[derive(Default)]
 struct State {
     failure: Option<u16>,
+    hides_positions: bool,
     sessions: HashMap<String, Account>,
     violations: Vec<String>,
 }
@@ -52,6 +53,10 @@ impl Service {
         self.state.lock().failure = status;
     }
 
+    pub fn hide_positions(&self) {
+        self.state.lock().hides_positions = true;
+    }
+
     /// Applies an effect that no log holds, as if the disks that had it were lost.
     pub fn apply_unlogged(&self, session: &str) {
         self.state.lock().sessions.get_mut(session).unwrap().bodies.push(vec![0; 8]);
@@ -83,6 +88,9 @@ impl Drop for Service {
 
 impl State {
     fn answer(&mut self, request: &mut Request) -> (u16, String) {
+        if self.hides_positions && request.url().ends_with("/position") {
+            return (404, String::new());
+        }
         let mut body = Vec::new();
         if let Some(status) = request.as_reader().read_to_end(&mut body).map_or(Some(503), |_| self.failure) {
             return (status, String::new());

@@ -150,7 +150,12 @@ impl ServiceClient {
         let is_later = |seen: &Term| *seen > rejected;
         let asked = || Some(self.position(ancestor, rejected).ok()??.term).filter(is_later);
         let next = stated.filter(is_later).or_else(asked).unwrap_or(rejected.next());
-        self.inherited_terms.lock().insert(ancestor, next);
+        self.note_term(ancestor, next);
+    }
+
+    /// The ancestor has reached this term.
+    pub fn note_term(&self, ancestor: SessionId, term: Term) {
+        self.inherited_terms.lock().entry(ancestor).and_modify(|known| *known = term.max(*known));
     }
 
     fn position(&self, session: SessionId, term: Term) -> Result<Option<ServicePosition>, Unanswered> {

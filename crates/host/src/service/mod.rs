@@ -54,6 +54,13 @@ impl ServiceCallers {
         self.sessions.remove(&session);
     }
 
+    pub fn note_term(&self, session: SessionId, ancestor: SessionId, term: Term) {
+        if let Some(Some(service)) = self.sessions.get(&session).and_then(|(caller, _)| caller.service.get())
+        {
+            service.note_term(ancestor, term);
+        }
+    }
+
     /// The protocol makes one call at a time in each term, which bounds the queue.
     pub fn call(
         &mut self,

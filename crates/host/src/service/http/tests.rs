@@ -180,7 +180,7 @@ fn over_https_only_a_trusted_service_is_called() {
     assert_eq!(status(call(&trusting(ours.cert.der()), &effect("/"))), 204);
 }
 
-/// Known issue O21: a recovery raises a term by far more than can be counted, and this service does not say how far.
+/// Known issue O21: a recovery raises a term by far more than can be counted, and neither this service nor a host says how far.
 #[test]
 #[should_panic(expected = "the term has only reached")]
 fn an_inherited_effect_gets_past_a_service_that_does_not_say_which_term_it_has_seen() {
