@@ -14,7 +14,7 @@ The close gives a silent client up after 2 s ([O11](o11-close-loses-outputs.md))
 
 The 10 s count from when a client last collected outputs, and a closed session moves on while one does. Only `--force` or a restore cuts that short.
 
-A tombstone keeps the last output of each client that has not confirmed it, and the numbers of those that were dropped (`ledger/undelivered.rs`). A client that has fewer is told a new reason, `discarded`.
+A tombstone keeps the last output of each client that has not confirmed it, and the numbers of those that were dropped or may not have heard of a late failure (`ledger/undelivered.rs`). A client that has fewer is told a new reason, `discarded`.
 So is every client if the tombstone cannot tell: more than 64 would be listed, or the close was forced without a source.
 
 A close still does not wait for a client that stays away, since one that has gone for good would hold up every close.
@@ -25,5 +25,5 @@ A new final reason for clients, and up to about 1 KB in a tombstone. A closed se
 
 ## Tests
 
-The case had about half of the outputs without the fix. The stories are `a_client_that_returns_after_the_deletion_is_told_closed_only_if_it_has_all_its_outputs` and
-`a_closed_session_stays_through_handovers_for_a_client_that_has_returned_for_its_outputs`.
+The case had about half of the outputs without the fix. The stories are `a_client_that_returns_after_the_deletion_is_told_closed_only_if_it_has_all_its_outputs`,
+`a_client_that_never_heard_of_a_late_failure_is_not_told_closed_after_the_deletion` and `a_closed_session_stays_through_handovers_for_a_client_that_has_returned_for_its_outputs`.

@@ -476,3 +476,19 @@ fn a_closed_session_stays_through_handovers_for_a_client_that_has_returned_for_i
     assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
     expect_deletion(&mut stage);
 }
+
+#[test]
+fn a_client_that_never_heard_of_a_late_failure_is_not_told_closed_after_the_deletion() {
+    let mut stage = Stage::without_clients();
+    let [waiting, other] = [1, 2].map(|client| stage.join(client));
+    stage.send(waiting, "begin");
+    stage.expect_exact_service(waiting);
+    stage.run(1000);
+    stage.processes[waiting].cut_off = true;
+    stage.send(other, "abandon");
+    stage.settle(other);
+    stage.close(false);
+    expect_deletion(&mut stage);
+    stage.processes[waiting].cut_off = false;
+    assert_eq!(stage.final_refusal(waiting).reason, Reason::Ended(Ending::Discarded));
+}
