@@ -19,7 +19,7 @@ An entry now says how much it emits. An order ends after 4 MiB, and a copy is gi
 What is still outside the charge: ledgers, which have their own limit, the second copy during an upgrade when a cut is under way too, and the first base that a newly admitted host fetches.
 
 ## Cost
-An app can have at most half of a host's limit. A host that cannot afford a session fetches bases in vain until it is replaced. Each entry is four bytes longer.
+An app can have at most half of a host's limit. Each entry is four bytes longer.
 
 ## Tests
 `growth_that_no_host_can_afford_fails_its_input` and `a_host_that_cannot_afford_what_its_source_could_gives_up_its_copy`, in `host/tests/containment.rs`, which serve another session too.
@@ -28,4 +28,4 @@ An app can have at most half of a host's limit. A host that cannot afford a sess
 ## Attacks
 Both first scripts were run on a release build, where hosts held at most 29 and 73 MiB. Admission still accepted a session of over half a host's limit, whose copy could then never be built.
 It is now declined: `a_host_declines_a_session_from_which_it_could_not_cut_a_base` failed without that. That fix was then only read: the size that it checks leaves out a checkpoint, so a failed turn does not make hosts decline a session.
-By reading, admission still allows several sessions that leave less room than a cut of the largest needs, and the image that a copy takes after a long turn is not charged.
+Two more holes are [H18](h18-followers-cannot-afford-a-session.md) and [H19](h19-sessions-fit-only-in-one-order.md). By reading, the image that a copy takes after a long turn is not charged.

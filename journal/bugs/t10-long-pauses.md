@@ -8,11 +8,18 @@ In the runs of [the results](../../docs/results/README.md). In three alternating
 `171906a` for 14.0, 17.0 and 10.1. Only the last pair had the machine to itself.
 
 ## Cause
-With the default `far_handovers`, light time alone breaks the limit for a far successor. For the farm it is not known whether the product or [the
-lab](k8-lab-falls-behind.md) got worse. Elsewhere the control is mostly as bad as the pause.
+With the default `far_handovers`, light time alone breaks the limit for a far successor. For the farm it is the product that got worse, and not [the lab](k8-lab-falls-behind.md). These are three
+alternating pairs of 400 s on an idle machine of 32 cores, each with six relay threads and four for the load. The relay was under 0.1 ms late at p99 in all.
+
+| | Pause p95, ms | Control p95, ms | Stalls per session-hour |
+|---|---|---|---|
+| `2a20481` | 7.6, 6.3, 6.6 | 6.5, 3.9, 4.4 | 231, 9, 12 |
+| `93cb9a9` | 12.0, 11.9, 14.2 | 9.1, 7.6, 7.7 | 463, 279, 335 |
+
+Elsewhere the control is mostly as bad as the pause.
 
 ## Fix
-None has been tried. Left to do: run `2a20481` and today's code alternately, with equally many relay threads.
+None has been tried. Left to do: find which change between those commits did it, and undo that.
 
 ## Cost
 None.

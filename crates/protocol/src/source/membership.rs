@@ -194,9 +194,9 @@ impl MembershipManager {
         let holders =
             tracker.iter().filter(|(_, follower)| follower.has_base() && !follower.is_lost(ctx.now));
         let start = holders.map(|(_, follower)| follower.matched).fold(consensus.applied(), Index::min);
-        // No base can be cut during a turn. Any newcomer may have to replace a lost voter, and must then be able to use
-        // one that is on a disk already.
-        let is_held_up = member.has_long_turns(ctx.now);
+        // No base can be cut during a turn, or without a copy. Any newcomer may have to replace a lost voter, and must
+        // then be able to use one that is on a disk already.
+        let is_held_up = member.has_long_turns(ctx.now) || member.lacks_memory;
         let stored = tracker.bases(member).into_iter().map(|(_, base)| base).filter(|_| is_held_up);
         let start = stored.fold(start, Index::min);
         let start = outline.position(start).unwrap_or(outline.start);

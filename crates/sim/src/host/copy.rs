@@ -174,7 +174,10 @@ impl World {
                 usage.busy
             }
             CopyReport::Replayed { usage, .. } => usage.busy,
-            CopyReport::Ready { .. } | CopyReport::Diverged(_) | CopyReport::Failed(_) => us(10),
+            CopyReport::Ready { .. }
+            | CopyReport::Diverged(_)
+            | CopyReport::Failed(_)
+            | CopyReport::LacksMemory(_) => us(10),
         };
         let now = self.agenda.now();
         let Some(live) = self.copy(id, report.session) else { return };

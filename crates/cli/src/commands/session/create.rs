@@ -8,7 +8,8 @@ use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use serde_json::json;
 use statite_admin::{Call, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey};
 use statite_client::{CellId, ProcessId};
-use statite_protocol::{MemberId, SessionId, SiteId, SiteName};
+use statite_membrane::Bundle;
+use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
 use crate::commands::deploy::{movable, movable_bundle};
@@ -49,7 +50,11 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     ensure_name_is_free(&survey.sessions(), &args.name)?;
     let bundle = find_bundle(operator, &survey, &args.app)?;
 
+    // Hosts would otherwise admit a session whose first copy they cannot build.
+    let summary =
+        statite_membrane::check(&Bundle::decode(bundle.clone()).into_diagnostic()?).into_diagnostic()?;
     let new = NewSession {
+        needs: Needs { state_bytes: summary.initial_memory, ..Needs::default() },
         args: args.args.into(),
         cell: args.cell.map(CellId),
         ..NewSession::new(&args.name, site, bundle)
@@ -96,7 +101,7 @@ pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Resul
     match blake3::Hash::from_hex(app) {
         Ok(hash) => {
             let bytes = deployed(operator, survey.answering().map(|(process, _)| process), hash)?;
-            Ok(movable(statite_membrane::Bundle::decode(bytes).into_diagnostic()?)?.bytes().clone())
+            Ok(movable(Bundle::decode(bytes).into_diagnostic()?)?.bytes().clone())
         }
         Err(_) => Ok(movable_bundle(Path::new(app))?.bytes().clone()),
     }

@@ -24,7 +24,8 @@ fn a_host_promises_sessions_up_to_each_of_its_limits_and_no_further() {
     let none = Limits::default();
     let fits = [true, true, false];
     assert_eq!(reserves(Limits { cores: 2.0, ..none }, [(1.5, 0), (0.5, 0), (0.25, 0)]), fits);
-    assert_eq!(reserves(Limits { memory_bytes: 125, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
+    let sizes = [20, 20, 20, 20, 20, 1].map(|bytes| (0.0, bytes));
+    assert_eq!(reserves(Limits { memory_bytes: 125, ..none }, sizes), [true, true, true, true, true, false]);
     let disk_bytes = 2 * (100 << 20) + 2 * (100 << 20);
     assert_eq!(reserves(Limits { disk_bytes, ..none }, [(0.0, 60 << 20), (0.0, 40 << 20), (0.0, 1)]), fits);
     assert_eq!(reserves(Limits { base_disk_bytes: 200, ..none }, [(0.0, 60), (0.0, 40), (0.0, 1)]), fits);
@@ -35,7 +36,8 @@ fn a_host_promises_sessions_up_to_each_of_its_limits_and_no_further() {
 #[test]
 fn a_host_declines_a_session_from_which_it_could_not_cut_a_base() {
     let limits = Limits { memory_bytes: 100, ..Limits::default() };
-    assert_eq!(reserves(limits, [(0.0, 51), (0.0, 50), (0.0, 1)]), [false, true, true]);
+    assert_eq!(reserves(limits, [(0.0, 51), (0.0, 50), (0.0, 1)]), [false, true, false]);
+    assert_eq!(reserves(limits, [(0.0, 40), (0.0, 20), (0.0, 1)]), [true, true, false]);
 }
 
 #[test]
