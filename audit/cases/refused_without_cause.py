@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, advisory, apps, case, demand, expected_to_fail, need, scenarios, sky_of
+from harness import Cluster, advisory, apps, case, demand, expected_to_fail, machine, need, scenarios, sky_of, wait_for
 
 
 @case("T7", seconds=20, cores=4)
@@ -18,6 +18,26 @@ def first_failed_turn():
     client.must_be_served(b"", apps.steps(1))
     need(client.failed, "the turn did not fail")
     demand(not client.refusals(began), f"one failed turn left the client refused as {client.refusals(began)}")
+
+
+@case("T7", seconds=15, cores=3)
+def restart_with_a_wrong_clock():
+    """By the terminal's new clock, which is an hour fast, only hosts that cannot be reached are overhead."""
+    sky = sky_of([(-10, 2000)] * 3 + [(3000, 5000)] * 9)
+    cluster = Cluster(12, sky, start=False)
+    cluster.start(0, 1, 2, "t0")
+    session, _ = cluster.serve("spin", apps.spinner())
+    tokens = [cluster.token(session, number) for number in (1, 2, 3)]
+    cluster.kill("t0")
+    cluster.step_clock("t0", 3600)
+    clock = {"LD_PRELOAD": machine.library("stepped_clock"), "CLOCK_FILE": str(cluster.clock_file("t0"))}
+    cluster.spawn("t0", "terminal", "--cluster", cluster.file, "--listen", "%s:%d" % cluster.address("t0"), environment=clock)
+    wait_for(lambda: machine.is_listening(cluster.address("t0")), "the terminal to start")
+    began = time.time()
+    clients = [cluster.client(session, number + 1, token=token) for number, token in enumerate(tokens)]
+    wait_for(lambda: all(client.served for client in clients), "the clients to be served")
+    refusals = [refusal for client in clients for refusal in client.refusals(began)]
+    demand(not refusals, f"after a restart of their terminal, clients were refused as {refusals}")
 
 
 def demand_an_audit_in_time(flags):

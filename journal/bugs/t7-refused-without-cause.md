@@ -1,5 +1,5 @@
-Open. **T7: clients are refused after one failed turn, during an upgrade of 256 MiB, and after a restart of a terminal with a wrong clock.** Promise
-11 allows none of these refusals. Nothing is lost.
+Open. **T7: clients are refused after one failed turn, and during an upgrade of 256 MiB.** Promise 11 allows neither refusal. Nothing is lost. A third case,
+after a restart of a terminal with a wrong clock, is fixed.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -9,19 +9,28 @@ The first is admitted in docs/promises.md. The others are the audit's seeds 8503
 ## Cause
 - The first failed turn costs the source its copy. If no other member is hot, it replays from its base, and nothing bounds that to 1.8 s.
 - An upgrade of 256 MiB can take over 1.8 s, and more with a fault during it.
-- A terminal with a wrong clock looks for hosts in the wrong part of the sky, until it finds one by chance and learns the time.
+- A terminal with a wrong clock looks for hosts in the wrong part of the sky, until it finds one by chance and learns the time. It began to try others only after 2 s, one at a time, and each
+  of its clients took up to 1 s more to notice the correction.
 
 ## Fix
-None has been tried.
+A client that has reached no host 300 ms after it opened now dials up to 32 at once, and for its first 2 s it looks at the sky every 100 ms. Among many hundreds of
+hosts, of which only those overhead can be reached, that search can still take several tries.
+
+Nothing has been tried for the other two. In both the app really serves nothing for over 1.8 s, so the client is told the truth, and only a shorter wait would help.
+
+- Left to try for a failed turn: keep a checkpoint (`undo.rs`) for as long as no follower is hot, and renew it after each second of turns. That doubles the memory, and stops
+  the app for a copy of it each time, which promise 9 forbids.
+- An upgrade exports and imports the app's data in one turn. Serving meanwhile would need another interface for apps.
 
 ## Cost
-None.
+Up to 32 handshakes twice a second from each terminal, while a client that opened less than 2 s ago has reached no host.
 
 ## Tests
 `audit/cases/run refused_without_cause`.
 
 - `first_failed_turn` is expected to fail. At `171906a` the client was refused as `unreachable`. With a hot follower, even one out of range, it was
   not.
+- `restart_with_a_wrong_clock` has every client refused without the fix, and none with it.
 - `upgrade_of_256_mib` and `terminal_with_a_wrong_clock` run the audit with those two seeds. They depend on races and on a quiet machine, so they
   decide nothing. At `171906a`, on a very busy machine, the first had no refusal in its one run. The second refused three clients 2.9 s after the
   terminal was killed.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use statite_cluster::gossip::Message;
 use statite_cluster::{Cluster, Signed, Stamp};
 use statite_net::{
@@ -13,6 +13,9 @@ use statite_net::{
 
 /// A client that has reached no host for this long may be looking for them by old orbits, old addresses or a wrong clock.
 const SEARCH_AFTER: Duration = Duration::from_secs(2);
+/// The same for one that has never reached a host. Its clock has not been checked, and it is soon due to report a refusal.
+const FIRST_SEARCH_AFTER: Duration = Duration::from_millis(300);
+const FIRST_SEARCH_HOSTS: usize = 32;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1500);
 const CATCH_UP_HOSTS: usize = 16;
 
@@ -20,12 +23,13 @@ const CATCH_UP_HOSTS: usize = 16;
 pub struct Updates {
     /// The host that last reported a newer configuration.
     ahead: Option<(HostId, Stamp)>,
-    connected_at: Instant,
+    began: Instant,
+    connected_at: Option<Instant>,
 }
 
 impl Updates {
     pub fn new(now: Instant) -> Self {
-        Self { ahead: None, connected_at: now }
+        Self { ahead: None, began: now, connected_at: None }
     }
 
     pub fn on_message(&mut self, host: HostId, bytes: &[u8], cluster: &Cluster, endpoint: &mut Endpoint) {
@@ -59,16 +63,23 @@ impl Updates {
         }
     }
 
-    /// Dials any host if none has been reached for a while, or if none seems to be in range.
+    /// Dials other hosts if none has been reached for a while, or if none seems to be in range.
     fn search(&mut self, now: Instant, is_sky_empty: bool, cluster: &Cluster, endpoint: &mut Endpoint) {
         if endpoint.peers().next().is_some() {
-            self.connected_at = now;
-        } else if cluster.configuration.stamp.is_versioned()
-            && (is_sky_empty || now >= self.connected_at + SEARCH_AFTER)
-            && cluster.take_turn_to_ask(now)
-            && let Some(&host) = cluster.file.book.host_ids().choose(&mut rand::rng())
-        {
-            let _ = endpoint.connect(host);
+            self.connected_at = Some(now);
+            return;
+        }
+        let (due, hosts) = match self.connected_at {
+            None if now < self.began + SEARCH_AFTER => (self.began + FIRST_SEARCH_AFTER, FIRST_SEARCH_HOSTS),
+            at => (at.unwrap_or(self.began) + SEARCH_AFTER, 1),
+        };
+        let is_due = is_sky_empty || now >= due;
+        if cluster.configuration.stamp.is_versioned() && is_due && cluster.take_turn_to_ask(now) {
+            let mut any = cluster.file.book.host_ids();
+            any.shuffle(&mut rand::rng());
+            for host in any.into_iter().take(hosts) {
+                let _ = endpoint.connect(host);
+            }
         }
     }
 }
