@@ -14,18 +14,21 @@ steady progress on old inputs, or an answer from a congested source, end any out
 The client now has evidence of a fault, and after one only a new input counts.
 
 - Each `Emit` repeats the clock reading of the latest hello. If none has been answered for 350 ms there has been a fault, and what arrives late postpones nothing.
-- The loss of a follower interrupts nothing that a client can see, so the source says when it has lost one.
+- The loss of a follower interrupts nothing that a client can see, so the source says when one has been silent for 350 ms.
 - If old inputs are still being served when the refusal is due, its reason is the new `Behind`, which a terminal reports as `overloaded`. It lasts until a new input is served.
 - A process that takes over is given the time that has passed: `unserved_for` in Rust, and the `Position` in the headset's library. That library also took the
   acknowledgement of any old input for the end of its wait, after it had lost a terminal.
+
+The first version missed two cases, which the simulator found: a second fault during the silence that followed a first, and a follower that was lost less than a second
+before its source. So a silence now sets a deadline for each part of it, and the source no longer waits until it replaces the follower.
 
 Not chosen: to refuse whenever the oldest waiting input is 1.8 s old. That refuses every client that offers a few seconds of work at once, with no fault, against promise 11.
 
 ## Cost
 - Behind a backlog of over 1.5 s, promises 10 and 11 cannot both be kept after a single fault. The client is now refused for a while, as the customer was promised.
-- A stall of 350 ms of the source or of the client's link counts as a fault, even if a busy machine caused it.
+- A stall of 350 ms of a member or of the client's link counts as a fault, even if a busy machine caused it.
 - Two more fields in `Emit` and one in `Hello`, about 6 bytes each way. A source's datagrams carry 6 bytes less of outputs.
-- A fault that neither the client nor the source can notice, such as a follower's freeze of under 1 s, causes no refusal behind a backlog. It has not delayed anything.
+- A fault that neither the client nor the source can notice, such as a freeze of under 350 ms, causes no refusal behind a backlog. It is no loss.
 - A process that is not told of its predecessor's wait cannot know of it: if no host answers, it sees the same as one that starts at the instant of the fault.
 
 ## Tests
@@ -36,4 +39,5 @@ Two tests demanded the first exception. `a_client_whose_backlog_is_being_served_
 fault, and their earlier cases must be refused.
 
 ## Attacks
-None yet.
+The simulator checks the promise after every kill of a voter's host, in every seed. `a_fault_that_a_silence_hides_is_answered_too` and
+`the_loss_of_a_follower_is_answered_though_the_source_is_lost_soon_after` pin what it found.

@@ -82,12 +82,15 @@ impl OutageDetector {
         let unanswered_since = self.inputs.answered_at() + HELLO_INTERVAL;
         if now.since(unanswered_since) >= SEARCH_AFTER {
             self.note_fault(Deadline { offered_after: unanswered_since + HELLO_INTERVAL, due });
+            // The silence would hide a further fault.
+            let due = now + (REFUSE_AFTER - HELLO_INTERVAL);
+            self.note_fault(Deadline { offered_after: now + HELLO_INTERVAL, due });
         }
     }
 
-    /// The source has lost a member, which it last heard from at `heard_at`.
+    /// The source has lost a member, which it last heard from at `heard_at`, a little before the fault.
     pub fn on_lost_member(&mut self, heard_at: Time) {
-        if heard_at >= self.open_since {
+        if heard_at + SEARCH_AFTER >= self.open_since {
             self.note_fault(Deadline {
                 offered_after: heard_at + SEARCH_AFTER,
                 due: heard_at + REFUSE_AFTER,

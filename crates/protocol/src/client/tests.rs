@@ -157,6 +157,23 @@ fn but_not_once_no_source_has_answered_for_a_while() {
     assert!(is_refused(trickle((400..=1800).step_by(200))));
 }
 
+/// The simulator met this when the host that had just been elected was killed in its turn, before the client heard from it.
+#[test]
+fn a_fault_that_a_silence_hides_is_answered_too() {
+    let at = |ms| Time::at(Duration::from_millis(ms));
+    let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
+    for ms in (0..=3000).step_by(10) {
+        client.offer(Bytes::new()).unwrap();
+        // What was offered in the first half second is served at once, and the rest at a tenth of its rate.
+        if ms == 0 || ms >= 1200 {
+            let saved = if ms == 0 { 0 } else { 50 + (ms - 1200) / 100 };
+            client.handle(at(ms), HostId(0), HostMessage::Emit(emit(1, saved, 0)));
+        }
+        client.poll(at(ms), &mut Vec::new());
+    }
+    assert_eq!(client.refusal().map(|it| &it.reason), Some(&Reason::Behind));
+}
+
 #[test]
 fn a_process_that_takes_over_during_an_outage_does_not_wait_afresh() {
     let at = |ms| Time::at(Duration::from_millis(ms));

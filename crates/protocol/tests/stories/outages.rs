@@ -33,6 +33,17 @@ fn behind_a_backlog_the_loss_of_any_member_is_answered_with_a_refusal_that_ends(
     }
 }
 
+/// The source would have replaced the follower after a second. The simulator found this.
+#[test]
+fn the_loss_of_a_follower_is_answered_though_the_source_is_lost_soon_after() {
+    let mut stage = behind_a_backlog();
+    stage.kill(2);
+    stage.run(900);
+    stage.kill(0);
+    stage.run(1100);
+    assert!(stage.is_refused());
+}
+
 #[test]
 fn a_client_that_was_refused_as_behind_is_told_when_all_service_stops() {
     let mut stage = behind_a_backlog();
