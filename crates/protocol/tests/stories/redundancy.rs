@@ -396,3 +396,24 @@ fn an_overloaded_host_puts_off_replaying_long_turns_during_a_repair_but_not_for_
     assert_eq!(lags_during_a_stalled_repair(0.1).map(is_behind), [true, false]);
     assert_eq!(lags_during_a_stalled_repair(16.0).map(is_behind), [false, false]);
 }
+
+/// After a restart nobody has read the crew's bases. The simulator had all of them rot, and the former member that held the
+/// last sound state was released meanwhile.
+#[test]
+fn a_former_member_is_kept_until_a_restarted_crew_has_rebuilt_the_session() {
+    let mut stage = Stage::serving();
+    stage.kill(2);
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 3 votes", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    stage.run(1000);
+    [0, 1, 3].into_iter().for_each(|host| stage.kill(host));
+    for host in 0..4 {
+        stage.start(host);
+        stage.hosts[host].copy_stalled = true;
+    }
+    stage.run_until("there is a source", |stage| stage.source().is_some());
+    stage.run(1000);
+    assert!(!stage.hosts[2].disk.is_retired(), "it was released before any base had been used");
+    stage.hosts.iter_mut().for_each(|host| host.copy_stalled = false);
+    stage.run_until("host 2 is released", |stage| stage.hosts[2].disk.is_retired());
+}
