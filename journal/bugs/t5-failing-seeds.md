@@ -1,31 +1,46 @@
-Open. **T5: 22 seeds of the simulator miss the limits on service.** After at most one fault, with a standby in the sky, a client waits for over 2 s or
-is refused.
+Open. **T5: some seeds of the simulator miss the limits on service.** After at most one fault, with a standby in the sky, a client waits for over 2 s or
+is refused. Four causes are fixed, and those under "Left" are not.
 
 ## How it showed
 Found by the independent review of `171906a`.
 
-docs/promises.md lists 13. Nine more came from 100,000 fresh seeds: 930034207, 930047949, 930049849, 930055619, 930057189, 930059278, 930063192,
-930088755 and 930089644. None breaks a safety promise.
+docs/promises.md listed 13 seeds. Nine more came from 100,000 fresh ones: 930034207, 930047949, 930049849, 930055619, 930057189, 930059278, 930063192,
+930088755 and 930089644. What a seed does changes with the protocol, and by `93cb9a9` only four of the 22 still failed. The other 18 were not traced at `171906a`, beyond the seven that
+[repair.md](../repair.md) and that page explained.
+
+Later sweeps found more, such as 4 in 8,000, which looked like a regression. It was chance: 60,000 seeds at `93cb9a9`, from 41000000 on, had six that miss a limit on time,
+about the rate at `171906a`. The seeds below are as they ran at `93cb9a9`.
 
 ## Cause
-Mostly elections over long hops. docs/promises.md explains seven, and the other fifteen have no diagnosis.
+
+| Seeds | Cause | Fix | Story |
+|---|---|---|---|
+| 32002672, 41026674 | A source that hears nobody went on sending heartbeats for up to 800 ms, since Raft looks for a majority only once in each timeout | It steps down after 400 ms | `a_source_that_hears_nobody_makes_way_in_time` |
+| 32002544, 8302579 | In a joint crew, members that had granted the standby's pre-vote stood themselves before the far answer came, ignored it, and split the vote | They wait for 300 ms | `a_source_that_dies_as_it_fences_across_a_far_hop_is_replaced_in_time` |
+| 32003134, 41017464 | A winner out of range waited 150 ms for a hot voter to report, which is less than one far round trip. It then began a change of crew, which bars a fence | It waits a round trip more | `a_winner_out_of_range_waits_for_a_far_voter_to_report_before_it_changes_the_crew` |
+| 32002272, 41042217, 41053560, 930088755 | All four have a paced backlog after a far handover. The pacer took round trips through the site for its baseline, saw a queue in every later one, and ran the backlog slower than inputs came | It ignores those round trips | `a_backlog_is_soon_gone_after_a_far_handover` |
+| 41006185 | The simulator did not know that a client which is away can lose its place in a full session | It knows | |
+
+Left:
+
+| Seeds | Cause |
+|---|---|
+| 41053539 | Only a learner is hot and in range. An election, a swap of voters and a fence take about ten hops. Here the restarted source was also preferred to that learner |
+| 930089644 | The voter that is being removed wins, completes the change and steps down, so a second election is needed |
+| 930049849 | A client joins while commits are slow in a change of crew, and the source is lost just as it is admitted |
+| 34001283, 980606, 41052854 | After many faults a recovery is not confirmed within 20 s, and the simulator expects that it should be. Not traced further |
+| 41039770 | After a disaster, a voter that is too slow never catches up with a log from the first turn |
 
 ## Fix
-None has been tried. Each seed needs a diagnosis, and each cause a story, since what a seed does changes with the protocol. The seeds are best studied
-at `171906a`, where all of them fail.
+See the first table. Left to try: have a winner that is being removed hand over before it completes the change, and choose a hot learner before a restarted host.
 
 ## Cost
-None.
+A source now always steps down when both followers stall for 400 ms, where it used to survive up to 800. In a joint crew, a candidate that cannot win delays the election by 300 ms.
+Around a far handover a backlog's rate is not adjusted for up to 6 s.
 
 ## Tests
-Two stories in `elections.rs` are expected to fail, and do not depend on what a seed draws. `audit/cases/run known_failing_seeds` runs the seeds, and
-decides nothing. At `171906a` all 22 failed. A seed that passes is no proof of a fix.
-After the changes to repair and recovery only 930034207 and 930047949 still fail. It is not known whether the others were fixed or merely draw
-something else. If these two drift as well, they must be replaced from a fresh sweep.
-
-Fresh sweeps between the fixes found a few more, none diagnosed: 941004399 waits 2 s behind a paced backlog, 3004497 waits 2.00 s, and 980606 waits for an operator without need.
-Five of 11,000 later ordinary seeds failed, and none broke a safety promise. After one fault, 32002272 waits 2 s, and 32002544, 32002672 and 32003134 have a client refused.
-In 34001283 a recovery is never confirmed, although a second process with its client's token is connected. None has a diagnosis.
+The stories above each fail without their fix. `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time` is expected to fail. None depends on what a seed draws.
+`audit/cases/run known_failing_seeds` runs the first 22 seeds, and decides nothing.
 
 ## Attacks
 None yet.

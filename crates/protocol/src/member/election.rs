@@ -10,21 +10,56 @@ use crate::timing::{
     ELECTION_TICKS, OUTGOING_DELAY_TICKS, SPLIT_VOTE_TICKS, STANDBY_DELAY_TICKS, VOTER_DELAY_TICKS,
 };
 use crate::wire::Duty;
-use crate::{MemberId, Term};
+use crate::{MemberId, Term, Time};
 
 /// An unanswered pre-vote is repeated this often, since the others may time out a little later.
 const PRE_VOTE_TICKS: usize = 2;
 const PRECEDENCE_TICKS: usize = 16;
+/// A member that has granted a pre-vote gives that candidate this long to ask for the real one.
+const YIELD_TICKS: usize = 12;
+
+#[derive(Default)]
+pub(super) struct ElectionTimers {
+    /// For a leader: the end of its lease, and for how many ticks no majority has extended that.
+    unanswered: (Time, usize),
+    /// How many ticks ago this member first granted a pre-vote, since it last heard a leader.
+    yielded: Option<usize>,
+}
 
 impl Consensus {
     /// `duty` decides who stands first.
     pub fn tick(&mut self, ctx: &mut Context, duty: Duty) {
+        self.step_down_if_unanswered();
         self.raft.tick();
+        self.timers.yielded = self.timers.yielded.filter(|_| !self.hears_leader()).map(|ticks| ticks + 1);
+        let yields = self.timers.yielded.is_some_and(|ticks| ticks <= YIELD_TICKS);
         // A member whose log has not reached its own crew's entry may lack what that crew holds.
-        let eligible = self.end() >= self.crew().since && !self.is_leader();
+        let eligible = self.end() >= self.crew().since && !self.is_leader() && !yields;
         let overdue = self.raft.election_elapsed.checked_sub(self.election_timeout(duty));
         if eligible && overdue.is_some_and(|ticks| ticks % PRE_VOTE_TICKS == 0) {
             self.stand(ctx);
+        }
+    }
+
+    /// The heartbeats of a leader that hears nobody keep its followers from standing. Raft looks for that only once in
+    /// each election timeout, and so can take two.
+    fn step_down_if_unanswered(&mut self) {
+        let (expiry, (before, ticks)) = (self.lease.expiry(self.me, self.crew()), self.timers.unanswered);
+        self.timers.unanswered = (expiry, if self.is_leader() && expiry == before { ticks + 1 } else { 0 });
+        if self.timers.unanswered.1 >= ELECTION_TICKS {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    /// In a joint crew a candidate needs several answers. Over long hops this member's own turn to stand comes before it
+    /// has them, and the two would split the vote. A leader that has just stepped down may hear nobody, and is not waited for.
+    pub(super) fn note_answer_to_pre_vote(&mut self, candidate: MemberId) {
+        let is_grant = |it: &pb::Message| {
+            it.msg_type == MessageType::MsgRequestPreVoteResponse && it.to == candidate.0 && !it.reject
+        };
+        let may_win = self.last_followed() != Some(candidate);
+        if self.crew().is_joint() && may_win && self.raft.msgs.last().is_some_and(is_grant) {
+            self.timers.yielded.get_or_insert(0);
         }
     }
 

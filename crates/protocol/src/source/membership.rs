@@ -22,7 +22,8 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
 /// Changes that are not urgent wait for this long after a fence, while clients switch to the new source.
 const SETTLE: Duration = Duration::from_millis(600);
-/// How long a source that is out of range puts off changes for a voter that is about to be able to take over.
+/// How long a source that is out of range puts off changes for a voter that is about to be able to take over, beside the
+/// round trip in which that voter learns of the commit and reports.
 const HOT_VOTER_WITHIN: Duration = Duration::from_millis(150);
 /// How long a learner that is no longer advised is kept. The advice may change back, and removing the learner
 /// wastes the part of its base that has been sent.
@@ -113,14 +114,15 @@ impl MembershipManager {
         placement: &Placement,
     ) -> bool {
         let now = ctx.now;
-        let could_serve = |(voter, follower): (MemberId, &Follower)| {
+        let could_serve = |&(voter, follower): &(MemberId, &Follower)| {
             crew.voters.contains(&voter)
                 && placement.is_in_range(voter.host(), now)
                 && follower.current(now).is_some_and(|report| report.lag.is_some_and(|lag| lag <= HOT))
         };
+        let round_trip = tracker.iter().filter(could_serve).map(|(_, it)| it.round_trip()).min();
         !placement.is_in_range(ctx.host.id, now)
-            && tracker.iter().any(could_serve)
-            && now < *self.hot_voter_due.get_or_insert(now + HOT_VOTER_WITHIN)
+            && round_trip
+                .is_some_and(|it| now < *self.hot_voter_due.get_or_insert(now + HOT_VOTER_WITHIN + it))
     }
 
     fn invite(

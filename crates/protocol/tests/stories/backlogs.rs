@@ -1,5 +1,9 @@
 //! What a client that has been refused costs other sessions. It offers a megabyte a second.
 
+use std::time::Duration;
+
+use statite_sky::Crossing;
+
 use crate::stage::{Link, Stage};
 
 /// The client has been unheard for five seconds. Entries reach host 2 over a link with this much to spare, and
@@ -66,4 +70,28 @@ fn a_refused_client_sends_no_inputs_until_a_source_answers() {
     assert_eq!(stage.sent_inputs - before, 0);
     (0..3).for_each(|host| stage.start(host));
     stage.expect_service();
+}
+
+/// Round trips through the site once became the measure of those over the mesh, so for ten seconds after a far handover
+/// a backlog was run at the least rate, and grew. Simulator seeds 32002272, 41042217, 41053560 and 930088755.
+#[test]
+fn a_backlog_is_soon_gone_after_a_far_handover() {
+    let mut stage = Stage::serving();
+    let crossing = Crossing { voter: None, via_site: true };
+    (stage.mesh.far, stage.mesh.has_forwarder, stage.crossing) = (Some(80), true, Some(crossing));
+    (stage.wanted, stage.wanted_source, stage.notice_period) =
+        (vec![0, 1, 3], Some(3), Duration::from_secs(3));
+    stage.run(3000);
+    stage.notice_period = Duration::ZERO;
+    stage.run_until("host 3 serves", |stage| stage.source() == Some(3));
+    (stage.wanted, stage.payload) = (vec![0, 3, 1], "x".repeat(2000).leak());
+    // The route through the site stays open for five seconds.
+    stage.run(3000);
+    (stage.out_of_range, stage.deaf) = (vec![0, 1, 2, 4, 5], Some(3));
+    stage.run(2500);
+    stage.deaf = None;
+    let began = stage.now;
+    stage.run_until("the backlog is gone", |stage| stage.backlog() < 150);
+    assert_eq!(stage.refusals.len(), 1);
+    assert!(stage.now - began < 3000, "{} ms", stage.now - began);
 }

@@ -28,9 +28,8 @@ fn expect_no_refusal(stage: &mut Stage) {
     assert!(stage.refusals.is_empty(), "one fault got the client refused, after {} ms", stage.worst_wait);
 }
 
-/// Known issue T5: its heartbeats keep the followers from standing for up to 800 ms. Simulator seed 32002672.
+/// Its heartbeats once kept the followers from standing for up to 800 ms. Simulator seed 32002672.
 #[test]
-#[should_panic(expected = "one fault got the client refused")]
 fn a_source_that_hears_nobody_makes_way_in_time() {
     for delay in (0..400).step_by(50) {
         let mut stage = far_crew([0, 1, 3]);
@@ -42,9 +41,8 @@ fn a_source_that_hears_nobody_makes_way_in_time() {
     }
 }
 
-/// Known issue T5: the three members that are left all stand, and split the vote. Simulator seed 32002544.
+/// The three members that are left once all stood, and split the vote. Simulator seed 32002544.
 #[test]
-#[should_panic(expected = "the vote was split")]
 fn a_source_that_dies_as_it_fences_across_a_far_hop_is_replaced_in_time() {
     for delay in (0..25).step_by(5) {
         let mut stage = Stage::serving();
@@ -65,4 +63,43 @@ fn a_source_that_dies_as_it_fences_across_a_far_hop_is_replaced_in_time() {
         });
         assert_eq!(first_winner.take(1).collect::<Vec<_>>(), [(4, Term(2))], "the vote was split");
     }
+}
+
+/// The winner has the longer log and is out of range. It once began to replace the lost voter, which takes several round
+/// trips, just before the one in range reported that it could take over. Simulator seeds 32003134 and 41017464.
+#[test]
+fn a_winner_out_of_range_waits_for_a_far_voter_to_report_before_it_changes_the_crew() {
+    for delay in (0..50).step_by(10) {
+        let mut stage = far_crew([0, 1, 3]);
+        stage.run(delay);
+        (stage.wanted, stage.out_of_range) = (vec![0, 3, 2, 1], vec![1, 2]);
+        let proposed =
+            |stage: &Stage| stage.notices.iter().filter(|it| matches!(it.1, Notice::CrewProposed(_))).count();
+        let before = proposed(&stage);
+        stage.intercept(|from, to, _| if (from, to) == (0, 3) { Fate::Lose } else { Fate::Deliver });
+        stage.run_until("a change is proposed", |stage| proposed(stage) > before);
+        stage.run(5);
+        stage.kill(0);
+        let before = proposed(&stage);
+        stage.run_until("host 1 fences", |stage| stage.noticed(1, |it| matches!(it, Notice::Fencing { .. })));
+        assert_eq!(proposed(&stage), before, "the crew was changed first");
+        expect_no_refusal(&mut stage);
+    }
+}
+
+/// Known issue T5: only a learner is in range. An election, a swap of voters and a fence, each over a hop of 110 ms, take
+/// longer than the client waits. At 80 ms they leave it 90 ms. Simulator seed 41053539.
+#[test]
+#[should_panic(expected = "one fault got the client refused")]
+fn a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time() {
+    let mut stage = far_crew([0, 1, 3]);
+    stage.crossing = Some(Crossing { voter: Some(HostId(4)), via_site: false });
+    (stage.wanted_source, stage.notice_period) = (Some(3), Duration::from_secs(60));
+    stage.run_until("host 4 is hot", |stage| stage.status(4).is_some_and(|it| it.lag.is_some()));
+    stage.mesh.far = Some(110);
+    stage.run(1000);
+    stage.kill(0);
+    (stage.wanted, stage.wanted_source, stage.crossing) = (vec![4, 1, 3], Some(4), None);
+    (stage.out_of_range, stage.notice_period) = (vec![1, 2, 3, 5], Duration::ZERO);
+    expect_no_refusal(&mut stage);
 }
