@@ -170,6 +170,11 @@ impl Network {
         self.rules.push(rule);
     }
 
+    /// Whether a fault on packets is in force.
+    pub fn is_disturbed(&self) -> bool {
+        !self.rules.is_empty() || self.laser_loss_percent > 0
+    }
+
     /// Ends the steady loss between hosts, which is a fault too.
     pub fn heal(&mut self) {
         self.laser_loss_percent = 0;

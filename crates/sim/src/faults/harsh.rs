@@ -93,6 +93,7 @@ impl World {
             && let Some(through) = self.hosts[id.0 as usize].disk.rot(session, is_last, &mut self.rng)
         {
             trace!(self, Story, "host {} can no longer read {through}", id.0);
+            self.note_damage();
             if self.rng.percent(50) {
                 self.later(id, Duration::ZERO, HostEvent::Input(Input::LogDamaged { session, through }));
             }

@@ -219,6 +219,7 @@ impl World {
         founders.into_iter().try_for_each(|host| {
             self.kill(host, true)?;
             self.hosts[host.0 as usize].disk.damage(Damage::Ancient, &mut self.rng);
+            self.note_damage();
             self.start(host)
         })
     }

@@ -3,6 +3,7 @@
 
 mod excuses;
 mod impostors;
+mod losses;
 mod refusals;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -12,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{ClientMessage, Refusal};
+use statite_protocol::wire::{ClientMessage, HostMessage, Refusal};
 use statite_protocol::{
     Client, ClientEvent, ClientId, ClientSettings, Digest, Holder, HostId, Input, Seq, Start, Term,
 };
@@ -84,8 +85,14 @@ pub struct Terminal {
     saved: Saved,
     term: Term,
     pub refusal: Option<Refusal>,
-    /// When it was last acknowledged or refused, or a refusal ended.
+    /// When it was last acknowledged or asked to confirm its outputs, or a refusal ended.
     answered_at: Duration,
+    /// When a source's message last arrived.
+    heard_at: Duration,
+    /// When the newest input that has been acknowledged was offered.
+    served_offer: Option<Duration>,
+    /// When its session lost a voter, each time that neither a refusal nor a newer input's acknowledgement has followed.
+    losses: VecDeque<Duration>,
     /// The size of the outputs that the application has taken and not confirmed.
     unsaved_bytes: usize,
     congested: bool,
@@ -133,6 +140,9 @@ impl Terminal {
             term: Term(0),
             refusal: None,
             answered_at: joins,
+            heard_at: joins,
+            served_offer: None,
+            losses: VecDeque::new(),
             unsaved_bytes: 0,
             congested: false,
             withheld: Vec::new(),
@@ -185,6 +195,7 @@ impl Terminal {
         let Self { acknowledged, delivered, digest, .. } = *self;
         self.saved = Saved { acknowledged, delivered, digest, inputs: Vec::new() };
         self.failed.clear();
+        self.served_offer = None;
         self.restarts += 1;
         let start =
             Start::At { acknowledged: self.acknowledged, outputs: self.delivered, digest: Some(self.digest) };
@@ -206,7 +217,8 @@ impl Terminal {
         if now > self.excused_until + self.backlog_work {
             self.backlog_work = Duration::ZERO;
         }
-        self.excused_until = self.excused_until.max(until);
+        // A full session may give its place to another meanwhile.
+        (self.excused_until, self.has_place) = (self.excused_until.max(until), false);
     }
 
     fn waited(&self, now: Duration, grace: Duration) -> Duration {
@@ -248,6 +260,14 @@ impl World {
             TerminalEvent::Message { from, message } if awake => {
                 let message = *message;
                 trace!(self, Everything, "client {index} <- host {} {message:?}", from.0);
+                if let HostMessage::Emit(emit) = &message {
+                    terminal.heard_at = now;
+                    // Its inputs wait until it has taken and confirmed a burst, and it has just been told so.
+                    let has_more = !emit.outputs.is_empty() || terminal.unsaved_bytes > NEARLY_HELD_BACK;
+                    if emit.congested && has_more && self.sessions[terminal.session].has_burst {
+                        terminal.answered_at = now;
+                    }
+                }
                 terminal.client.handle(terminal.clock.read(now), from, message);
             }
             TerminalEvent::Message { .. } => {}
@@ -328,6 +348,7 @@ impl World {
 
     fn check_wait(&mut self, index: usize) -> Checked {
         self.note_excuse(index);
+        self.check_losses(index)?;
         let (now, terminal) = (self.agenda.now(), &self.terminals[index]);
         let (waited, input) = (terminal.waited(now, terminal.backlog_work), terminal.acknowledged.next());
         if self.is_owed_service(terminal) {
@@ -341,9 +362,6 @@ impl World {
             self.tally.longest_wait = self.tally.longest_wait.max(waited);
         }
         let silence = terminal.waited(now, Duration::ZERO).min(now.saturating_sub(terminal.answered_at));
-        // A client that leaves a burst unconfirmed has been told so, and only it can end the wait.
-        let has_burst = self.sessions[terminal.session].has_burst;
-        let silence = if has_burst { silence - terminal.withheld_since(now - silence, now) } else { silence };
         let told = terminal.refusal.is_some();
         ensure!(
             told || silence <= RESUMPTION,
@@ -401,7 +419,8 @@ impl World {
                     .saved
                     .inputs
                     .extend(terminal.unacknowledged.drain(..through.beyond(terminal.acknowledged) as usize));
-                (terminal.acknowledged, terminal.answered_at) = (through, now);
+                terminal.served_offer = terminal.saved.inputs.last().map(|&(offered, _)| offered);
+                (terminal.acknowledged, terminal.answered_at, terminal.has_place) = (through, now, true);
             }
             ClientEvent::Output { number, payload } => {
                 ensure!(
@@ -412,10 +431,6 @@ impl World {
                 );
                 oracle.delivered((index, terminal.id), terminal.term, number, &payload)?;
                 (terminal.delivered, terminal.digest) = (number, terminal.digest.chain(&payload));
-                // Its inputs wait until it has taken the burst, and it has been told so.
-                if session.has_burst && terminal.congested {
-                    terminal.answered_at = now;
-                }
                 terminal.unsaved_bytes += payload.len();
                 self.fingerprint = self.fingerprint.chain(&payload);
             }

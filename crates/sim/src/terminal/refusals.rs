@@ -1,7 +1,9 @@
 //! Whether what a client is told of a refusal is true.
 
-use statite_protocol::wire::{Reason, Refusal};
-use statite_protocol::{Ending, Removal};
+use std::time::Duration;
+
+use statite_protocol::wire::{Reason, Refusal, Role, State};
+use statite_protocol::{Ending, MemberId, Removal};
 
 use super::{ClientKind, MOST_CONNECTED, Terminal};
 use crate::intensity::Intensity;
@@ -9,15 +11,49 @@ use crate::report::{Checked, ensure};
 use crate::rng::ms;
 use crate::world::World;
 
+/// A client that has been served an input which it offered this recently has reached its session.
+const JUST_NOW: Duration = ms(200);
+/// A client that has heard nothing from a source for this long is not merely behind.
+const LATELY: Duration = ms(400);
+/// A session cannot tell at once that a client has vanished, so it is still full for this long.
+const PLACE_KEPT: Duration = ms(500);
+/// For how long clients may go on hearing of a recovery: hosts take time to learn that it is over, and clients remember.
+const RECOVERY_NEWS: Duration = ms(1_500);
+/// The same after a fault on packets, which can deliver them 5 s late.
+const LATE_RECOVERY_NEWS: Duration = ms(6_500);
+
 impl World {
+    /// Notes whether `recovering` is true now, or a host that has given up its vote cannot learn that it is not.
+    pub(crate) fn watch_for_recovery(&mut self, number: usize) {
+        let (now, survey) = (self.agenda.now(), self.survey(self.sessions[number].id));
+        let votes = |voter: MemberId| {
+            survey.0.iter().any(|(host, status)| *host == voter.host() && status.role != Role::Recovered)
+        };
+        let newest = survey.0.iter().map(|(_, status)| &status.crew).max_by_key(|crew| crew.since);
+        let is_recovering = newest.is_none_or(|crew| !crew.majority(votes))
+            || survey.0.iter().any(|(_, it)| {
+                !it.crew.is_confirmed() || matches!(it.state, Some(State::Unconfirmed { .. }))
+            });
+        let until = &mut self.sessions[number].may_be_recovering_until;
+        let is_in_doubt = now < *until || survey.0.iter().any(|(_, status)| status.role == Role::Recovered);
+        if self.network.is_disturbed() && (is_recovering || is_in_doubt) {
+            *until = now + LATE_RECOVERY_NEWS;
+        } else if is_recovering {
+            *until = (now + RECOVERY_NEWS).max(*until);
+        }
+    }
+
     pub(super) fn on_refusal(&mut self, index: usize, refusal: Refusal) -> Checked {
+        self.watch_for_recovery(self.terminals[index].session);
         let (terminal, reason) = (&self.terminals[index], &refusal.reason);
         let (truthful, kind) = self.judge_reason(terminal, reason);
         ensure!(truthful, HonestRefusal, "client {index} was falsely told that {reason}");
         // These reasons concern only this process, and have been checked above.
         let is_own =
             matches!(reason, Reason::Removed(_) | Reason::Displaced { .. } | Reason::OutOfStep { .. });
-        let excused = self.agenda.now() < terminal.excused_until.max(terminal.limit_from) + ms(500) || is_own;
+        let unnoticed = if *reason == Reason::TooManyClients { PLACE_KEPT } else { Duration::ZERO };
+        let excused =
+            self.agenda.now() <= terminal.excused_until.max(terminal.limit_from + unnoticed) || is_own;
         ensure!(
             excused || !self.is_owed_service(terminal),
             RefusalIsRare,
@@ -31,6 +67,7 @@ impl World {
         terminal.is_removed |= matches!(reason, Reason::Removed(_));
         terminal.has_place &= *reason != Reason::TooManyClients;
         terminal.refusal = Some(refusal);
+        terminal.losses.clear();
         Ok(())
     }
 
@@ -40,10 +77,17 @@ impl World {
         let mut others = self.terminals.iter().filter(|it| it.session == terminal.session);
         let is_shared = session.shared_tokens.contains(&terminal.id);
         let is_wrong = oracle.may_lose || terminal.client_kind == ClientKind::Liar;
+        let (now, lacks_outputs) = (self.agenda.now(), terminal.delivered < oracle.outputs(terminal.id));
+        let is_served =
+            !lacks_outputs && terminal.served_offer.is_some_and(|offered| now < offered + JUST_NOW);
+        let is_waiting = lacks_outputs || !terminal.unacknowledged.is_empty() || oracle.may_lose;
         match reason {
             Reason::NoHostInRange => (self.network.in_range().is_empty(), "refusals: no host in range"),
-            Reason::Unreachable | Reason::Recovering => (true, "refusals: unreachable or recovering"),
-            Reason::Behind => (true, "refusals: behind"),
+            Reason::Unreachable => {
+                (!is_served && !self.network.in_range().is_empty(), "refusals: unreachable")
+            }
+            Reason::Recovering => (now < session.may_be_recovering_until, "refusals: recovering"),
+            Reason::Behind => (is_waiting && now < terminal.heard_at + LATELY, "refusals: behind"),
             Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.client_kind == ClientKind::Liar), "refusals: disputed")
@@ -57,7 +101,7 @@ impl World {
             Reason::Displaced { .. } => (is_wrong || is_shared, "refusals: displaced"),
             Reason::Removed(Removal::Barred) => (requests.barred.contains(&terminal.id), "refusals: barred"),
             Reason::Removed(Removal::Expired) => {
-                (session.may_have_expired(terminal.id, &self.plan, self.agenda.now()), "refusals: expired")
+                (session.may_have_expired(terminal.id, &self.plan, now), "refusals: expired")
             }
             Reason::Removed(Removal::FellBehind) => {
                 (session.has_burst && !self.is_prompt(terminal), "refusals: fell behind")

@@ -49,23 +49,17 @@ fn a_needless_refusal_a_false_reason_and_a_silence_are_caught() {
     assert!(!is_silence_passed(false));
 }
 
-/// Known issue K4: a refusal is excused for a further 500 ms, which docs/promises.md does not allow.
 #[test]
-#[should_panic(expected = "a refusal is passed 400 ms after its excuse")]
 fn a_refusal_is_excused_only_while_its_excuse_lasts() {
     assert!(!is_refusal_passed_after_an_excuse(400), "a refusal is passed 400 ms after its excuse");
 }
 
-/// Known issue K4: the time for which a client left a burst unconfirmed is taken off any silence.
 #[test]
-#[should_panic(expected = "a silence of 4 s is passed")]
 fn a_burst_does_not_excuse_a_silence() {
     assert!(!is_silence_passed(true), "a silence of 4 s is passed");
 }
 
-/// Known issue K4: `unreachable` and `recovering` always count as true.
 #[test]
-#[should_panic(expected = "`recovering` is passed as true")]
 fn a_session_that_never_lost_a_host_is_not_recovering() {
     let mut world = calm_world();
     world.plan.intensity = Intensity::Storm;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use statite_protocol::{ClientId, HostId, MemberId, SessionId, SessionSpec};
+use statite_protocol::{ClientId, HostId, MemberId, Position, SessionId, SessionSpec};
 
 use crate::incidents::Armed;
 use crate::oracle::Oracle;
@@ -39,6 +39,9 @@ pub(crate) struct Session {
     /// Until when it is excused for a fault that began within two seconds of another.
     pub excused_until: Duration,
     pub has_burst: bool,
+    pub may_be_recovering_until: Duration,
+    /// The furthest that the disks could rebuild its history since one was last damaged.
+    pub to_keep: Position,
     /// When a turn last failed in a way that suspends it.
     pub suspended_at: Option<Duration>,
     /// When a source last sent each client anything, and the longest that it had gone without before.
@@ -63,6 +66,8 @@ impl Session {
             awaits_second_host_until: Duration::ZERO,
             excused_until: Duration::ZERO,
             has_burst: false,
+            may_be_recovering_until: Duration::ZERO,
+            to_keep: Position::GENESIS,
             suspended_at: None,
             served: BTreeMap::new(),
         }
