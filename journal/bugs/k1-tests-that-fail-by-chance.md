@@ -14,7 +14,7 @@ assumed a placement. `far_handovers_go_through…` and `a_draining_host_stops…
 | `a_fault_hits_one_process…` | It demanded that the killed process was in both of a cell's crews, which among six hosts it need not be. Found by reading |
 | `a_machine_whose_lab_was_killed…` | It demanded that the returning host leads again. With two in range a session leads on every second host |
 | `far_handovers_go_through…` | **Background work starved itself.** It offers its core every 0.1 ms, and a thread that never sleeps keeps it for 3 ms each time. So copies replayed and bases moved at 4% of a core, and successors were not ready |
-| `a_draining_host_stops…` | The same. The only spare host then counted as too slow, and such a drain never ended ([H14](h14-waits-that-overrun.md)) |
+| `a_draining_host_stops…` | The same. The only spare host then counted as too slow, and such a drain never ended ([H14](h14-waits-that-overrun.md)). Later it failed once more, when a starved client complained first and the move was put down to that. A draining source now gives its drain as the cause |
 
 ## Fix
 - The forwarding tests send a last message down the lane and wait for it. Each process has its own address, and each endpoint its own port.

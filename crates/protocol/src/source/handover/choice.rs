@@ -140,7 +140,8 @@ impl Handover {
         // A client cannot tell a source that it does not hear from one that is stuck in its turns.
         let is_stuck =
             pipeline.is_some_and(|pipeline| pipeline.flat_out_for(now) > HAND_OVER_AFTER_COMPLAINT);
-        Some((reachable, if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard }))
+        let complaint = if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard };
+        Some((reachable, if ctx.host.draining { MoveCause::Draining } else { complaint }))
     }
 
     /// Whether clients are likely to be served by this candidate.
