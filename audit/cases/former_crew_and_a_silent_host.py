@@ -12,12 +12,14 @@ from harness import FormerCrew, case, demand, wait, wait_for
 def move_on_without_a_client():
     load = FormerCrew(keeps_position=False)
     cluster = load.cluster
-    load.send_away(load.clients[1])
-    time.sleep(1)
+    load.send_all_away()
     for host in (1, 2):
         cluster.freeze(host)
         shutil.copytree(cluster.data(host), cluster.directory / f"old-{host}")
         cluster.thaw(host)
+    cluster.kill(0)
+    load.clients[0].stream(50)
+    load.clients[0].come_back()
     load.move_on()
     load.clients[0].must_be_served()
     return load
@@ -77,7 +79,7 @@ def drain(cluster, hosts, *flags):
 
 
 def revive_after_a_recovery():
-    """The log has been trimmed, and recovered once. Host 2 comes back empty, and drains make the former crew hand over."""
+    """The log has been trimmed, and recovered once. Host 2 comes back empty, and is sent a base by the former crew."""
     load = FormerCrew(keeps_position=False)
     cluster, former, later = load.cluster, (0, 1, 2), (3, 4, 5)
     load.clients[0].must_be_served(*[bytes(60_000)] * 400)
@@ -93,13 +95,16 @@ def revive_after_a_recovery():
     cluster.thaw(1)
     load.move_on()
 
+    real_term = cluster.show(load.session)["term"]
     cluster.freeze(*later)
     cluster.kill(1, 2)
     cluster.empty(1, 2)
     (cluster.directory / "old-1").rename(cluster.data(1))
     cluster.start(*former)
     drain(cluster, former, "--wait", "0s")
-    time.sleep(10)
+    # Its base is named by a term of its own, which is later than any of the real crew's.
+    terms = lambda: [int(path.name.split("-")[1]) for path in (cluster.data(2) / "bases").glob("*.base")]
+    wait(lambda: any(term > real_term for term in terms()), 20, every=0.3)
     drain(cluster, former, "--undo")
     demand_a_way_back(load)
     for client in load.clients:

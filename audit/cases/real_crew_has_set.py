@@ -24,11 +24,14 @@ class SettingCrew(FormerCrew):
 def check(reach_after_s, more_hosts=0):
     load = SettingCrew(reach_after_s, more_hosts)
     cluster, (stayed, returned) = load.cluster, load.clients
-    load.send_away(returned)
+    load.send_all_away()
     for host in (1, 2):
         cluster.freeze(host)
         shutil.copytree(cluster.data(host), cluster.directory / f"old-{host}")
         cluster.thaw(host)
+    cluster.kill(0)
+    stayed.stream(50)
+    stayed.come_back()
     load.move_on()
     load.send_away(stayed)
     cluster.kill(1, 2)

@@ -1,4 +1,4 @@
-Open. **O12: `status` said "serving" while nothing could commit,** and `close --force` succeeded while a majority out of reach could be serving. An idle session still says so until it has something to commit.
+Fixed. **O12: `status` said "serving" while nothing could commit,** and `close --force` succeeded while a majority out of reach could be serving.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ A session's state came from its ledger alone. A forced close without a source al
 
 ## Fix
 
-A source is `stalled` once it has gone 1.5 s without its lease, or with entries that it can neither commit nor emit (`source/commit_watch.rs`). An idle session whose
-followers' disks fail is `serving` until it has something to commit.
+A source is `stalled` once it has gone 1.5 s without its lease, or with entries that it can neither commit nor emit (`source/commit_watch.rs`). An idle one
+is `stalled` too, unless two voters have a base and a disk that takes writes. Each member writes every 2 s or so anyway, and reports a write that has waited for 2 s. So that shows within about 7 s.
 
 A forced close without a source asks every host, follows the newest crew that any of them knows, and exits with 1 and `closed: false` if a majority of that crew did not answer.
 
@@ -28,5 +28,5 @@ in `crates/cli/tests/operator/recovery.rs`, found `"closed": true`. In the first
 
 ## Attacks
 
-The first case was run again, and the bug did not show. An idle session whose followers' disks have failed still says `serving`, until its next input. `an_idle_source_that_could_not_commit_does_not_say_that_it_serves` is expected to fail.
-No fix has been tried. Left to try: have each host write to an idle disk every second or so, and report a failure to its sources.
+The first case was run again, and the bug did not show. An idle session whose followers' disks had failed still said `serving`, until its next input.
+`an_idle_source_that_could_not_commit_does_not_say_that_it_serves` failed with "it says that it serves" until that was fixed too.

@@ -1,4 +1,4 @@
-Open. **R26: a former crew serves if every trace of the later one is missing.** It carries on without acknowledged inputs. It used to go on when the later crew's disks returned, and now stops.
+Open. **R26: a former crew serves if every disk of the later one is put back too.** It carries on without acknowledged inputs. It used to serve on the word of empty disks as well, and to go on when the later crew's disks returned.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -13,16 +13,20 @@ A host with an empty disk answered a census as one that never held the session. 
 A host that knows of a commit which a confirmed crew lacks tells that crew's hosts (`node/contradictions.rs`). One log or one tombstone is enough. They give up their identities, and the recovery that follows is held by its census,
 which names the host. So no new state was needed, the wait outlasts restarts, and `session resume --accept-loss` ends it. To keep the later history instead, stop the former crew's hosts and empty their disks.
 
+A host also says when its log directory was first used. If two that are asked are over 5 s newer than the crew's last service, they may have been a later crew's majority, and the session waits for an operator.
+One alone does not count, or every replaced disk would need an operator after a power cut.
+
 The first attempt counted a recovery's own first entry as a commit. A host whose damaged log had been passed over then held up a sound crew, as `one_unreadable_entry_that_was_never_committed_does_not_stall_a_recovery_for_ever` showed.
 
 What is left has no fix. If the later crew's disks are put back to before they held the session, and the former crew's to before it left, every disk is byte for byte what a power cut at that time would have left.
 That is [R19](r19-unseen-rollback.md), and refusing would mean an operator after every power cut.
 
 ## Cost
-A new message between hosts. A session that is serving stops if such a disk turns up. After more than eight recoveries, a disk from before the second that the crew remembers stops nothing, since the oldest are merged.
+A new message between hosts, and a time in each directory's mark. Two hosts near the site that get new disks, or are started for the first time, while a session is without a majority make it wait for an operator. A session that is serving stops if such a disk turns up. After more than eight recoveries, a disk from before the second that the crew remembers stops nothing, since the oldest are merged.
 
 ## Tests
 `a_former_crew_stops_when_the_later_ones_disks_return` failed with "the former crew goes on serving". `a_former_crew_that_one_returning_disk_has_stopped_waits_for_an_operator_even_after_a_power_cut` has one log, and one tombstone.
+`a_former_crew_does_not_take_the_word_of_new_disks_that_the_session_was_never_there`, and both cases of `audit/cases/later_crew_has_new_disks.py`, failed too.
 The model finds the bug in `a_disk_that_returns_must_stop_a_crew_that_was_confirmed_without_it`.
 Expected to fail: `a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back`.
 

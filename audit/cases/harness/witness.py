@@ -44,6 +44,13 @@ class Witness:
         time.sleep(1)
         client.leave()
 
+    def send_all_away(self):
+        """A recovery from the disks as they are then waits for no client in particular."""
+        for client in self.clients:
+            self.send_away(client)
+        # A source logs a client as away after 2 s of silence.
+        time.sleep(3)
+
 
 class FormerCrew(Witness):
     """It begins on hosts 0, 1 and 2, which stay in range after `move_on` has taken it to hosts 3, 4 and 5."""
@@ -57,7 +64,8 @@ class FormerCrew(Witness):
     def move_on(self):
         """Host 0 is killed, keeps its disk, and stays down."""
         cluster = self.cluster
-        cluster.kill(0)
+        if 0 in cluster.processes:
+            cluster.kill(0)
         cluster.start(3, 4, 5)
         time.sleep(2)
         for host in (1, 2):

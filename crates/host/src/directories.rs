@@ -1,12 +1,13 @@
 //! Locks a process's data directories, and ties them permanently to it and to each other.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fmt, fs, io};
 
 use statite_cluster::ClusterFile;
 use statite_net::Fingerprint;
 use statite_protocol::{Position, Stored};
-use statite_sky::{CellId, HostId, ProcessId};
+use statite_sky::{CellId, HostId, ProcessId, SkyTime};
 use statite_store::{Disk, RealDisk, Store, StoreError, with_retries};
 
 use crate::{HostConfig, HostError};
@@ -23,6 +24,8 @@ struct Mark {
     authority: Fingerprint,
     /// Drawn at random, and the same in a log directory and the base directory that goes with it.
     pair: u64,
+    /// When the directory was first used, in seconds of Unix time.
+    since: u64,
 }
 
 pub(crate) struct Directories {
@@ -75,6 +78,12 @@ impl Directories {
         }
     }
 
+    /// When the log directory was first used.
+    pub fn log_since(&self, file: &ClusterFile) -> SkyTime {
+        let since = Duration::from_secs(self.marks[0].map_or_else(unix_seconds, |mark| mark.since));
+        since.saturating_sub(file.epoch.duration_since(UNIX_EPOCH).unwrap_or_default())
+    }
+
     /// The file of the log's mark, if the base directory has none.
     pub fn unpaired_mark(&self) -> Option<PathBuf> {
         let [Some(mark), None] = self.marks else { return None };
@@ -107,10 +116,11 @@ impl Directories {
     /// directory, any earlier log would be accepted.
     pub fn mark(&self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
-        let new = Mark { used_for: USES[0], process, authority, pair: rand::random() };
+        let since = unix_seconds();
+        let new = Mark { used_for: USES[0], process, authority, pair: rand::random(), since };
         let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
         for (n, path) in self.paths.iter().enumerate().rev().filter(|&(n, _)| self.marks[n].is_none()) {
-            let name = Mark { used_for: USES[n], ..model }.to_string();
+            let name = Mark { used_for: USES[n], since, ..model }.to_string();
             on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;
         }
         Ok(())
@@ -136,6 +146,10 @@ fn own_mark(paths: &[PathBuf; 2], n: usize, process: ProcessId) -> Result<Option
     }
 }
 
+fn unix_seconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
 fn marks_in(directory: &Path) -> Result<Vec<Mark>, StoreError> {
     let paths = on_disk(directory, || RealDisk.list(directory))?;
     Ok(paths.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
@@ -158,19 +172,20 @@ fn on_disk<T>(path: &Path, step: impl Fn() -> io::Result<T>) -> Result<T, StoreE
 impl Mark {
     fn parse(name: &str) -> Option<Self> {
         let fields: Vec<_> = name.strip_suffix(".owner")?.split('-').collect();
-        let [used_for, host, cell, authority, pair] = fields[..] else { return None };
+        let [used_for, host, cell, authority, pair, since] = fields[..] else { return None };
         Some(Self {
             used_for: USES.into_iter().find(|&it| it == used_for)?,
             process: HostId(host.parse().ok()?).in_cell(CellId(cell.parse().ok()?)),
             authority: authority.parse().ok()?,
             pair: u64::from_str_radix(pair, 16).ok()?,
+            since: since.parse().ok()?,
         })
     }
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { used_for, process, authority, pair } = self;
-        write!(f, "{used_for}-{}-{}-{authority}-{pair:016x}.owner", process.host.0, process.cell.0)
+        let Self { used_for, process, authority, pair, since } = self;
+        write!(f, "{used_for}-{}-{}-{authority}-{pair:016x}-{since}.owner", process.host.0, process.cell.0)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use statite_admin::{Candidate, FeedEvent};
 use statite_cluster::Cluster;
@@ -70,11 +70,22 @@ impl Planner {
         });
     }
 
-    pub fn list_hosts(&mut self, session: SessionId, site: SiteName, crew: Vec<HostId>, stopped_at: SkyTime) {
+    pub fn list_hosts(
+        &mut self,
+        session: SessionId,
+        site: SiteName,
+        crew: Vec<HostId>,
+        stopped_at: SkyTime,
+        slow_by: Duration,
+    ) {
         let (cluster, absent, mailbox) = (self.cluster.clone(), self.absent.clone(), self.mailbox.clone());
         self.worker.run(move || {
-            let mut hosts =
-                cluster.sky.possible_holders(&site, &crew, stopped_at, cluster.sky_time(Instant::now()));
+            let now = cluster.sky_time(Instant::now());
+            let at = |now| cluster.sky.possible_holders(&site, &crew, stopped_at, now);
+            let mut hosts = at(now);
+            if !slow_by.is_zero() {
+                hosts.extend(at(now + slow_by));
+            }
             hosts.retain(|host| !absent.contains(host));
             mailbox.input(Input::Hosts { session, hosts });
         });

@@ -9,8 +9,8 @@ use std::time::Duration;
 use statite_sky::SkyTime;
 
 use crate::context::Context;
-use crate::wire::PeerBody;
-use crate::{Action, Crew, Evidence, HostId, MemberId, SiteName, Time};
+use crate::wire::{CensusAnswer, PeerBody};
+use crate::{Action, ClientId, Crew, Evidence, HostId, MemberId, SiteName, Time};
 
 /// How often a host is asked that has not answered yet, at first and later.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
@@ -18,7 +18,12 @@ const ASK_OFTEN_FOR: Duration = Duration::from_secs(5);
 const SLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// The list of hosts, and each one's answer, is asked for again after this long.
 const REFRESH_AFTER: Duration = Duration::from_secs(1);
+/// How often a confirmed crew looks for hosts that it has not heard from.
+const LATE_INTERVAL: Duration = Duration::from_secs(5);
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
+const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
+/// The hosts that a session moves to first have all risen long before this.
+const SLOWEST_CLOCK: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct Census {
     site: SiteName,
@@ -26,13 +31,21 @@ pub(crate) struct Census {
     /// `None` until the sky has said which hosts could hold the session.
     hosts: Option<Vec<HostId>>,
     asks_crew: bool,
+    /// The most by which a client's clock is ahead of this host's, and the clients that have been compared.
+    slow_by: Duration,
+    compared: BTreeSet<ClientId>,
+    /// How many lists have been asked for and have yet to come, and how many of those predate `slow_by`.
+    lists_awaited: u32,
+    lists_outdated: u32,
     /// Rounds are readings of the clock plus this, which no earlier census will have used.
     nonce: u64,
     since: Time,
     list_at: Time,
     ask_at: Time,
     /// With when each was asked for.
-    answers: BTreeMap<HostId, (Option<Evidence>, Time)>,
+    answers: BTreeMap<HostId, (CensusAnswer, Time)>,
+    /// What the asker would answer itself.
+    own: Option<CensusAnswer>,
 }
 
 impl Census {
@@ -43,11 +56,16 @@ impl Census {
             stopped_at,
             hosts: None,
             asks_crew: false,
+            slow_by: Duration::ZERO,
+            compared: BTreeSet::new(),
+            lists_awaited: 0,
+            lists_outdated: 0,
             nonce,
             since: now,
             list_at: now,
             ask_at: now,
             answers: BTreeMap::new(),
+            own: None,
         }
     }
 
@@ -56,36 +74,75 @@ impl Census {
         Self { asks_crew: true, ..self }
     }
 
-    pub fn on_hosts(&mut self, now: Time, hosts: Vec<HostId>) {
-        if self.hosts.replace(hosts).is_none() {
-            self.ask_at = now;
+    /// If this host's clock is slow, hosts may have risen that it does not list. Only a client's first word counts, so
+    /// that none can keep the census from ending.
+    pub fn compare_clock(&mut self, ctx: &Context, client: ClientId, theirs: SkyTime) {
+        let slow_by = theirs.saturating_sub(ctx.host.sky_time).min(SLOWEST_CLOCK);
+        if self.compared.insert(client) && slow_by > self.slow_by + CLOCKS_AGREE_WITHIN {
+            (self.slow_by, self.hosts) = (slow_by, None);
+            (self.list_at, self.lists_outdated) = (ctx.now, self.lists_awaited);
         }
     }
 
-    pub fn on_reply(&mut self, now: Time, from: HostId, round: u64, evidence: Option<Evidence>) {
+    pub fn on_hosts(&mut self, now: Time, hosts: Vec<HostId>, own: CensusAnswer) {
+        self.own = Some(own);
+        self.lists_awaited = self.lists_awaited.saturating_sub(1);
+        if let Some(left) = self.lists_outdated.checked_sub(1) {
+            self.lists_outdated = left;
+            return;
+        }
+        if self.hosts.as_ref() != Some(&hosts) {
+            (self.hosts, self.ask_at) = (Some(hosts), now);
+        }
+    }
+
+    pub fn on_reply(&mut self, now: Time, from: HostId, round: u64, answer: CensusAnswer) {
         let asked_at = Time::at(Duration::from_micros(round.wrapping_sub(self.nonce)));
         let is_latest = self.answers.get(&from).is_none_or(|&(_, earlier)| earlier <= asked_at);
         if (self.since..=now).contains(&asked_at) && is_latest {
-            self.answers.insert(from, (evidence, asked_at));
+            self.answers.insert(from, (answer, asked_at));
         }
     }
 
     pub fn poll(&mut self, ctx: &mut Context, crew: &Crew) {
-        if ctx.now >= self.list_at {
-            self.list_at = ctx.now + REFRESH_AFTER;
-            let (session, site, stopped_at) = (ctx.session, self.site, self.stopped_at);
-            ctx.act(Action::ListHosts { session, site, crew: crew.hosts(), stopped_at });
-        }
+        self.list_hosts(ctx, crew, REFRESH_AFTER);
         if !ctx.is_due(self.ask_at) {
             return;
         }
         self.ask_at =
             ctx.now + if ctx.now < self.since + ASK_OFTEN_FOR { ASK_INTERVAL } else { SLOW_INTERVAL };
         ctx.wake_at(self.ask_at);
-        let round = self.nonce.wrapping_add(ctx.now.since(Time::ZERO).as_micros() as u64);
-        for host in self.unanswered_within(ctx, crew, REFRESH_AFTER).unwrap_or_default() {
-            ctx.send(host, PeerBody::Census { round });
+        self.ask(ctx, self.unanswered_within(ctx, crew, REFRESH_AFTER).unwrap_or_default());
+    }
+
+    /// For a crew that has been confirmed. A newer configuration or a corrected clock may yet name other hosts.
+    pub fn poll_late(&mut self, ctx: &mut Context, crew: &Crew) {
+        self.list_hosts(ctx, crew, LATE_INTERVAL);
+        if ctx.now >= self.ask_at {
+            self.ask_at = ctx.now + LATE_INTERVAL;
+            let unheard = self.hosts.iter().flatten().filter(|host| !self.answers.contains_key(host));
+            self.ask(ctx, unheard.copied().filter(|&host| host != ctx.host.id).collect());
         }
+    }
+
+    fn list_hosts(&mut self, ctx: &mut Context, crew: &Crew, interval: Duration) {
+        if ctx.now >= self.list_at {
+            self.list_at = ctx.now + interval;
+            let (session, site, stopped_at) = (ctx.session, self.site, self.stopped_at);
+            ctx.act(Action::ListHosts {
+                session,
+                site,
+                crew: crew.hosts(),
+                stopped_at,
+                slow_by: self.slow_by,
+            });
+            self.lists_awaited += 1;
+        }
+    }
+
+    fn ask(&self, ctx: &mut Context, hosts: Vec<HostId>) {
+        let round = self.nonce.wrapping_add(ctx.now.since(Time::ZERO).as_micros() as u64);
+        hosts.into_iter().for_each(|host| ctx.send(host, PeerBody::Census { round }));
     }
 
     /// Whether hosts have had this long to answer.
@@ -100,7 +157,13 @@ impl Census {
 
     /// What each host has shown last. That stays true when the host falls silent or leaves the site.
     pub fn evidence(&self) -> impl Iterator<Item = (HostId, &Evidence)> {
-        self.answers.iter().filter_map(|(&host, (evidence, _))| Some((host, evidence.as_ref()?)))
+        self.answers.iter().filter_map(|(&host, (answer, _))| Some((host, answer.evidence.as_ref()?)))
+    }
+
+    /// Every host's last answer, with that of the asker, `me`.
+    pub fn answers(&self, me: HostId) -> impl Iterator<Item = (HostId, &CensusAnswer)> {
+        let others = self.answers.iter().map(|(&host, (answer, _))| (host, answer));
+        self.own.iter().map(move |own| (me, own)).chain(others)
     }
 
     pub fn has_answered_lately(&self, now: Time, host: HostId) -> bool {

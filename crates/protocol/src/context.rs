@@ -51,6 +51,8 @@ pub(crate) struct Host {
     pub sky_time: statite_sky::SkyTime,
     /// See [`ProbeReply::lacks_a_disk`](crate::wire::ProbeReply::lacks_a_disk).
     pub lacks_a_disk: bool,
+    /// See [`CensusAnswer::disk_since`](crate::wire::CensusAnswer::disk_since).
+    pub disk_since: statite_sky::SkyTime,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
@@ -83,6 +85,7 @@ impl Host {
             repairs_until: Time::ZERO,
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
+            disk_since: Duration::ZERO,
             replicas: 0,
             sync_times: SyncTimes::default(),
             speed: None,

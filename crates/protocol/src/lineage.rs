@@ -71,6 +71,11 @@ impl Crew {
         !is_settled && !is_behind && self.lacks(other, *committed)
     }
 
+    /// Whether it comes from a recovery that no operator has answered for.
+    pub(crate) fn may_be_contradicted(&self) -> bool {
+        self.loss_accepted < self.reformed
+    }
+
     /// Whether this crew may serve, although a host with this evidence shows that it should not.
     pub(crate) fn serves_without(&self, evidence: &Evidence) -> bool {
         self.is_confirmed() && self.has_lost(evidence)
@@ -78,10 +83,18 @@ impl Crew {
 
     /// Whether the evidence is of a commit that this crew's log lacks, and that no operator has given up.
     fn has_lost(&self, Evidence { crew: other, least_end, .. }: &Evidence) -> bool {
-        // Gaps that have been merged cover work that is in the log. The list is long if any have.
-        let merged = self.gaps.get(1).filter(|_| self.gaps.len() > MOST_GAPS / 2);
-        let is_known_from = merged.map_or(Term(0), |&(_, term)| term).max(self.loss_accepted);
-        least_end.term >= is_known_from && self.lacks_work_of(other, *least_end)
+        least_end.term >= self.exact_from().max(self.loss_accepted) && self.lacks_work_of(other, *least_end)
+    }
+
+    /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.
+    pub(crate) fn has_left_out(&self, other: &Self, position: Position) -> bool {
+        position.term >= self.exact_from()
+            && Self { loss_accepted: Term(0), ..self.clone() }.lacks(other, position)
+    }
+
+    /// Earlier gaps may have been merged, and then cover work that is in the log. The list is long if any have.
+    fn exact_from(&self) -> Term {
+        self.gaps.get(1).filter(|_| self.gaps.len() > MOST_GAPS / 2).map_or(Term(0), |&(_, term)| term)
     }
 
     /// Whether `writer`'s host has become a voter of this crew under an identity that its disk, on which `stored` is
@@ -129,8 +142,8 @@ impl Crew {
     /// it could delete.
     pub(crate) fn gaps_after_recovery(&self, end: Position, term: Term) -> Vec<(Position, Term)> {
         let mut gaps = self.gaps.clone();
-        // An earlier recovery that started from this end, or beyond it, has left nothing in the log.
-        gaps.retain(|&(earlier_end, _)| earlier_end < end);
+        // An earlier recovery whose term the log has not reached has left nothing in it, and has cut nothing off.
+        gaps.retain(|&(_, earlier)| earlier <= end.term);
         gaps.push((end, term));
         if gaps.len() > MOST_GAPS {
             // The last confirmed recovery must stay apart from the next, since work was acknowledged between them.
@@ -190,6 +203,16 @@ mod tests {
         (10..99).for_each(|term| crew.gaps = crew.gaps_after_recovery(at(9, 7), Term(term)));
         assert_eq!(crew.gaps, [(at(1, 1), Term(9)), (at(9, 7), Term(98))]);
         assert!(!crew.lacks(&first, at(9, 7)) && crew.lacks(&recovered_crew(at(9, 7), 12), at(12, 8)));
+    }
+
+    /// Simulator seed 79004582. Full disks synced one more entry between two attempts, and the hosts that held it
+    /// declined every crew from then on.
+    #[test]
+    fn a_recovery_holds_what_an_earlier_attempt_would_have_cut_off() {
+        let mut crew = recovered_crew(at(3, 191), 9);
+        crew.gaps = crew.gaps_after_recovery(at(3, 192), Term(20));
+        assert!(!crew.lacks_work_of(&unrecovered(), at(3, 192)), "it lacks the end of its own log");
+        assert!(crew.lacks_work_of(&unrecovered(), at(3, 193)));
     }
 
     #[test]

@@ -92,7 +92,7 @@ impl Topic {
             },
             PeerBody::RecoveryProbe(_)
             | PeerBody::ProbeReply(_)
-            | PeerBody::Contradiction(_)
+            | PeerBody::Contradiction { .. }
             | PeerBody::Census { .. }
             | PeerBody::CensusReply { .. }
             | PeerBody::Release { .. } => Self::RecoveryProbes,

@@ -16,6 +16,8 @@ use crate::sky::Sky;
 const NEAR_S: f64 = 120.0;
 /// About one orbit.
 const LOOK_BACK_S: f64 = 6000.0;
+/// Times are rounded, so a host can seem to be in range at the very instant at which it sets.
+const JUST_AFTER: SkyTime = SkyTime::from_millis(1);
 /// With no more hosts than this, a recovery asks all of them.
 const SMALL_SKY: u32 = 64;
 
@@ -137,7 +139,9 @@ impl Sky {
             }
         };
         hosts.retain(|&host| self.reachable(host, now));
-        hosts.extend(site.into_iter().flat_map(|site| self.first_successors(site, stopped_at.min(now), now)));
+        hosts.extend(
+            site.into_iter().flat_map(|site| self.first_successors(site, crew, stopped_at.min(now), now)),
+        );
         hosts.sort_unstable();
         hosts.dedup();
         // A session never leaves its own island of links, and the other islands could not answer.
@@ -145,14 +149,28 @@ impl Sky {
         hosts
     }
 
-    /// The hosts that were over the site from `from` on, until all that were there at first had set. A session that
-    /// was served any later has been on some of these, which keep its log or a tombstone.
-    fn first_successors(&self, site: SiteId, from: SkyTime, now: SkyTime) -> Vec<HostId> {
-        let soon = self.windows(site, from, now.min(from.saturating_add(self.timing.real(LOOK_BACK_S))));
-        let first_rise = soon.iter().map(|pass| pass.rise).min().unwrap_or(now).max(from);
-        let all_set = soon.iter().filter(|pass| pass.rise <= first_rise).map(|pass| pass.set).max();
-        let passes = self.windows(site, from, all_set.unwrap_or(now).min(now));
+    /// The hosts that could have taken the session from `crew` itself, from `from` on. A session that was served any
+    /// later has been on some of these, which keep its log or a tombstone.
+    ///
+    /// Those are all that were over the site until the crew went out of reach. A crew in orbit never does, so there
+    /// they are those until all that were over it at first had set, and across a gap those that rose next.
+    fn first_successors(&self, site: SiteId, crew: &[HostId], from: SkyTime, now: SkyTime) -> Vec<HostId> {
+        let all_set = self.when_all_have_set(site, from, now);
+        let is_gap = all_set < now && self.in_range(site, all_set + JUST_AFTER).is_empty();
+        let relieved = if is_gap { self.when_all_have_set(site, all_set + JUST_AFTER, now) } else { all_set };
+        let known = crew.iter().filter(|&&host| self.has_host(host));
+        let reaches = known.filter_map(|&host| self.geometry.reach(host, self.timing.orbit_time(from)));
+        let ends = reaches.filter(|it| it.end.is_finite()).map(|it| self.timing.sky_time(it.end));
+        let passes = self.windows(site, from, ends.fold(relieved, SkyTime::max).min(now));
         passes.iter().map(|pass| pass.host).collect()
+    }
+
+    /// When the hosts that are over the site at `from` have set, or else those that rise first.
+    fn when_all_have_set(&self, site: SiteId, from: SkyTime, now: SkyTime) -> SkyTime {
+        let soon =
+            self.windows(site, from, now.min(from.saturating_add(self.timing.real(LOOK_BACK_S))).max(from));
+        let first_rise = soon.iter().map(|pass| pass.rise).min().unwrap_or(now).max(from);
+        soon.iter().filter(|pass| pass.rise <= first_rise).map(|pass| pass.set).max().unwrap_or(now)
     }
 }
 

@@ -182,7 +182,7 @@ impl Process {
                     Input::Service { session, term, answer: ServiceAnswer::Position(None) },
                 );
             }
-            Action::ListHosts { session, site, crew, stopped_at } => {
+            Action::ListHosts { session, site, crew, stopped_at, .. } => {
                 let hosts = env.setup.sky.possible_holders(&site, &crew, stopped_at, env.now());
                 self.answer(env, Duration::ZERO, Input::Hosts { session, hosts });
             }

@@ -214,6 +214,11 @@ impl Driver {
         self.node.note_lacking_disk();
     }
 
+    /// Says when the log directory was first used, so that a new disk does not vouch for what came before.
+    pub fn set_disk_since(&mut self, time: statite_sky::SkyTime) {
+        self.node.set_disk_since(time);
+    }
+
     /// A base on this host has been found damaged. Its member stops counting it, and gets another.
     pub fn distrust_base(&mut self, session: SessionId, base: Position) {
         self.node.distrust_base(session, base);

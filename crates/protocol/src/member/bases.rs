@@ -179,5 +179,5 @@ impl Bases {
 
 /// Such a base may hold the only copy of acknowledged work, so it is kept until an operator accepts the loss.
 fn is_beyond_recovery(consensus: &Consensus, base: Position) -> bool {
-    consensus.crew().may_lack(base, consensus.term())
+    consensus.crew().may_lack(base, consensus.term()) && consensus.log().outline.judge(base) != Verdict::Holds
 }

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::{Position, Time};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// While nothing is committed, only the time has moved on.
+/// While nothing is committed, only the time has moved on. The write also shows whether the disk still takes any.
 const IDLE_WRITE_EVERY: Duration = Duration::from_secs(2);
 
 /// What a host knows of the log beyond the entries that it holds. A recovery carries this over to its new identity,
@@ -35,6 +35,7 @@ pub(crate) struct LogBounds {
 pub(super) struct BoundsKeeper {
     pub bounds: LogBounds,
     written: LogBounds,
+    written_at: Time,
     look_at: Time,
     /// The time of the last look, if the crew was serving then.
     seen_serving: Option<SkyTime>,
@@ -42,7 +43,7 @@ pub(super) struct BoundsKeeper {
 
 impl BoundsKeeper {
     pub fn new(now: Time, bounds: LogBounds) -> Self {
-        Self { bounds, written: bounds, look_at: now + LOOK_EVERY, seen_serving: None }
+        Self { bounds, written: bounds, written_at: now, look_at: now + LOOK_EVERY, seen_serving: None }
     }
 
     /// Returns whether the bounds should be written again.
@@ -56,9 +57,10 @@ impl BoundsKeeper {
         self.bounds.served_at = earlier.filter(|_| is_serving).unwrap_or(self.bounds.served_at);
         self.bounds.committed = self.bounds.committed.max(committed);
         let is_due = self.bounds.committed > self.written.committed
-            || self.bounds.served_at.abs_diff(self.written.served_at) >= IDLE_WRITE_EVERY;
+            || self.bounds.served_at.abs_diff(self.written.served_at) >= IDLE_WRITE_EVERY
+            || (is_serving && ctx.now.since(self.written_at) > IDLE_WRITE_EVERY + LOOK_EVERY);
         if is_due {
-            self.written = self.bounds;
+            (self.written, self.written_at) = (self.bounds, ctx.now);
         }
         is_due
     }

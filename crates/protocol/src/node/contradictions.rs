@@ -21,17 +21,34 @@ impl Node {
         let ctx = &mut self.host.at(now, session);
         let me = ctx.host.id;
         for host in crew.hosts().into_iter().filter(|&host| host != me) {
-            ctx.send(host, PeerBody::Contradiction(Box::new(evidence.clone())));
+            ctx.send(host, PeerBody::Contradiction { by: me, evidence: Box::new(evidence.clone()) });
         }
     }
 
     /// The sender may have judged by an earlier crew, from before an operator accepted the loss.
-    pub(super) fn on_contradiction(&mut self, by: HostId, session: SessionId, evidence: &Evidence) {
-        let Some(replica) = self.replicas.get_mut(&session) else { return };
+    pub(super) fn on_contradiction(
+        &mut self,
+        now: Time,
+        by: HostId,
+        session: SessionId,
+        evidence: &Evidence,
+    ) {
+        let Some(replica) = self.replicas.get_mut(&session).filter(|it| !it.is_contradicted) else { return };
         let crew = replica.member.consensus.log().newest_crew();
-        if crew.serves_without(evidence) {
-            self.contradictions.insert(session, Contradiction { by, confirmed: crew.confirmed });
-            replica.is_contradicted = true;
+        if !crew.serves_without(evidence) {
+            return;
+        }
+        self.contradictions.insert(session, Contradiction { by, confirmed: crew.confirmed });
+        replica.is_contradicted = true;
+        // Only the source may have heard of it.
+        let (others, ctx) = (crew.hosts(), &mut self.host.at(now, session));
+        let me = ctx.host.id;
+        for host in others.into_iter().filter(|&host| host != me && replica.source.is_some()) {
+            ctx.send(host, PeerBody::Contradiction { by, evidence: Box::new(evidence.clone()) });
+        }
+        // If both crews are serving, the one that was heard first is no likelier to be the real one.
+        if evidence.is_running {
+            self.contradict(now, session, &evidence.crew);
         }
     }
 

@@ -1,11 +1,34 @@
 //! What this host can show of a session, and what it must not give up to a crew that holds less.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::member::ReplicaMetadata;
-use crate::wire::Tombstone;
-use crate::{Crew, Evidence, Position, SessionId, StoredLog};
+use crate::wire::{CensusAnswer, Tombstone};
+use crate::{Crew, Evidence, Position, SessionId, SessionSpec, StoredLog, Time};
+
+/// A host that has been added calls its neighbours every 5 s, and so brings the configuration that lists it.
+const CONFIGURED_WITHIN: Duration = Duration::from_secs(10);
 
 impl Node {
+    pub(super) fn census_answer(&self, now: Time, session: SessionId) -> CensusAnswer {
+        CensusAnswer {
+            evidence: self.evidence(session),
+            copy_epoch: self.copy_epoch(session),
+            disk_since: self.host.disk_since,
+            has_just_started: now.since(self.started_at) < CONFIGURED_WITHIN,
+        }
+    }
+
+    fn copy_epoch(&self, session: SessionId) -> Option<u64> {
+        let is_copy = |spec: &SessionSpec| spec.ancestors.iter().any(|ancestor| ancestor.session == session);
+        let joined = self.replicas.values().map(|it| &it.member).filter(|it| is_copy(&it.consensus.spec));
+        let joined = joined
+            .map(|member| member.ledger().map_or(Some(u64::MAX), |it| Some(it.ownership.recorded?.epoch)));
+        let recovered = self.recovered_replicas.values().filter(|it| is_copy(&it.metadata.spec));
+        joined.flatten().chain(recovered.map(|_| u64::MAX)).max()
+    }
+
     pub(super) fn evidence(&self, session: SessionId) -> Option<Evidence> {
         if let Some(member) = self.replicas.get(&session).map(|replica| &replica.member) {
             let consensus = &member.consensus;

@@ -3,15 +3,17 @@
 
 use std::time::Duration;
 
-use crate::member::Consensus;
-use crate::{Index, Time};
+use super::follower_tracker::{FollowerTracker, SAFE_BASES};
+use crate::context::Context;
+use crate::member::Member;
+use crate::{Index, MemberId, Time};
 
 /// Longer than an election or a change of crew holds commits up, and shorter than clients wait before they refuse.
 const STALLED_AFTER: Duration = Duration::from_millis(1500);
 
 pub(super) struct CommitWatch {
     committed: Index,
-    /// When the source last held its lease, and committed something or had nothing to commit.
+    /// When the source last held its lease, and committed something or had nothing to commit and could have.
     well_at: Time,
 }
 
@@ -20,9 +22,13 @@ impl CommitWatch {
         Self { committed: Index(0), well_at: now }
     }
 
-    pub fn observe(&mut self, now: Time, consensus: &Consensus) {
+    pub fn observe(&mut self, ctx: &Context, member: &Member, tracker: &FollowerTracker) {
+        let (now, consensus) = (ctx.now, &member.consensus);
         let before = std::mem::replace(&mut self.committed, consensus.rebuildable());
-        if consensus.has_lease(now) && (self.committed > before || self.committed >= consensus.end().index) {
+        let is_idle = self.committed >= consensus.end().index;
+        if consensus.has_lease(now)
+            && (self.committed > before || (is_idle && could_commit(ctx, member, tracker)))
+        {
             self.well_at = now;
         }
     }
@@ -30,4 +36,13 @@ impl CommitWatch {
     pub fn is_stalled(&self, now: Time) -> bool {
         now.since(self.well_at) > STALLED_AFTER
     }
+}
+
+/// Whether enough voters have a base, and a disk that takes writes.
+fn could_commit(ctx: &Context, member: &Member, tracker: &FollowerTracker) -> bool {
+    let can_write = |&voter: &MemberId| match tracker.get(voter) {
+        Some(follower) => follower.current(ctx.now).is_some_and(|report| !report.is_disk_stalled),
+        None => !ctx.host.sync_times.is_stalled(ctx.now),
+    };
+    tracker.base_holders(member).into_iter().filter(can_write).count() >= SAFE_BASES
 }

@@ -90,6 +90,9 @@ impl Source {
     /// The session's state, if other hosts keep its recovered log from being confirmed.
     pub fn awaits_hosts(&self) -> Option<State> {
         let rivals = self.pipeline.as_ref()?.awaited_rivals()?;
+        if rivals.silent.is_empty() && rivals.ahead.is_empty() {
+            return Some(State::NewDisks(rivals.emptied.clone()));
+        }
         Some(State::AwaitsHosts { silent: rivals.silent.clone(), ahead: rivals.ahead.clone() })
     }
 

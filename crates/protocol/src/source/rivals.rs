@@ -2,21 +2,29 @@
 
 use std::time::Duration;
 
+use statite_sky::SkyTime;
+
 use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
-use crate::{Evidence, HostId};
+use crate::wire::CensusAnswer;
+use crate::{ClientId, Evidence, HostId, Tenure};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
+/// The time that an idle crew has written down can be 3 s behind its last service, and more if its disks are slow.
+const STOPPED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Rivals {
     /// The hosts that have not answered. Any one of them may hold the last disk of a later crew.
     pub silent: Vec<HostId>,
-    /// The hosts that know of a commit which the recovered log lacks, or hold a base from beyond it.
+    /// The hosts that know of a commit which the recovered log lacks, or hold a base from beyond it, or a copy
+    /// that has taken its state over.
     pub ahead: Vec<HostId>,
-    /// One of those that is a member of a crew which may serve.
+    /// The hosts whose disks are too new to show that the session did not go on.
+    pub emptied: Vec<HostId>,
+    /// One of those ahead that is a member of a crew which may serve.
     pub running: Option<HostId>,
     /// Some hosts have not had time to answer.
     pub is_early: bool,
@@ -37,18 +45,44 @@ impl Rivals {
             may_serve && contradicts(host, it) && census.has_answered_lately(ctx.now, host)
         });
         let is_beyond = |base| crew.may_lack(base, term);
-        let ahead =
-            census.evidence().filter(|&(host, it)| contradicts(host, it) || is_beyond(it.unexpected_base));
-        let own = is_beyond(member.consensus.unexpected_base()).then_some(ctx.host.id);
+        // An original that has given its state away runs no turns, so it need not wait for its copies.
+        let owner = member.ledger().map(|it| it.ownership).filter(|it| it.tenure == Tenure::Current);
+        let own_epoch = owner.map_or(u64::MAX, |it| it.recorded.map_or(0, |owner| owner.epoch));
+        let is_ahead = |&(host, answer): &(HostId, &CensusAnswer)| {
+            let knows_more = |it: &Evidence| contradicts(host, it) || is_beyond(it.unexpected_base);
+            answer.evidence.as_ref().is_some_and(knows_more)
+                || answer.copy_epoch.is_some_and(|it| it > own_epoch)
+        };
+        let answers = || census.answers(ctx.host.id);
         Self {
+            running: running.map(|(host, _)| host),
+            ahead: answers().filter(is_ahead).map(|(host, _)| host).collect(),
+            emptied: doubtful_new_disks(answers(), crew.stopped_at),
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
             silent,
-            running: running.map(|(host, _)| host),
-            ahead: own.into_iter().chain(ahead.map(|(host, _)| host)).collect(),
         }
     }
 
     pub fn are_ruled_out(&self) -> bool {
-        !self.is_early && self.silent.is_empty() && self.ahead.is_empty()
+        !self.is_early && self.silent.is_empty() && self.ahead.is_empty() && self.emptied.is_empty()
     }
+}
+
+/// A later crew that could serve beside this one has two disks that the crew's own do not speak for. One new disk
+/// cannot hide that, unless the configuration that lists the others was lost with it.
+fn doubtful_new_disks<'a>(
+    answers: impl Iterator<Item = (HostId, &'a CensusAnswer)>,
+    stopped_at: SkyTime,
+) -> Vec<HostId> {
+    let new: Vec<_> = answers.filter(|(_, it)| it.disk_since > stopped_at + STOPPED_WITHIN).collect();
+    new.iter().filter(|(_, it)| new.len() > 1 || it.has_just_started).map(|&(host, _)| host).collect()
+}
+
+/// The time by each client that could confirm the log. A stranger's word must not hold a recovery up.
+pub(super) fn clocks_of_clients(member: &Member) -> impl Iterator<Item = (ClientId, SkyTime)> {
+    let could_confirm = |client| {
+        member.ledger().is_some_and(|it| it.clients.get(client).is_some() || it.clients.iter().count() == 0)
+    };
+    let clients = member.local_clients().iter().filter(move |&(&client, _)| could_confirm(client));
+    clients.map(|(&client, it)| (client, Duration::from_secs(it.hello.sky_seconds.into())))
 }

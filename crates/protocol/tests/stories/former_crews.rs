@@ -1,5 +1,7 @@
 //! Hosts that a session has left, and that old and empty disks bring together again.
 
+use std::time::Duration;
+
 use statite_protocol::wire::{self, Reason, Request, Response, Resume, State, Tombstone};
 use statite_protocol::{Ending, HostId, Notice, Stored, Term};
 
@@ -340,6 +342,41 @@ fn a_former_crew_stops_when_the_later_ones_disks_return() {
     story.stage.send(story.away, "after their return");
     story.stage.run(2000);
     assert!(!story.stage.processes[story.away].is_saved(), "the former crew goes on serving");
+}
+
+/// Starts a host on a disk that was first used well after the founders' last service.
+fn restart_on_a_new_disk(stage: &mut Stage, host: usize) {
+    stage.restart_with(host, Disk::default());
+    stage.hosts[host].node.as_mut().unwrap().set_disk_since(Duration::from_secs(60));
+}
+
+#[test]
+fn a_former_crew_does_not_take_the_word_of_new_disks_that_the_session_was_never_there() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    REAL.into_iter().for_each(|host| restart_on_a_new_disk(&mut story.stage, host));
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story.return_and_send();
+    story.stage.run(15_000);
+    assert!(!story.stage.processes[story.away].is_saved(), "the former crew serves");
+    assert_eq!(story.founders_state(), Some(State::NewDisks(hosts(&REAL))));
+    assert_eq!(story.stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+    story.stage.settle(story.away);
+}
+
+/// Its configuration may be as old as the other hosts' disks, and the hosts that it lacks need time to call.
+#[test]
+fn one_new_disk_holds_a_recovery_up_for_ten_seconds_and_needs_no_operator() {
+    for host in [0, 3] {
+        let mut stage = Stage::serving();
+        stage.cut_power();
+        restart_on_a_new_disk(&mut stage, host);
+        stage.expect_no_service_for(9000);
+        assert_eq!(stage.state(), Some(State::NewDisks(hosts(&[host]))));
+        stage.expect_service();
+    }
 }
 
 /// Known issue R26: a disk from before its host held the session is that of a host which never did.

@@ -176,3 +176,62 @@ fn a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carri
     stage.restart_with_disks(old);
     expect_no_service(&mut stage, present);
 }
+
+/// Host 3 joined after the copy, so its log starts in the history that was lost.
+#[test]
+fn a_host_whose_log_starts_in_a_lost_history_catches_up_before_it_votes() {
+    let (mut stage, present, other) = with_two_clients();
+    let old = stage.disks();
+    for _ in 0..10 {
+        stage.send(other, "lost");
+        stage.settle(other);
+    }
+    stage.quit(other);
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 3 votes", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    stage.kill(3);
+    stage.wanted = vec![0, 1, 2];
+    stage.restart_with_disks(old);
+    stage.await_state(|state| matches!(state, State::AwaitsHosts { .. }));
+    accept_the_loss(&mut stage);
+    for _ in 0..30 {
+        stage.send(present, "after the loss");
+        stage.settle(present);
+    }
+
+    let source = stage.source().unwrap();
+    let [first, second] = [1, 2].map(|it| (source + it) % 3);
+    stage.kill(first);
+    stage.run(1000);
+    stage.wanted = vec![source, second, 3];
+    stage.run(500);
+    stage.start(3);
+    stage.run_until("host 3 votes again", |stage| stage.voters(source).is_some_and(|it| it.contains(&3)));
+    stage.run(3000);
+    stage.kill(second);
+    stage.send(present, "on two disks");
+    stage.run(5000);
+    assert!(stage.processes[present].is_saved(), "host 3 votes and has never caught up");
+}
+
+/// The gaps that are merged then cover the first base.
+#[test]
+fn after_many_recoveries_a_host_with_an_early_base_is_still_released() {
+    let mut stage = Stage::serving();
+    stage.cut_power();
+    stage.expect_service();
+    let recovered = stage.emissions.last().unwrap().2;
+    let has_a_base_since = |disk: &Disk| disk.bases.keys().any(|base| base.term >= recovered);
+    stage.run_until("each has made a base since", |stage| stage.disks().iter().all(has_a_base_since));
+    stage.client_idle = true;
+    for _ in 0..18 {
+        stage.cut_power();
+        let before = stage.acknowledged;
+        stage.offer();
+        stage.run_until("it is served", |stage| stage.acknowledged > before);
+    }
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run(10_000);
+    assert!(stage.disks().iter().all(Disk::is_retired), "a former member is never released");
+}

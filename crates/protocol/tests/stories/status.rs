@@ -45,9 +45,7 @@ fn a_host_that_is_told_to_stop_stays_while_a_recovery_needs_its_log() {
     assert_eq!(host.has_left(now + limit), Some(1));
 }
 
-/// Known issue O12: nothing is written for an idle session, so nobody finds out that its followers cannot write.
 #[test]
-#[should_panic(expected = "it says that it serves")]
 fn an_idle_source_that_could_not_commit_does_not_say_that_it_serves() {
     let mut stage = Stage::without_clients();
     stage.join(1);
@@ -55,4 +53,7 @@ fn an_idle_source_that_could_not_commit_does_not_say_that_it_serves() {
     stage.stall_followers(true);
     stage.run(10_000);
     assert_ne!(stage.state(), Some(State::Serving), "it says that it serves");
+    stage.hosts[1].disk_stalled = false;
+    stage.run(1000);
+    assert_eq!(stage.state(), Some(State::Serving), "two disks are enough");
 }

@@ -121,3 +121,18 @@ fn a_wrong_value_is_an_error_that_names_its_key() {
     }
     assert_eq!(config(&format!("sites = ['atlantis']\n{REFERENCE_SHELL}")).build().unwrap_err().key, "sites");
 }
+
+#[test]
+fn a_recovery_asks_every_host_that_rose_while_its_crew_could_be_reached() {
+    let sky = sky("sites = ['farm']
+        passes = [
+            { host = 0, rise_s = 0, set_s = 100, reach_after_s = 200 },
+            { host = 1, rise_s = 110, set_s = 200, reach_after_s = 1 },
+            { host = 2, rise_s = 250, set_s = 400, reach_after_s = 1 },
+            { host = 3, rise_s = 500, set_s = 600, reach_before_s = 1, reach_after_s = 1 },
+            { host = 0, rise_s = 2000, set_s = 3000 },
+        ]");
+    let asked = |stopped_at| sky.possible_holders("farm", &[HostId(0)], secs(stopped_at), secs(2100.0));
+    assert_eq!(asked(50.0), [0, 1, 2].map(HostId));
+    assert_eq!(asked(2099.0), [HostId(0)]);
+}

@@ -40,6 +40,13 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             "{} to confirm its recovered log, since whoever was connected when that ended may have seen more",
             numbers(clients)
         ),
+        Some(State::NewDisks(hosts)) if hosts.len() == 1 => {
+            format!("{}, which has a new disk, to hear of any hosts that have been added", list(hosts))
+        }
+        Some(State::NewDisks(hosts)) => format!(
+            "an operator, because {} have new disks, and it may have gone on there beyond its recovered log",
+            list(hosts)
+        ),
         Some(State::AwaitsHosts { silent, ahead }) if ahead.is_empty() => {
             format!(
                 "{} to answer, since the session may have moved there before its log was recovered",
@@ -107,6 +114,10 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         }
         State::AwaitsClients(_) => {
             "have them connect again; if one is gone for good, `session resume` says what carrying on would risk"
+        }
+        State::NewDisks(hosts) if hosts.len() == 1 => "that takes up to 10 s",
+        State::NewDisks(_) => {
+            "mount their earlier disks if they had any; `session resume` says what carrying on without those would risk"
         }
         State::AwaitsHosts { ahead, .. } if ahead.is_empty() => {
             "start those hosts, or revoke any that is gone for good; `session resume` says what carrying on would risk"

@@ -2,7 +2,7 @@ use super::metadata;
 use crate::context::Host;
 use crate::fixtures::{at, crew, joint_crew, member, ms, outline, restarted};
 use crate::node::recovery::{Finding, Recovery};
-use crate::wire::{HeldLog, Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
+use crate::wire::{CensusAnswer, HeldLog, Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
 use crate::{Action, Crew, Ending, HostId, Index, MemberId, Position, SessionId, Settings};
 
 /// Host 0, asking since 1000 ms. Once it has restarted, its log runs from 3@1 to 9@1.
@@ -44,9 +44,11 @@ impl Asker {
                     self.asked.push(to.0);
                 }
                 // There is no host outside the crew.
-                Action::ListHosts { .. } => {
-                    self.recovery.census.as_mut().unwrap().on_hosts(ms(now), Vec::new())
-                }
+                Action::ListHosts { .. } => self.recovery.census.as_mut().unwrap().on_hosts(
+                    ms(now),
+                    Vec::new(),
+                    CensusAnswer::default(),
+                ),
                 other => unreachable!("{other:?}"),
             }
         }

@@ -1,0 +1,63 @@
+"""A former crew must not serve on the word of hosts that have lost their disks, nor go on when those disks return.
+
+The session moves from hosts 0 to 2 to hosts 3 to 5, which then start from bare mount points. Old disks bring the former crew back.
+"""
+
+import shutil
+import time
+
+from harness import FormerCrew, case, demand, need, wait, wait_for
+
+
+def revive_the_former_crew(has_old_disks):
+    """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came."""
+    load = FormerCrew(keeps_position=False)
+    cluster, (stayed, returned) = load.cluster, load.clients
+    aside = lambda name, host: cluster.directory / f"{name}-{host}"
+    cluster.start(3, 4, 5)
+    cluster.kill(3, 4, 5)
+    load.send_all_away()
+    for host in (1, 2):
+        cluster.freeze(host)
+        shutil.copytree(cluster.data(host), aside("old", host))
+        cluster.thaw(host)
+    for host in (3, 4, 5):
+        shutil.copytree(cluster.data(host), aside("old", host))
+    cluster.kill(0)
+    stayed.stream(50)
+    stayed.come_back()
+    load.move_on()
+    stayed.must_be_served()
+    load.send_away(stayed)
+    # A disk counts as new only if it is some seconds newer than the crew's last service.
+    time.sleep(6)
+    cluster.kill(1, 2, 3, 4, 5)
+    for host in (1, 2, 3, 4, 5):
+        cluster.data(host).rename(aside("real", host))
+        if host < 3 or has_old_disks:
+            aside("old", host).rename(cluster.data(host))
+    cluster.start(*cluster.hosts)
+    returned.come_back()
+    return cluster, load.session, returned
+
+
+@case("R26", seconds=45)
+def while_they_are_away():
+    cluster, session, client = revive_the_former_crew(has_old_disks=False)
+    demand(not client.is_served(15), "the former crew serves")
+    said = lambda: " ".join(cluster.attempt("session", "show", session).output.split())
+    demand(wait(lambda: "have new disks" in said(), 30, every=0.5), f"the operator is not told why it waits: {said()}")
+    wait_for(lambda: cluster.attempt("session", "resume", session, "--accept-loss").status == 0, "the resumption", every=0.5)
+    demand(client.is_served(30), "an operator cannot end the wait")
+
+
+@case("R26", seconds=45)
+def when_one_returns():
+    cluster, session, client = revive_the_former_crew(has_old_disks=True)
+    need(client.is_served(30), "the former crew was not confirmed")
+    cluster.kill(3)
+    cluster.empty(3)
+    (cluster.directory / "real-3").rename(cluster.data(3))
+    cluster.start(3)
+    demand(wait(lambda: not client.is_served(5), 30), "the former crew goes on serving")
+    demand(not client.is_served(5), "the former crew serves again")

@@ -1,0 +1,25 @@
+Open. **R29: a former crew does not ask hosts that were added after its disks were copied.** It served beside the real crew for good. It now waits for those hosts to call if one of its disks is new, and stops once they do.
+
+## How it showed
+Found by a tester of the operator's tools. Three hosts were added and the session moved to them. Then [R1](r1-former-crew-forks-a-session.md)'s faults hit the first three. About 1,360 turns had two values, although the real crew had no fault.
+
+## Cause
+A census lists hosts from the configuration, which is on the same old disks. Added hosts call their neighbours only every 5 s, and a confirmation takes 0.3 s. Nothing was asked after it.
+
+## Fix
+- A host with a new disk holds a confirmation up until it has run for 10 s, by when an added host that is up has called.
+- The census goes on after the confirmation. Each source of a recovered session looks every 5 s for hosts that it has not heard from, and one that knows of a later commit [stops the crew](r26-former-crew-confirmed-without-the-later-disks.md).
+  If two crews are serving and each has what the other lacks, both stop, and an operator chooses.
+
+What is left: the former crew serves for as long as every added host is silent, and for some seconds if none of its own disks is new. Its hosts, their files and its client's terminal are then exactly as after a power cut
+in a cluster that never grew. Waiting 10 s after every power cut would close the second gap, and not the first. That was not done, since the promise on reopening is 2 s.
+
+## Cost
+A recovery takes up to 10 s longer if a host has come back with an empty disk over 5 s after the crew stopped. After a recovery, each new source asks every host near the site once, until an operator has accepted a loss.
+
+## Tests
+`audit/cases/former_crew_with_an_old_book.py`: `hosts_were_added` failed with "both serve", and `once_they_answer` with "the former crew goes on serving". `one_new_disk_holds_a_recovery_up_for_ten_seconds_and_needs_no_operator` has the wait.
+Expected to fail: `while_the_added_hosts_are_silent`.
+
+## Attacks
+Hosts that have been removed from the book are called by nobody. By reading, three such hosts that come back from old disks stay apart for good.
