@@ -13,7 +13,8 @@ Only the host with the most advanced log looked for a base. Any mismatch after a
 - A client is told `lost` only if it has a seal, has been away since a recovery, or is unknown to the log. Otherwise it is out of step. A mistaken client that never joined is still told `lost`: it cannot be told from a restarted headset whose joining was lost, and calling both out of step hid a real loss in the audit.
 - A host says `recovering` only once no majority can be holding an election.
 
-With every disk empty, no host can tell the session from one that it never held, and `unreachable` is all that is known. Left to try: a source whose crew has no base that loads could give up its identity, and let a recovery
+With every disk empty, no host can tell the session from one that it never held, and `unreachable` is all that is known. That has no fix. Disks that are only unmounted look the same, and a final refusal would end
+the clients of a session that has lost nothing: `a_client_outlasts_a_time_in_which_no_disk_of_its_session_is_mounted`. Left to try: a source whose crew has no base that loads could give up its identity, and let a recovery
 find the session lost. That needs a way to tell a rotten base from a load that failed for lack of memory.
 
 ## Cost

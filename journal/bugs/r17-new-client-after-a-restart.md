@@ -13,7 +13,8 @@ No safe fix is known, and the refusal keeps the answer right. Take two histories
 from old disks. Every host, the service and the new client see the same in both, so serving in the first would lose inputs in the second. The model has this for three old disks,
 `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`, and [six shortcuts](../confirming-a-recovery.md) with survivors.
 
-Left to try: a record outside the hosts, such as the terminal keeping the last hello of each client that has left.
+A record outside the hosts, such as the terminal keeping the last hello of each client that has left, would not settle it. In the second history the client can come back through another terminal, or through none,
+and the first terminal's record is then the same in both. Nor can a client's leaving be final, since it may return for an hour. This was reasoned, and not built.
 
 A session with two hosts gone for good now gets advice from `session show`.
 
