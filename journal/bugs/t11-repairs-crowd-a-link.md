@@ -18,11 +18,11 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 1. A donor cuts its striped bases one after another, repairs first, as it does those for one receiver.
 2. The sky says which bases share their links with other sessions', and the 30 s do not run for those.
 3. Only one host is the replacement. Any other waits for its turn, and is usually seeded from the first.
-4. Such a learner gives up its base, and is seeded from the voter afterwards.
+4. Such a learner gives up its base, and is seeded from the voter afterwards. At first it went on fetching, since a host that is to be invited again is not released. One that must wait now is.
 
-What is left shows in draw 186, with one seed of 16. The state still crosses twice if that learner is the successor and is due to vote. With that draw's links 15% thinner the load after the loss is 0.84,
+Draw 186 now has no refusal with eight seeds, though some have late successors. With its links 15% thinner the load after the loss is 0.84,
 and all of eight seeds have refusals, two of them for good. Every crew's log crosses from the loss on, and repairs go in the order in which they were asked for.
-Making a new source prefer the learner as its successor changed nothing. Left to try: make that learner the replacement, and order repairs as the sky orders other bases.
+Making a new source prefer the learner as its successor changed nothing. Left to try: make that learner the replacement, so that nothing is wasted, and order repairs as the sky orders other bases.
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
 
 ## Cost
@@ -30,7 +30,7 @@ What a learner had of its base is wasted when it gives it up. A voter whose base
 
 ## Tests
 `audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links is expected to fail.
-The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` without the fourth.
+The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth.
 
 ## Attacks
 None yet.

@@ -49,7 +49,7 @@ A process goes on sending its bookings to the near ends of parallel links, every
 | 3 | `no_log_is_sent_over_the_link_of_a_host_that_is_down` |
 | 5 | Draw 180 |
 
-Of draws 0 to 199, those with a load up to 1 now refuse one session and none for good, where they refused 18. Overload is not contained in 5, which are 30, 61, 126, 165 and 186, where it was not in 13.
+Of draws 0 to 199, those with a load up to 1 now refuse no session, where they refused 18. Overload is not contained in 4, which are 30, 61, 126 and 165, where it was not in 13.
 Of draws 1000 to 1199, which were not looked at while fixing it, none with a load up to 1 has a refusal or a late successor, and one above 1 is not contained.
 
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.

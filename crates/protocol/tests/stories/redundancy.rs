@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use statite_protocol::wire::{PeerBody, Request};
 use statite_protocol::{Cores, HostId, Input, Notice, Position, Speed, Upgrade};
+use statite_sky::Crossing;
 
 use crate::stage::{Disk, Fate, Link, Stage};
 
@@ -201,6 +202,26 @@ fn one_lost_voter_lets_only_one_base_jump_the_queue() {
     stage.kill(2);
     stage.run(3000);
     assert_eq!([3, 4].map(|host| has_base(&mut stage, host)), [true, false]);
+}
+
+/// Otherwise it would go on fetching its base, over links on which that is no longer booked.
+#[test]
+fn a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again() {
+    let mut stage = trimmed();
+    stage.hosts[3].transfers_stalled = true;
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("it has joined", |stage| stage.status(3).is_some());
+    stage.intercept(
+        |_, _, body| if matches!(body, PeerBody::Release { .. }) { Fate::Lose } else { Fate::Deliver },
+    );
+    stage.wanted = vec![0, 1, 2];
+    stage.run_until("it is removed", |stage| stage.status(0).unwrap().crew.learners.is_empty());
+    (stage.wanted_source, stage.notice_period) = (Some(1), Duration::from_secs(60));
+    stage.crossing = Some(Crossing { voter: Some(HostId(3)), via_site: false });
+    stage.queued = vec![HostId(3)];
+    stage.run(500);
+    stage.intercept(|_, _, _| Fate::Deliver);
+    stage.run_until("it is released", |stage| stage.status(3).is_none());
 }
 
 /// A host whose base disk is full drains.
