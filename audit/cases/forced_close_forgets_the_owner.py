@@ -1,4 +1,4 @@
-"""Of a session's restored copies only one runs, whichever hosts are out of reach. No disk is lost, and nothing is asserted."""
+"""Of a session's restored copies only one runs, whichever hosts are out of reach. Nothing is asserted."""
 
 import json
 
@@ -19,22 +19,31 @@ def restore_in(cluster, cell, name, save):
     return cluster.client(restored["id"])
 
 
-@case("O39", seconds=30)
-def closed_without_a_source():
+def suspended_and_saved():
     cluster = Cluster()
     changes.add_cell(cluster)
-    earlier, later = cluster.directory / "earlier", cluster.directory / "later"
+    earlier = cluster.directory / "earlier"
     _, client = cluster.serve("original", apps.probe(), "--cell", 0)
     client.send(b"T", b"T", b"T")
     wait_for(lambda: cluster.state("original") == "suspended", "the suspension", every=0.2)
     cluster.operate("session", "save", "original", "--out", earlier)
-    restore_in(cluster, 0, "first", earlier).must_be_served()
-    cluster.operate("session", "close", "first", "--save", later)
+    return cluster, earlier
 
+
+def close_without_a_source(cluster):
     cluster.kill(*FIRST)
     cluster.start(0, 1)
     say(cluster.operate("session", "close", "original", "--force"))
     cluster.start(2)
+
+
+@case("O39", seconds=30)
+def closed_without_a_source():
+    cluster, earlier = suspended_and_saved()
+    later = cluster.directory / "later"
+    restore_in(cluster, 0, "first", earlier).must_be_served()
+    cluster.operate("session", "close", "first", "--save", later)
+    close_without_a_source(cluster)
     wait_for(lambda: not cluster.sessions(), "both to be deleted", every=0.3)
 
     second = restore_in(cluster, 1, "second", earlier)
@@ -47,3 +56,22 @@ def closed_without_a_source():
         served = second.is_served(10), cluster.client("third").is_served(10)
         say(cluster.operate("session", "list"))
         demand(not all(served), "two copies of one state serve")
+
+
+@case("O39", seconds=30)
+def the_owner_is_lost_for_a_while():
+    cluster, earlier = suspended_and_saved()
+    first = restore_in(cluster, 1, "first", earlier)
+    first.must_be_served()
+    close_without_a_source(cluster)
+    cluster.kill(*SECOND)
+    for host in SECOND[1:]:
+        cluster.data(host).rename(cluster.directory / f"aside-{host}")
+    cluster.start(*SECOND)
+    wait_for(lambda: cluster.state("first") == "lost", "the loss", every=0.2)
+
+    done = cluster.attempt("session", "restore", "second", "--from", earlier)
+    demand(done.status != 0, "a second copy was started, and the first runs again if its disks return")
+    need("could still run" in done.text, done.text)
+    cluster.operate("session", "close", "first", "--force")
+    cluster.operate("session", "restore", "second", "--from", earlier)

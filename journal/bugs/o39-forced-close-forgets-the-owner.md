@@ -15,14 +15,18 @@ A host without a live copy cannot read the owner from its log, so its tombstone 
 A tombstone names the session in which its state began. The search asks every host that answers for the newest owner in any of its logs and tombstones, and starts there.
 This also covers a record that was lost with an old disk, which keeping the owner in a replica's metadata would not.
 
+That left two owners which show no record. A `lost` copy cannot be read, so it stops a search that ends at a record which may be incomplete, until it is closed.
+And a stalled command may have yet to tell its copy that it is the owner. So each copy that has not started is now told of the new owner first, and then refuses that command.
+
 ## Cost
 
-One field in a tombstone, and one more request to every host in each search.
+One field in a tombstone, and one more request to every host in each search. A restore or a resumption also waits for a commit in each copy that it sees as `restoring`.
 
 ## Tests
 
-Case `forced_close_forgets_the_owner`. Without the fix: `two copies of one state serve`.
+Case `forced_close_forgets_the_owner`. Without the fix: `two copies of one state serve`. With only the first part of the fix, its function `the_owner_is_lost_for_a_while` started a second copy,
+and `a_stalled_restore_cannot_start_its_copy_after_a_forced_close_has_lost_its_record` found that `both copies own the state`.
 
 ## Attacks
 
-The first case was run again, and the bug did not show. Nobody else has attacked the fix.
+The first case was run again, and the bug did not show. The two other owners were found by reading the fix. Nobody else has attacked the fix.

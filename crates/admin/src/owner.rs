@@ -7,7 +7,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use statite_protocol::wire::{Request, Response, Tombstone, Trace};
+use statite_protocol::wire::{Request, Response, State, Tombstone, Trace};
 use statite_protocol::{Crew, MemberId, Owner, SessionId};
 use statite_sky::ProcessId;
 
@@ -24,6 +24,13 @@ pub struct Search<'a> {
     pub lineage: Vec<SessionId>,
     /// The operator promises that an owner which cannot be asked will never run.
     pub is_vouched_for: bool,
+}
+
+impl Search<'_> {
+    fn copies_in(&self, state: State) -> impl Iterator<Item = SessionId> {
+        let copies = self.survey.sessions().into_iter().filter(|copy| copy.origin() == self.lineage[0]);
+        copies.filter(move |copy| copy.state() == Some(&state)).map(|copy| copy.id())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +52,8 @@ struct Ownership {
     owner: Option<Owner>,
     /// A log has committed `owner`, or a majority of the last voters have it.
     is_settled: bool,
+    /// No record of a later owner can have been lost.
+    is_whole: bool,
     arbiter: Arbiter,
     /// Hosts that have to answer before the arbiter can be trusted, and do not.
     silent: Vec<ProcessId>,
@@ -83,19 +92,29 @@ impl Operator {
             let is_recorded =
                 matches!(record.arbiter, Arbiter::Nobody) || self.record_owner(&record, next)?;
             if is_recorded {
-                return self.tell_owner(search.survey, next, give_up);
+                // A stalled command may be about to start one of these, on the strength of a record that has been lost.
+                for unstarted in search.copies_in(State::Restoring).filter(|&it| it != new_owner) {
+                    self.tell_owner(search.survey, unstarted, next, give_up)?;
+                }
+                return self.tell_owner(search.survey, new_owner, next, give_up);
             }
             wait_until(give_up, record.session)?;
         }
     }
 
-    fn tell_owner(&mut self, survey: &Survey, owner: Owner, give_up: Instant) -> Result<(), OwnerError> {
+    fn tell_owner(
+        &mut self,
+        survey: &Survey,
+        session: SessionId,
+        owner: Owner,
+        give_up: Instant,
+    ) -> Result<(), OwnerError> {
         loop {
-            let record = self.read_ownership(survey, owner.session);
+            let record = self.read_ownership(survey, session);
             if self.record_owner(&record, owner)? {
                 return Ok(());
             }
-            wait_until(give_up, owner.session)?;
+            wait_until(give_up, session)?;
         }
     }
 
@@ -110,6 +129,8 @@ impl Operator {
             let record = self.read_ownership(search.survey, owner.session);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
             let is_in_doubt = record.is_in_doubt();
+            // Its records cannot be read, so it may be the next owner, and it runs again if its disks return.
+            let lost = search.copies_in(State::Lost).find(|_| !record.is_whole && !search.is_vouched_for);
             match later {
                 Some(later) if record.is_settled || (is_in_doubt && search.is_vouched_for) => owner = later,
                 // `Resume` checks separately whether the new owner's own recovered log is complete.
@@ -121,6 +142,9 @@ impl Operator {
                 // operator could take the same epoch.
                 Some(later) if self.record_owner(&record, later)? => owner = later,
                 Some(_) => wait_until(give_up, record.session)?,
+                None if let Some(session) = lost => {
+                    return Err(OwnerError::CouldRun { session, silent: Vec::new() });
+                }
                 None => return Ok((owner, record)),
             }
         }
@@ -246,7 +270,7 @@ impl Ownership {
         let silent = silent_among(if is_whole { &voters } else { everyone }, traces);
         voters.retain(|&voter| tombstone(voter).is_some());
         let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };
-        Self { session, owner, is_settled, arbiter, silent }
+        Self { session, owner, is_settled, is_whole, arbiter, silent }
     }
 
     fn open(session: SessionId, traces: &[(ProcessId, Trace)], everyone: &[ProcessId]) -> Self {
@@ -264,7 +288,7 @@ impl Ownership {
         let members: Vec<_> = members.map(|(process, ..)| process).collect();
         let arbiter = if members.is_empty() { Arbiter::Nobody } else { Arbiter::Log(members) };
         let silent = if is_whole { Vec::new() } else { silent_among(everyone, traces) };
-        Self { session, owner, is_settled: true, arbiter, silent }
+        Self { session, owner, is_settled: true, is_whole, arbiter, silent }
     }
 
     /// Whether the hosts that answer are too few to say what became of it.

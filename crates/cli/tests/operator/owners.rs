@@ -3,9 +3,9 @@
 use std::process::Stdio;
 
 use serde_json::Value;
-use statite_admin::Call;
+use statite_admin::{Call, OperatorError, Reply};
 use statite_host::archive::Archive;
-use statite_protocol::wire::Request;
+use statite_protocol::wire::{Request, Response};
 use statite_protocol::{HostId, Owner, SiteId};
 
 use crate::fleet::{Fleet, HOSTS, eventually};
@@ -184,5 +184,29 @@ fn a_save_can_be_restored_after_a_last_voter_has_been_revoked() {
     restore_without_a_last_voter(|fleet, host| {
         // The host itself may be cut off before it has confirmed this.
         fleet.output(&format!("cluster revoke host {host}"));
+    });
+}
+
+#[test]
+fn a_stalled_restore_cannot_start_its_copy_after_a_forced_close_has_lost_its_record() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.client(&fleet.create_probe("job", &service), 0).ask(".A");
+    fleet.await_state("job", "suspended");
+    fleet.json("session save job --out saved");
+    // The hosts are left as by a restore that stalls before its last step, and a close that cannot read the original's log.
+    let mut operator = fleet.operator();
+    let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
+    let session = state.restore(&mut operator, "stalled", SiteId(0)).unwrap().id();
+    fleet.await_state("stalled", "restoring");
+    let original = operator.find("job").unwrap();
+    operator.discard(&original).unwrap();
+    fleet.json("session restore second --from saved");
+
+    let last_step = Call::Node(Request::LogOwner { session, owner: Owner { epoch: 1, session } });
+    eventually("the stalled copy answers", || {
+        let Ok((source, _)) = operator.source_of(session) else { return false };
+        let reply = operator.call(source, &last_step);
+        assert!(!matches!(reply, Ok(Reply::Node(Response::Done))), "both copies own the state");
+        matches!(reply, Err(OperatorError::Refused { reason, .. }) if reason.contains("taken the state over"))
     });
 }

@@ -16,7 +16,7 @@ pub struct Undelivered(Option<Vec<(ClientId, Seq)>>);
 
 impl Undelivered {
     pub(crate) fn of(clients: &Clients) -> Self {
-        let owed = clients.iter().filter_map(|(client, account)| {
+        let owed = clients.with_expected().filter_map(|(client, account)| {
             let outputs = clients.outputs(account);
             // A report that an acknowledged input failed counts as an output, and no hello shows that it has arrived.
             let may_lack_a_report = account.last_late_failure().is_some();
