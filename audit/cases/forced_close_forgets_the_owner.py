@@ -72,6 +72,6 @@ def the_owner_is_lost_for_a_while():
 
     done = cluster.attempt("session", "restore", "second", "--from", earlier)
     demand(done.status != 0, "a second copy was started, and the first runs again if its disks return")
-    need("could still run" in done.text, done.text)
+    need("--original-will-never-run" in done.text, done.text)
     cluster.operate("session", "close", "first", "--force")
     cluster.operate("session", "restore", "second", "--from", earlier)

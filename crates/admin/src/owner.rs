@@ -44,6 +44,8 @@ pub enum OwnerError {
         "the hosts of session {0} have not recorded who owns its state; see `statite session show`, and try again"
     )]
     Undecided(SessionId),
+    #[error("session {0} has taken the state over first")]
+    Overtaken(SessionId),
 }
 
 /// What the hosts that answer have recorded about who owns one session's state.
@@ -78,7 +80,7 @@ impl Operator {
     /// Once this succeeds, no other session with the state runs a turn until `new_owner` has given it up in turn.
     /// After a failure or a crash halfway, nobody may own it, and any session can still take it.
     pub fn take_ownership(&mut self, search: &Search, new_owner: SessionId) -> Result<(), OwnerError> {
-        let give_up = Instant::now() + DECISION_TIME;
+        let (give_up, mut asked_for) = (Instant::now() + DECISION_TIME, None);
         loop {
             let (owner, record) = self.find_owner(search, Some(new_owner))?;
             let is_owner_already = owner.session == new_owner;
@@ -87,10 +89,15 @@ impl Operator {
             if is_owner_already && owner.epoch == 0 {
                 return Ok(());
             }
+            // Commands that asked again could take the state from each other for ever.
+            if !is_owner_already && *asked_for.get_or_insert(next.epoch) < next.epoch {
+                return Err(OwnerError::Overtaken(owner.session));
+            }
             // If no host can record it, the search succeeded only because the operator vouched that the owner
             // will never run.
-            let is_recorded =
-                matches!(record.arbiter, Arbiter::Nobody) || self.record_owner(&record, next)?;
+            let is_recorded = is_owner_already
+                || matches!(record.arbiter, Arbiter::Nobody)
+                || self.record_owner(&record, next)?;
             if is_recorded {
                 // A stalled command may be about to start one of these, on the strength of a record that has been lost.
                 for unstarted in search.copies_in(State::Restoring).filter(|&it| it != new_owner) {
