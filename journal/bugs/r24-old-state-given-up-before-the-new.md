@@ -17,7 +17,7 @@ All of that goes once the disk alone can rebuild the session from the new log. U
 Waiting to join until two other bases exist would stop the repair of a crew that has only one. Fetching a base before joining would hold up the host's vote.
 
 ## Cost
-Until its new base has come, such a host needs disk for its old log and base as well, and for each later log that it has to give up meanwhile. On a full disk, beginning anew no longer frees space.
+Until its new base has come, such a host needs disk for its old log and base as well, and for each later log that it has to give up meanwhile.
 The log has a new record, and the metadata and a session's status a new field, within the present versions.
 
 ## Tests
@@ -25,4 +25,8 @@ The log has a new record, and the metadata and a session's status a new field, w
 `it_keeps_that_state_through_restarts_and_gives_it_up_for_a_new_base` fail without the fix. The store's part is in `a_skip_keeps_the_earlier_entries_through_reclaiming_and_restarts_until_a_trim` and `so_is_it_by_a_trim_that_follows_a_skip`.
 
 ## Attacks
-None yet.
+The fix brought in a hang. A real voter's log disk was filled until the crew trimmed past it. It kept its old log, so it had no room for the entries that lead to a new base, and the session stayed at two copies.
+Before the fix it had caught up. A host whose disk is full, nearly full or failing now gives up the old state as soon as a member can send it a new one, and the real voter caught up again.
+`on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offer` fails without that. So such a host can still lose its old state, if that last donor then fails. That change has not been attacked in turn.
+
+The store's random tests of power cuts, damage and full disks now draw skips too.

@@ -1,5 +1,5 @@
 //! Watches the disk that holds bases and bundles, so that sessions leave it when it is full or failing, and so that
-//! a base which has rotted is replaced before it is needed.
+//! a base which has rotted or been deleted is replaced before it is needed.
 
 use std::time::{Duration, Instant};
 
@@ -44,6 +44,7 @@ impl BaseDiskWatcher {
             prefer(Slices::Long);
             while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 look();
+                scrubber.report_missing();
                 scrubber.step();
             }
         });
@@ -60,6 +61,25 @@ struct Scrubber {
 }
 
 impl Scrubber {
+    /// A member lets go of a base before it deletes it. So one that it held before a listing and after it should be there.
+    fn report_missing(&self) -> Option<()> {
+        let (mut missing, listed) = (self.held()?, self.bases.list().ok()?);
+        missing.retain(|base| !listed.contains(base));
+        if !missing.is_empty() {
+            for (session, base) in self.held()?.into_iter().filter(|base| missing.contains(base)) {
+                tracing::error!(%session, %base, "a base is missing; it will be replaced");
+                self.mailbox.post(Mail::BaseDamaged(session, base));
+            }
+        }
+        Some(())
+    }
+
+    fn held(&self) -> Option<Vec<(SessionId, Position)>> {
+        let (reply, held) = bounded(1);
+        self.mailbox.post(Mail::GetHeldBases(reply));
+        held.recv_timeout(INTERVAL).ok()
+    }
+
     fn step(&mut self) {
         if Instant::now() < self.due {
             return;

@@ -47,6 +47,8 @@ pub(crate) struct Host {
     pub is_overloaded: bool,
     /// Until then it may be sending or receiving a base that a crew with long turns has lost.
     pub repairs_until: Time,
+    /// One of its disks is full, nearly full or failing.
+    pub disk_failing: bool,
     /// As of the last poll. It only widens the choice of hosts that a recovery asks.
     pub sky_time: statite_sky::SkyTime,
     /// See [`ProbeReply::lacks_a_disk`](crate::wire::ProbeReply::lacks_a_disk).
@@ -83,6 +85,7 @@ impl Host {
             draining: false,
             is_overloaded: false,
             repairs_until: Time::ZERO,
+            disk_failing: false,
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
             disk_since: Duration::ZERO,

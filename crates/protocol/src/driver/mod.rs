@@ -219,7 +219,12 @@ impl Driver {
         self.node.set_disk_since(time);
     }
 
-    /// A base on this host has been found damaged. Its member stops counting it, and gets another.
+    /// The files that this host's members count on.
+    pub fn held_bases(&self) -> Vec<(SessionId, Position)> {
+        self.node.held_bases()
+    }
+
+    /// A base on this host has been found damaged or missing. Its member stops counting it, and gets another.
     pub fn distrust_base(&mut self, session: SessionId, base: Position) {
         self.node.distrust_base(session, base);
     }

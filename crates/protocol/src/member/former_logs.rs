@@ -1,7 +1,7 @@
 //! What a member's log held before it had to begin anew, at a point that it had not reached.
 //!
 //! The new log is of no use until a base has come, and the only disk with one may be lost first. So the old entries
-//! and their base stay until then. Only a save reads them.
+//! and their base stay until then, if there is room. Only a save reads them.
 
 use serde::{Deserialize, Serialize};
 

@@ -38,7 +38,7 @@ impl Node {
             }
             Request::Drain(draining) => {
                 self.operator_draining = draining;
-                self.set_disk_failing(self.disk_failing);
+                self.set_disk_failing(self.host.disk_failing);
                 Ok(())
             }
             Request::Renew(_) if self.host.draining => Err(DRAINING.into()),
@@ -62,7 +62,7 @@ impl Node {
 
     /// A host whose disk fails drains itself until it recovers.
     pub fn set_disk_failing(&mut self, failing: bool) {
-        self.disk_failing = failing;
+        self.host.disk_failing = failing;
         self.host.draining = failing || self.operator_draining;
     }
 
@@ -158,7 +158,7 @@ impl Node {
         HostStatus {
             host: self.host.id,
             draining: self.host.draining,
-            disk_failing: self.disk_failing,
+            disk_failing: self.host.disk_failing,
             sessions,
         }
     }

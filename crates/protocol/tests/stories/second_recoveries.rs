@@ -157,6 +157,23 @@ fn a_host_keeps_its_old_state_until_it_has_been_sent_the_new() {
 }
 
 #[test]
+fn on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offer() {
+    for has_donor in [false, true] {
+        let (mut stage, old) = join_with_an_old_log();
+        if !has_donor {
+            stage.restart_with(0, Disk::default());
+        }
+        stage.run(3000);
+        stage.hosts[2].node.as_mut().unwrap().set_disk_failing(true);
+        stage.run(3000);
+        match has_donor {
+            true => assert!(stage.hosts[2].disk.former.is_empty(), "the old state fills the disk"),
+            false => expect_old_state_on_offer(&mut stage, &old),
+        }
+    }
+}
+
+#[test]
 fn it_keeps_that_state_through_restarts_and_gives_it_up_for_a_new_base() {
     let (mut stage, old) = join_with_an_old_log();
     for _ in 0..2 {

@@ -138,7 +138,7 @@ fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Resu
     let from = segment.header.number;
     // Entries that have been carried no longer show what a gap meant for them, so that is written down first.
     carry_facts(shared, from)?;
-    if !carry_entries(shared, segment, frame_bytes, || read_whole(shared, segment))?
+    if !carry_entries(shared, segment, frame_bytes, || Ok(read_whole(shared, segment)))?
         && !carry_entries(shared, segment, frame_bytes, || damage::assess(shared, segment))?
     {
         let what = format!("{} reads differently each time", segment.path.display());
@@ -159,9 +159,10 @@ fn carry_facts(shared: &Shared, from: SegmentNumber) -> io::Result<()> {
 }
 
 /// Returns an empty buffer if the read fails. [`damage::assess`] then finds out what is damaged.
-fn read_whole(shared: &Shared, segment: &Segment) -> io::Result<Aligned> {
-    let (file, mut contents) = (shared.disk.open(&segment.path)?, Aligned::default());
-    Ok(segment::read(&*file, 0..segment.end, &mut contents).map(|()| contents).unwrap_or_default())
+fn read_whole(shared: &Shared, segment: &Segment) -> Aligned {
+    let (file, mut contents) = (shared.disk.open(&segment.path), Aligned::default());
+    let read = file.and_then(|file| segment::read(&*file, 0..segment.end, &mut contents));
+    read.map(|()| contents).unwrap_or_default()
 }
 
 /// Carries the segment's entries, out of what `read` returns. Returns false if an entry is missing from that.

@@ -1,10 +1,10 @@
-//! Frames that stop verifying while the log is open.
+//! Frames that stop verifying, or whose file is deleted, while the log is open.
 //!
 //! The entries in them are marked as unreadable and reported, and everything else is kept. The cleaner then
 //! clears the segment out, because reopening could not tell whose entries the frames held. The marks are
 //! carried like any other fact, until their session trims or replaces those entries.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -76,7 +76,11 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
         catalog.segment(header.number).map_or(0, |segment| segment.end)
     };
     let mut contents = Aligned::default();
-    read_what_is_readable(&*shared.disk.open(&segment.path)?, end, &mut contents)?;
+    match shared.disk.open(&segment.path) {
+        // A whole directory that is missing may only have been moved, and come back.
+        Err(error) if error.kind() == ErrorKind::NotFound && shared.disk.list(&shared.directory).is_ok() => {}
+        file => _ = read_what_is_readable(&*file?, end, &mut contents)?,
+    }
     if (Segment { end, ..segment.clone() }).verifies_in(&contents) {
         return Ok(contents);
     }

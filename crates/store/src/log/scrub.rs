@@ -1,23 +1,32 @@
 //! Reads the log only to check it, so that damage is found while other hosts can still make up for it.
 
+use std::io::ErrorKind;
 use std::time::Instant;
 
 use super::segment::SegmentNumber;
 use super::{Shared, damage};
 
+/// The directory is listed this many times for each segment that is read.
+const LISTINGS: u32 = 10;
+
 /// Goes round the segments, one at a time. It runs on the cleaner's thread, so none is reclaimed under it.
 pub(super) struct Scrubber {
     last: SegmentNumber,
     since: Instant,
+    listed: Instant,
 }
 
 impl Scrubber {
     /// Reopening has just read everything.
     pub fn new() -> Self {
-        Self { last: 0, since: Instant::now() }
+        Self { last: 0, since: Instant::now(), listed: Instant::now() }
     }
 
     pub fn step_if_due(&mut self, shared: &Shared) {
+        if self.listed.elapsed() >= shared.settings.scrub_interval / LISTINGS {
+            self.listed = Instant::now();
+            condemn_missing(shared);
+        }
         if self.since.elapsed() < shared.settings.scrub_interval {
             return;
         }
@@ -35,5 +44,17 @@ impl Scrubber {
                 tracing::error!(path = %segment.path.display(), %error, "cannot read a segment of the log")
             }
         }
+    }
+}
+
+/// The head stays open, so writes to it succeed even once its file has been deleted.
+fn condemn_missing(shared: &Shared) {
+    let segments = shared.catalog.lock().segments.clone();
+    let paths = match shared.disk.list(&shared.directory) {
+        Err(error) if error.kind() != ErrorKind::NotFound => return,
+        paths => paths.unwrap_or_default(),
+    };
+    if let Some(missing) = segments.iter().rfind(|segment| !paths.contains(&segment.path)) {
+        damage::condemn(shared, missing);
     }
 }

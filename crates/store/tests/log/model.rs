@@ -23,6 +23,7 @@ pub enum RandomWrite {
     Metadata,
     Append { replacing: usize, sizes: Vec<usize> },
     Restart(u64),
+    Skip(u64),
     Trim { keeping: usize },
     Retire,
 }
@@ -36,6 +37,7 @@ pub fn batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
         20 => sizes().prop_map(|sizes| RandomWrite::Append { replacing: 0, sizes }),
         4 => (1..8_usize, sizes()).prop_map(|(replacing, sizes)| RandomWrite::Append { replacing, sizes }),
         1 => (0..50_u64).prop_map(RandomWrite::Restart),
+        1 => (1..50_u64).prop_map(RandomWrite::Skip),
         6 => (0..6_usize).prop_map(|keeping| RandomWrite::Trim { keeping }),
         1 => Just(RandomWrite::Retire),
     ];
@@ -80,6 +82,10 @@ impl Model {
                 let position = if *index == 0 { Position::GENESIS } else { at(stamp, *index) };
                 (*start, *entries) = (position, Vec::new());
                 Write::Restart(*start)
+            }
+            RandomWrite::Skip(index) => {
+                (*start, *entries) = (at(stamp, *index), Vec::new());
+                Write::Skip(*start)
             }
             RandomWrite::Trim { keeping } => {
                 let dropped = entries.drain(..entries.len().saturating_sub(*keeping)).next_back();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::{Entry, Index, Position, Stored, Write};
-use statite_store::{LogEvent, MemoryDisk, Settings};
+use statite_store::{Disk, LogEvent, MemoryDisk, Settings};
 
 use crate::{Host, LONG, SEGMENT, at, entry, eventually, session};
 
@@ -92,4 +92,26 @@ fn damage_is_found_although_nothing_reads_the_entries() {
     let host = rot(Host::start_with(MemoryDisk::default(), settings));
     eventually("the damage is found", || host.store.log.damage().sessions == 1);
     expect_all_else_kept(&host);
+}
+
+/// The head is among them, which the log can still write to.
+#[test]
+fn deleted_segments_are_noticed_and_what_follows_them_is_kept() {
+    let scrub_interval = Duration::from_millis(1);
+    let settings = Settings { segment_bytes: SEGMENT as u64, scrub_interval, ..Settings::default() };
+    let mut host = Host::start_with(MemoryDisk::default(), settings);
+    host.write(session(0), Write::Metadata("header".into()));
+    host.write(session(0), Write::Append(entries(1..=3)));
+    let paths = host.disk.list("log".as_ref()).unwrap();
+    for path in paths.iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
+        host.disk.remove(path).ok();
+    }
+    expect_report(&host);
+    eventually("the segment goes", || !host.store.log.damage().segment_remains);
+
+    host.write(session(0), Write::Trim(ROTTEN));
+    host.write(session(0), Write::Append(entries(4..=5)));
+    let host = host.lose_power(0);
+    assert!(matches!(&host.found[0], Stored::Member { incomplete: false, .. }));
+    assert_eq!(host.entries(session(0), 4), entries(4..=5));
 }

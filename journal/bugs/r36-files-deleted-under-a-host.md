@@ -1,0 +1,27 @@
+Fixed. **R36: a running host never missed a base or a log segment that was deleted.** It went on counting as a copy, and acknowledged inputs into a file that had no name. The next power cut lost the session.
+
+## How it showed
+Found by a tester of the fix of R19.
+
+The bases of three running hosts were deleted. Half a minute later `session show` still listed all three, a note was acknowledged, and after a restart the session was `lost`.
+With the segments deleted instead, no host knew the session after the restart. In both cases three live copies could have made up for the loss.
+
+## Cause
+Bases were checked by going round a listing of their directory, so one that was gone was never looked at. The log's check took a file that it could not open for a passing error, and only logged it.
+The newest segment stays open, so writes to it succeeded. A missing segment with live entries could not be reclaimed either, and nor could any after it.
+
+## Fix
+- Twice a second, the bases that members count on are compared with the directory. One that is missing is treated as a damaged one (`host/src/base_disk.rs`).
+- Once a second the log's directory is listed. A missing segment is cleared out like a damaged one: the log goes on in a new file, the entries are marked as unreadable, and the member saves a new base (`store/src/log/scrub.rs`).
+- If the log's whole directory is missing, no entry is given up, since it may only have been moved. The log stalls, so the host stops acknowledging.
+
+Inputs that are acknowledged in the second before a host notices are on one disk fewer, as they would be if it had been deleted just after. A bundle that is deleted on every host is not written back from memory.
+
+## Cost
+Three listings a second, and two messages a second to the live thread.
+
+## Tests
+`the_bases` and `the_segments` in `audit/cases/files_vanish_under_a_host.py` failed with "the notes are gone". The store's part is `deleted_segments_are_noticed_and_what_follows_them_is_kept`.
+
+## Attacks
+Only by its author, as follows. ATT
