@@ -22,7 +22,7 @@ def check(files_of, complaint):
         return all(member["log_start"] > 0 for member in cluster.members(session).values())
 
     def is_whole():
-        is_healthy = lambda host: bases(cluster, host) and not cluster.metric(host, "statite_log_damaged")
+        is_healthy = lambda host: bases(cluster, host) and cluster.page(host, "health")[0] == 200
         return all(map(is_healthy, cluster.hosts)) and len(cluster.with_a_base(session)) == 3
 
     wait_for(is_trimmed, "every log to be cut")

@@ -24,4 +24,5 @@ Three listings a second, and two messages a second to the live thread.
 `the_bases` and `the_segments` in `audit/cases/files_vanish_under_a_host.py` failed with "the notes are gone". The store's part is `deleted_segments_are_noticed_and_what_follows_them_is_kept`.
 
 ## Attacks
-Only by its author, as follows. ATT
+Only by its author. In seven runs of 100 s, running hosts lost their bases, bundles, bounds, spares, or one or all segments, or had a segment cut short or a directory moved away and back.
+One host or all often restarted within 2 s. Every note was kept, and every crew became whole again.
