@@ -44,7 +44,7 @@ Two of the log's newer tests failed by chance as well, and both causes are fixed
 
 - `a_flipped_bit_anywhere…` took every earlier segment to be four sectors long. One that was begun before a spare was ready is shorter. It now flips bits as far as the file goes.
 - `a_flipped_bit_leaves_the_last_state…` was right. Until the bounds are first written, one flipped bit in a spare's blank header was taken for a lost segment, and every session was marked incomplete.
-  All 12 failures had their bit in a header. Such a header now counts as blank: `a_flipped_bit_in_a_spare_is_no_lost_segment…` fails without that. This change has not been attacked.
+  All 12 failures had their bit in a header. Such a header now counts as blank: `a_flipped_bit_in_a_spare_is_no_lost_segment…` fails without that. Since [R22](r22-damage-to-the-last-frame.md), even a real segment that is taken for blank is missed. The random tests of flipped bits passed 1,500 cases each.
 
 ## Attacks
 The changed tests were read against the old ones, and none demands less.

@@ -51,3 +51,4 @@ Each of those tests failed without its fix. The metadata, the header's sector, t
 
 The first two of those fixes were attacked in turn. An emptied disk counted in none of 36 series of recoveries that were cut short (`an_emptied_disk_counts_in_none_of_several_recoveries_that_are_cut_short`).
 Every pair of files then lost its first sector. One pair left a short log that passed for a whole one: zeros in both the newest segment and the bounds, which was fixed under [R22](r22-damage-to-the-last-frame.md).
+A segment that is deleted while its host runs went unnoticed until the next start, which is [R36](r36-files-deleted-under-a-host.md).

@@ -37,4 +37,5 @@ If the newest segment loses both receipts, as with its whole first block, all of
 The random tests in `crashes.rs` demand that no power cut makes a session incomplete.
 
 ## Attacks
-None yet.
+Real hosts had their newest segment's first block zeroed, or segments cut short or deleted, and were restarted singly and together. The audit's `rot` plan and its episodes of rotten logs were run too. No note or input was lost.
+The first case fails on the code before the fix. Moving the first frame made a test of [R9](r9-foreign-data-taken-for-an-empty-disk.md) fail by chance, for a reason that is now fixed.

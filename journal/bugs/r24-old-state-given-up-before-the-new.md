@@ -29,4 +29,5 @@ The fix brought in a hang. A real voter's log disk was filled until the crew tri
 Before the fix it had caught up. A host whose disk is full, nearly full or failing now gives up the old state as soon as a member can send it a new one, and the real voter caught up again.
 `on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offer` fails without that. So such a host can still lose its old state, if that last donor then fails. That change has not been attacked in turn.
 
-The store's random tests of power cuts, damage and full disks now draw skips too.
+The store's random tests of power cuts, damage and full disks now draw skips too, and found a second hole. If damage took the record of a skip to an earlier start, the entries after it passed for a former log's,
+and the log for a whole one. Such a log is now incomplete: `a_lost_skip_to_an_earlier_start_is_noticed`.

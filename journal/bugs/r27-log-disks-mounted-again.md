@@ -29,7 +29,7 @@ A host whose log disk alone has been replaced is down until an operator deletes 
 Eleven mixes of bare directories, deleted marks and kills were run on three real hosts.
 
 - A kill between the writing of the two new marks left the base directory unmarked, and the old log passed again. The bases' mark is now written first. `killed_between_the_marks` failed
-  with the same loss before that, and `a_host_that_was_killed_between_its_first_two_marks_starts` shows that such a kill at a first start needs no operator. This change has not been attacked in turn.
+  with the same loss before that, and `a_host_that_was_killed_between_its_first_two_marks_starts` shows that such a kill at a first start needs no operator. A second reader traced each mix of missing marks through that order, and found no new way for an old log to pass.
 - The note was also lost when both directories were bare and came back, when one directory for both did, and when an operator deleted the bases' mark to get the old log accepted. No disk that
   the hosts then have shows the later work, so these are [R19](r19-unseen-rollback.md), and open.
 - With only the base directory bare it was kept. In the other mixes it was kept, or the session was not served.

@@ -115,6 +115,8 @@ impl SessionState {
             }
             _ if self.tombstone.is_some() => {}
             Record::Append(run) => {
+                // These are of no former log, so the record of an earlier start has been lost.
+                self.keeps_earlier &= run.first.index > self.start().index;
                 self.extents.remove(run.first.index..Index(u64::MAX));
                 self.extents.insert(&run, span);
                 self.breaks.retain(|&index, _| index < run.first.index);

@@ -50,8 +50,8 @@ impl Files {
                 files.find_frames_of(disk, header)?;
             }
         }
-        // A header that is neither read nor backed up could be that of the newest segment.
-        if let Some((path, error)) = refused.into_iter().find(|(path, _)| files.unknown.contains(path)) {
+        // The other segments show whether such a file is missing from the log. Without any, the log would pass for empty.
+        if let Some((path, error)) = refused.pop().filter(|_| files.segments.is_empty()) {
             return Err(error).at(&path);
         }
         files.order_segments();

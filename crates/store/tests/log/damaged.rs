@@ -319,6 +319,39 @@ fn a_first_sector_that_the_disk_keeps_refusing_does_not_stop_a_start() {
     }
 }
 
+/// Neither has a backup that helps. The receipts show that only one of them held frames.
+#[test]
+fn nor_does_that_of_a_spare_or_of_a_newest_segment_with_one_frame() {
+    let mut host = host_with(2).lose_power(0);
+    append(&mut host, 0, notes(1, [3]));
+    let (disk, spare) = (host.disk.after_power_loss(0), PathBuf::from("log/0123456789abcdef.log"));
+    let (newest, _) = find(&disk, &marker(1, 3));
+    for (path, expected) in [(spare, (3, false)), (newest, (2, true))] {
+        let disk = disk.after_power_loss(0);
+        disk.create(&path).unwrap();
+        change(&disk, &path, |bytes| bytes.resize(SEGMENT, 0));
+        disk.spoil_start(&path);
+        assert_eq!(state(&Host::start(disk), 0), expected);
+    }
+}
+
+/// The entries that follow lie before the start that is found, where a skip keeps those of a former log.
+#[test]
+fn a_lost_skip_to_an_earlier_start_is_noticed() {
+    let mut host = host_with(2);
+    host.write(session(0), Write::Skip(at(1, 50)));
+    host.submit(
+        vec![(session(0), Write::Skip(at(1, 9))), (session(0), Write::Append(notes(1, [10])))],
+        Default::default(),
+    );
+    assert!(host.settle());
+    append(&mut host, 0, notes(1, [11]));
+    host.write(session(0), Write::Metadata(format!("{:3000}", "header").into()));
+    let disk = host.disk.after_power_loss(0);
+    wipe_sector_of(&disk, &marker(1, 10));
+    expect_for_good(disk, |host| assert!(state(host, 0).1, "it passes for whole"));
+}
+
 #[test]
 fn a_last_segment_that_was_cut_short_is_noticed_at_once() {
     let mut host = host_with(1);
