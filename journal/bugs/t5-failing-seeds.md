@@ -31,6 +31,10 @@ Left:
 | 34001283, 980606, 41052854 | After many faults a recovery is not confirmed within 20 s, and the simulator expects that it should be. Not traced further |
 | 41039770 | After a disaster, a voter that is too slow never catches up with a log from the first turn |
 
+With these fixes and [K4](k4-simulator-excuses.md)'s stricter checks, 3 of 16,000 fresh seeds failed at `19128ce`: 60000999, 60013998, and 60007948, which is a first failed
+turn ([T7](t7-refused-without-cause.md)). None broke a safety promise. One of 3,000 harsh seeds failed, 60000046, where the simulator takes a host that has rejoined as a learner for the voter
+that it was, and so calls a true `recovering` false. Shortly before, harsh seed 50001382 told a client `lost` after a second process had used its token with other inputs. That is not traced.
+
 ## Fix
 See the first table. Left to try: have a winner that is being removed hand over before it completes the change, and choose a hot learner before a restarted host.
 
