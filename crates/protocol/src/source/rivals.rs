@@ -8,7 +8,7 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::CensusAnswer;
-use crate::{ClientId, Evidence, HostId, Tenure};
+use crate::{ClientId, Crew, Evidence, HostId, Tenure};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
@@ -38,7 +38,8 @@ impl Rivals {
         };
         // The voters' logs were weighed when the crew was re-formed.
         let contradicts = |host, it: &Evidence| {
-            crew.electors().all(|voter| voter.host() != host) && crew.is_contradicted_by(it)
+            crew.electors().all(|voter| voter.host() != host)
+                && is_contradicted(crew, it, census, ctx.host.id)
         };
         let running = census.evidence().find(|&(host, it)| {
             let may_serve = it.is_running && it.crew.is_confirmed();
@@ -66,6 +67,17 @@ impl Rivals {
     pub fn are_ruled_out(&self) -> bool {
         !self.is_early && self.silent.is_empty() && self.ahead.is_empty() && self.emptied.is_empty()
     }
+}
+
+/// An attempt to recover that has lost most of its hosts to this crew can never lead or re-form. So only what it
+/// committed counts, and not what it set out to commit.
+fn is_contradicted(crew: &Crew, evidence: &Evidence, census: &Census, me: HostId) -> bool {
+    let has_joined = |host| {
+        host == me || census.evidence().any(|(by, it)| by == host && it.crew.reformed == crew.reformed)
+    };
+    let is_over = evidence.crew.majority(|voter| has_joined(voter.host()));
+    let committed = if is_over { evidence.least_end } else { evidence.committed };
+    crew.is_contradicted_by(&Evidence { committed, ..evidence.clone() })
 }
 
 /// A later crew that could serve beside this one has two disks that the crew's own do not speak for. One new disk
