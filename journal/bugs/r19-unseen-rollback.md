@@ -24,7 +24,8 @@ have seen the same: `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is
 would need an operator after any power cut within an hour of a client's leaving, and would still miss the newcomer.
 
 ## Cost
-A recovery needs an operator if a client that was connected never returns, or returns without its record. That includes one that left under 2 s before the log ended. A save of a base waits for one sync, and adds two writes of the metadata.
+A recovery needs an operator if a client that was connected never returns, or returns without its record. That includes one that left under 2 s before the log ended. So does one in which a single log has lost synced entries without a sign of damage, if its base is beyond the other logs: simulator seed 50001834 is such a wait.
+A save of a base waits for one sync, and adds two writes of the metadata.
 The metadata, a census's answer and a probe's answer are larger. Terms after a recovery are larger.
 
 ## Tests
