@@ -45,3 +45,5 @@ Found by the independent review of `171906a`.
 ## Attacks
 The drain still never ended with three slow spares whose bases took 10 s. Each was passed over for 20 s, so another was always left to try. A learner that is found too slow for a second time is now kept too.
 `a_drain_ends_when_each_of_several_spare_hosts_is_too_slow` waited in vain without that change, which has not been attacked in turn.
+
+The limit on waiting to trim was read against frozen sources, elections and slow learners. A real voter with a full disk was trimmed past after 30 s, and that showed a hole in [R24](r24-old-state-given-up-before-the-new.md).

@@ -36,3 +36,6 @@ Expected to fail: `a_rollback_to_before_the_only_client_that_saw_more_had_connec
 ## Attacks
 The proof holds only if no disk is current. A learner that restarted held more and said nothing, and it now stops the recovery ([R7](r7-learner-released-by-a-recovery.md)).
 One old disk is enough if the newest log is damaged, and its host restarted within a second of the commit. That too now needs a writer that the old log does not have as connected.
+
+The check of bundles was attacked on real hosts. Bundles were deleted, cut short, zeroed and overwritten, some while a peer was frozen, and each was fetched again.
+The checks of logs and bases missed files that had been deleted, which is [R36](r36-files-deleted-under-a-host.md).

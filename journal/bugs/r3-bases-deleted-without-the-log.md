@@ -30,4 +30,6 @@ One, two and three real hosts were then started without their log directories, a
 Three rounds of the audit's `unmounted` episode were served.
 
 That change was attacked in turn. Real hosts were started twice without two log directories, without three base directories, and with two mixtures. None called the session `lost`, and each served an old note once the directories were back.
-But hosts that catch up on bare mount points are later taken in by their old logs, which loses acknowledged inputs. That is [R27](r27-log-disks-mounted-again.md), and is open.
+But hosts that catch up on bare mount points are later taken in by their old logs, which loses acknowledged inputs. That is [R27](r27-log-disks-mounted-again.md).
+
+With R27's fix in place, the audit's `unmounted` episode was served, and running hosts lost nothing when a directory was moved away and back.

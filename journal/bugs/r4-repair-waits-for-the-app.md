@@ -59,7 +59,11 @@ Sources go on running turns meanwhile, and planned bases go on being sent. Left 
 ## Attacks
 `repair_takes_too_long` took 21.6, 18.3 and 14.1 s, under `nice -n -12` at a load average of about 100. Its logs showed a second cause: donors refused cut after cut, as "in a long turn". Turns of 0.5 s that share a core
 keep a cut waiting for over 1 s, but did not count as long, so no stored base could be used. They now count from 250 ms. Two runs then took 6.9, 13.0 and 9.9 s, and 17.2, 11.9 and 8.5 s, so the limit is still missed at times.
-`after_a_turn_of_300_ms_a_learners_log_begins_at_a_stored_base` fails without that change, which has not been attacked in turn.
+`after_a_turn_of_300_ms_a_learners_log_begins_at_a_stored_base` fails without that change.
 
 A learner that was invited before the first long turn does get a cut if one follower is idle. The counter in `log_end.rs` was read against two batches in flight and against cuts, and no race was found.
 Both first scripts lost no session.
+
+The later fixes were attacked with one session of 32 MiB on three to six real hosts, under still and moving skies. Disks were emptied one after another, just before or during turns of 2 to 6 s.
+In the two runs that went to their end, each of 21 third copies came within 3 s. Hosts with cores to spare were used, so this says nothing of overload. Turns of 0.35 s under a moving sky, with no fault, caused no refusal.
+The third run showed what stored bases can cost. Once every copy had been rebuilt from one old base, the loss of the source left the session refused for 39 s, while a follower replayed long turns.
