@@ -29,4 +29,4 @@ The fix lost acknowledged inputs in two ways, each with a client that had been a
 A recorded commit made no sound session `lost` in 33 series of three power cuts with one emptied disk (`power_cuts_and_one_emptied_disk_never_make_a_session_lost`).
 If the damaged host restarts within about a second of such a commit, that can still go unseen, as in [R19](r19-unseen-rollback.md).
 
-A passed-over log still held up a recovery if its host had begun an earlier one, and was then replaced. That was fixed as [R39](r39*).
+A passed-over log still held up a recovery if its host had begun an earlier one, and was then replaced. That is [R37](r37-passed-over-log-holds-a-recovery.md), and is fixed.
