@@ -4,6 +4,7 @@ The session stands still for 8 s, and carries on at a host whose copy was built 
 and then moves to a host that has had its copy all along.
 """
 
+import statistics
 import struct
 import time
 
@@ -61,3 +62,25 @@ def after_a_suspension():
     set_at = set_timer(client)
     move(cluster, client, min(crew & set(cluster.members(session))))
     judge(client, set_at)
+
+
+@case("O32", seconds=10)
+def through_failed_inputs():
+    """A source that undoes a failed turn runs the turns before it again, and with them their old readings."""
+    _, client = Cluster(4).serve("s", apps.from_text(APP, "clock = true\ntimers = true", "suspend_after_failures = 16"))
+
+    def read_clock():
+        before = client.output_count
+        client.must_be_served(b"I")
+        wait_for(lambda: client.output_count > before, "the reading")
+        return struct.unpack("<Q", client.last_output[1:])[0] / 1e9
+
+    # The first failure moves the session. Later ones are undone in place.
+    client.must_be_served(b"X")
+    steps = []
+    for _ in range(8):
+        reading = read_clock()
+        time.sleep(0.6)
+        client.must_be_served(b"X")
+        steps.append(round(read_clock() - reading, 2))
+    demand(statistics.median(steps) > 0.5, f"in 0.6 s and a failed input, the session's clock advanced by {steps} s")

@@ -22,3 +22,8 @@ A move loses the delay of the last reading, where it used to lose that of the qu
 ## Tests
 
 The case's timer fired at once without the fix.
+
+## Attacks
+
+A tester found that the fix made the clock lose up to a second at each failed input: a source that undoes a turn replays its own earlier turns, and took their readings for new ones. It now keeps its estimate meanwhile (`App::redo`).
+In the case's `through_failed_inputs`, 0.6 s had counted as 0.00 s.

@@ -16,6 +16,7 @@ pub(crate) const PULSE: u64 = u64::MAX;
 pub(crate) const PULSE_INTERVAL: u64 = 1_000_000_000;
 
 /// This copy's estimate of the session's clock. It is not part of the state.
+#[derive(Clone, Copy)]
 pub(crate) struct ClockEstimate {
     reading: u64,
     at: Instant,

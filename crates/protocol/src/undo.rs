@@ -71,7 +71,7 @@ fn redo(app: &mut impl App, data: &Bytes) -> Option<()> {
     let recording: Recording = wire::decode(data).ok()?;
     let mut tape = &recording.tape[..];
     for (event, length) in &recording.turns {
-        app.replay(event, tape.split_off(..*length as usize)?, &mut Vec::new()).ok()?;
+        app.redo(event, tape.split_off(..*length as usize)?).ok()?;
     }
     recording.notes.iter().filter_map(|note| note.discarded_event()).for_each(|event| app.discard(&event));
     Some(())
