@@ -1,7 +1,9 @@
 """A client is dropped as `fell_behind` only at 32 MiB. Here fifteen are each sent 12 MiB, and confirm all that they get."""
 
+import time
+
 from harness import Cluster, apps, case, demand, wait, wait_for
-from harness.headset import Headset, Radio
+from harness.headset import Headset, Listener, Radio
 
 APP = """(module %s (memory 2)
  (func (export "statite_input") (param $from i32) (param i32) (local $to i32)
@@ -28,3 +30,20 @@ def fifteen():
     ended = [str(each) for each in headsets if each.ending]
     demand(not ended, f"{len(ended)} of {HEADSETS} headsets were ended: {ended[:1]}")
     demand(all(each.outputs == OUTPUTS + 1 for each in headsets), f"outputs are missing: {[each.outputs for each in headsets]}")
+
+
+@case("O31", seconds=15, cores=2, memory_gib=4)
+def one_that_is_owed_nothing():
+    """It is away while five others, which confirm nothing, fill the session."""
+    cluster = Cluster()
+    session, sender = cluster.serve("s", apps.from_text(APP % (apps.IMPORTS, 5)))
+    radio = Radio(cluster)
+    listeners = [Listener(radio, cluster.token(session, number + 1)) for number in range(5)]
+    wait_for(lambda: all(each.is_served for each in listeners), "the listeners")
+    absent = cluster.client(session, 9)
+    absent.must_be_answered(b"hello")
+    absent.leave()
+    time.sleep(3)
+    sender.must_be_served(*[b"x"] * 460)
+    absent.come_back()
+    demand(absent.is_served(30), f"a client that had been sent one byte returned: {absent}")

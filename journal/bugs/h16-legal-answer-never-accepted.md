@@ -21,3 +21,7 @@ Two more copies of each answer.
 ## Tests
 
 `an_answer_is_taken_however_many_headers_and_chunk_extensions_it_has`.
+
+## Attacks
+
+With those on [O33](o33-answer-cut-by-a-reset.md), which found nothing.

@@ -27,3 +27,15 @@ A new final reason for clients, and up to about 1 KB in a tombstone. A closed se
 
 The case had about half of the outputs without the fix. The stories are `a_client_that_returns_after_the_deletion_is_told_closed_only_if_it_has_all_its_outputs`,
 `a_client_that_never_heard_of_a_late_failure_is_not_told_closed_after_the_deletion` and `a_closed_session_stays_through_handovers_for_a_client_that_has_returned_for_its_outputs`.
+
+## Attacks
+
+A tester found four holes with real processes, which are now closed. `closed` was still said to:
+
+- a client whose acknowledged input a recovery had lost, after a forced close or an accepted loss. It is now told `lost` by a source and otherwise `discarded`, as is every latecomer to such a session's tombstone (`a_client_whose_input_a_recovery_lost_is_not_told_closed`);
+- a client for which a restored session held outputs, but which had not joined it (the case's `restored` and `restored_and_deleted`);
+- a client that lacked the report of a failed input (`a_client_that_never_heard_that_its_input_failed_is_not_told_closed_after_the_deletion`).
+
+And a follower that restarted in a closed session deleted its copy and ended a downloading client as `discarded` (`follower_restarts`). A client now believes a tombstone's `discarded` only if no source serves it, which takes 1.8 s.
+
+A download in a closed session went through a moving sky, a killed source and a restarted terminal. If all of its hosts restart, they delete it, and the client is told `discarded`.

@@ -22,3 +22,8 @@ Near the limit, a session runs at the pace of its slowest confirming client.
 ## Tests
 
 The case ended three headsets without the fix.
+
+## Attacks
+
+A tester filled a session through five connected clients that confirmed nothing. A client that was away with one byte was dropped first, since being away outranked any size.
+What is held for one that is away now counts 32 times instead. The case's `one_that_is_owed_nothing` shows it.

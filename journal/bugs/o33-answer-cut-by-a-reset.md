@@ -21,3 +21,8 @@ A service that states no length and never closes in good order has its calls rep
 ## Tests
 
 The case was given the short answer without the fix.
+
+## Attacks
+
+A tester's service gave 1,300 answers over HTTP and HTTPS, with a length, in chunks or with neither, split at random, with interim answers, many headers, extensions and trailers. Three calls in ten were cut at a random byte
+by a reset, a close or `close_notify`, wherever that can be told. The app got each answer whole, and no whole answer was asked for again.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Clients;
+use crate::wire::Hello;
 use crate::{ClientId, Ending, Seq};
 
 /// A tombstone is kept for good, and travels in one message.
@@ -10,28 +11,41 @@ const MOST_LISTED: usize = 64;
 /// More outputs than any client has.
 const UNKNOWN: Seq = Seq(u64::MAX);
 
-/// The last output of each client that may lack some. `None` if that is not known, or too many do.
+/// Each client that may lack something. `None` if that is not known, or too many do.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Undelivered(Option<Vec<(ClientId, Seq)>>);
+pub struct Undelivered(Option<Vec<Owed>>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Owed {
+    client: ClientId,
+    last_output: Seq,
+    /// A report that an input failed counts as an output. It comes with that input's acknowledgement.
+    last_failed_input: Seq,
+}
 
 impl Undelivered {
     pub(crate) fn of(clients: &Clients) -> Self {
         let owed = clients.with_expected().filter_map(|(client, account)| {
             let outputs = clients.outputs(account);
-            // A report that an acknowledged input failed counts as an output, and no hello shows that it has arrived.
-            let may_lack_a_report = account.last_late_failure().is_some();
-            let last = if may_lack_a_report { UNKNOWN } else { outputs.last() };
-            (last > outputs.settled()).then_some((client, last))
+            // No hello shows that the report of an acknowledged input's failure has arrived.
+            let last_output = if account.last_late_failure().is_some() { UNKNOWN } else { outputs.last() };
+            let last_failed_input = account.failed.back().map_or(Seq(0), |it| it.number);
+            let may_lack_some = last_output > outputs.settled() || last_failed_input > Seq(0);
+            may_lack_some.then_some(Owed { client, last_output, last_failed_input })
         });
         // Their outputs were deleted, and are no longer counted.
-        let removed = clients.removed().map(|client| (client, UNKNOWN));
+        let removed =
+            clients.removed().map(|client| Owed { client, last_output: UNKNOWN, last_failed_input: Seq(0) });
         let listed: Vec<_> = owed.chain(removed).take(MOST_LISTED + 1).collect();
         Self((listed.len() <= MOST_LISTED).then_some(listed))
     }
 
-    /// How the close has ended for a client that has this many outputs.
-    pub(crate) fn ending(&self, client: ClientId, outputs: Seq) -> Ending {
-        let lacks_some = |&(listed, last): &(ClientId, Seq)| listed == client && outputs < last;
+    /// How the close has ended for the client that says this.
+    pub(crate) fn ending(&self, client: ClientId, hello: &Hello) -> Ending {
+        let lacks_some = |it: &Owed| {
+            it.client == client
+                && (hello.outputs < it.last_output || hello.acknowledged < it.last_failed_input)
+        };
         let has_all = self.0.as_ref().is_some_and(|listed| !listed.iter().any(lacks_some));
         if has_all { Ending::Closed } else { Ending::Discarded }
     }

@@ -492,3 +492,51 @@ fn a_client_that_never_heard_of_a_late_failure_is_not_told_closed_after_the_dele
     stage.processes[waiting].cut_off = false;
     assert_eq!(stage.final_refusal(waiting).reason, Reason::Ended(Ending::Discarded));
 }
+
+#[test]
+fn a_client_that_never_heard_that_its_input_failed_is_not_told_closed_after_the_deletion() {
+    let mut stage = Stage::without_clients();
+    let [informed, uninformed] = [1, 2].map(|client| stage.join(client));
+    stage.send(informed, "trap");
+    stage.settle(informed);
+    stage.run(3000);
+    stage.processes[informed].cut_off = true;
+    stage.send(uninformed, "trap");
+    stage.run_until("the input is sent", |stage| stage.history().len() > 4);
+    stage.processes[uninformed].cut_off = true;
+    stage.run(3000);
+    assert_eq!(stage.ledger().clients.saved_through(ClientId(2)), Seq(1));
+    assert!(!stage.processes[uninformed].is_saved());
+    stage.close(false);
+    expect_deletion(&mut stage);
+    (stage.processes[informed].cut_off, stage.processes[uninformed].cut_off) = (false, false);
+    assert_eq!(stage.final_refusal(informed).reason, CLOSED);
+    assert_eq!(stage.final_refusal(uninformed).reason, Reason::Ended(Ending::Discarded));
+}
+
+#[test]
+fn a_client_whose_input_a_recovery_lost_is_not_told_closed() {
+    for (force, is_late) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut stage = Stage::without_clients();
+        let pid = stage.join(1);
+        stage.run(2000);
+        let disks = stage.disks();
+        stage.send(pid, "lost");
+        stage.settle(pid);
+        stage.processes[pid].cut_off = true;
+        stage.restart_with_disks(disks);
+        stage.await_state(|state| matches!(state, State::Unconfirmed { .. }));
+        if !force {
+            stage.resume(Resume { accept_loss: true, ..Resume::default() });
+            stage.await_state(|state| *state == State::Serving);
+        }
+        stage.close(force);
+        stage.await_state(|state| *state == State::Closed);
+        if is_late {
+            expect_deletion(&mut stage);
+        }
+        stage.processes[pid].cut_off = false;
+        let ending = if force || is_late { Ending::Discarded } else { Ending::Lost };
+        assert_eq!(stage.final_refusal(pid).reason, Reason::Ended(ending));
+    }
+}
