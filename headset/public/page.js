@@ -21,7 +21,7 @@ class Headset {
     constructor(token) {
         const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
         this.session = new Session(url, token, this.handlers(), takePosition(token));
-        addEventListener("pagehide", () => keepPosition(token, this.session.close()));
+        addEventListener("pagehide", () => keepPosition(token, this.session), { once: true });
         addEventListener("pageshow", (event) => event.persisted && location.reload());
         if (isExpert) {
             setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS);
@@ -138,8 +138,9 @@ class Headset {
         this.painter.postMessage(message, transfer);
     }
 }
-function keepPosition(token, position) {
-    if (!position.served && localStorage.getItem(storageKey(token)) !== null)
+function keepPosition(token, session) {
+    const [wasTurnedAway, position] = [session.isClosed, session.close()];
+    if ((wasTurnedAway || !position.served) && localStorage.getItem(storageKey(token)) !== null)
         return;
     const unacknowledged = position.unacknowledged.map((input) => btoa(String.fromCharCode(...input)));
     localStorage.setItem(storageKey(token), JSON.stringify({ ...position, unacknowledged }));

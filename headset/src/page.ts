@@ -32,7 +32,8 @@ class Headset {
   constructor(token: string) {
     const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
     this.session = new Session(url, token, this.handlers(), takePosition(token));
-    addEventListener("pagehide", () => keepPosition(token, this.session.close()));
+    // Only once: a page that returns from the browser's cache is hidden again as it reloads, when its position may be old.
+    addEventListener("pagehide", () => keepPosition(token, this.session), { once: true });
     addEventListener("pageshow", (event) => event.persisted && location.reload());
 
     if (isExpert) {
@@ -146,9 +147,10 @@ class Headset {
 }
 
 /** A reload carries on as the same client, so it needs the numbers and inputs that the last page had. */
-function keepPosition(token: string, position: Position): void {
-  // A second tab with the same token is never served, and must leave the first one's position alone.
-  if (!position.served && localStorage.getItem(storageKey(token)) !== null) return;
+function keepPosition(token: string, session: Session): void {
+  const [wasTurnedAway, position] = [session.isClosed, session.close()];
+  // Of two tabs with the same token, the one that is not served must leave the other's position alone.
+  if ((wasTurnedAway || !position.served) && localStorage.getItem(storageKey(token)) !== null) return;
   const unacknowledged = position.unacknowledged.map((input) => btoa(String.fromCharCode(...input)));
   localStorage.setItem(storageKey(token), JSON.stringify({ ...position, unacknowledged }));
 }

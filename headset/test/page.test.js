@@ -112,3 +112,21 @@ test("a second tab that is refused leaves the first one's position alone", { tim
   await first.goto(address);
   await carriesOn(first, 10);
 });
+
+test("a tab that returns from the browser's cache takes the position that another has left since", { timeout: 120_000 }, async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const context = await (await launch(t)).newContext();
+  const [first, second] = [await context.newPage(), await context.newPage()];
+  const address = `${cluster.address}#token=${await cluster.token(0)}`;
+  await first.goto(address);
+  await carriesOn(first, 10);
+  // Playwright turns that cache off, so the page is only told that it enters it. On its return it reloads.
+  await first.evaluate(() => dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true })));
+  await second.goto(address);
+  await carriesOn(second, 200);
+  await second.goto(`${cluster.address}style.css`);
+  await first.reload();
+  await carriesOn(first, 10);
+});

@@ -22,3 +22,7 @@ A terminal that hangs within 10 s of such a silence is left later.
 ## Tests
 
 The case got no output without the fix. See also "an output that takes long to arrive…" in `headset/test/client.test.js`.
+
+## Attacks
+
+A tester sent three outputs of 64 KiB between small ones, at 48 to 192 kbit/s, with and without a close. All arrived. The Rust client was not tried on a slow link.

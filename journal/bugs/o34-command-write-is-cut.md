@@ -21,3 +21,7 @@ One more field in a command's image.
 ## Tests
 
 The case lacked lines without the fix. It now also makes one write of 3.7 MB from three buffers.
+
+## Attacks
+
+A tester made writes of up to 9 MB from four buffers, some empty or ending at exactly 1 MiB, between failing lines, moves, killed sources and power cuts. The client got every byte once.

@@ -22,3 +22,7 @@ Two small notes a second for each client that waits for room.
 ## Tests
 
 The case was ended as `expired` without the fix. `a_client_that_a_new_source_serves_is_not_left_in_the_log_as_away` shows the second route.
+
+## Attacks
+
+A tester kept one of 17 clients waiting for five times `client_expiry`, through moves and restarts of the source, of all hosts and of the terminal. None expired.

@@ -21,3 +21,8 @@ None.
 ## Tests
 
 "a second tab that is refused leaves the first one's position alone", in `headset/test/page.test.js`.
+
+## Attacks
+
+A tester left one tab, carried on in a second, left that, and pressed Back in the first. Chromium restored it from its cache, and as it reloaded it stored its old position over the newer one, which ended in `out_of_step`.
+A page now stores its position only once, and one that has been turned away replaces no other. See "a tab that returns from the browser's cache…".
