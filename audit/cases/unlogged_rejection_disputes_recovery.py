@@ -1,5 +1,6 @@
 """A service that leaves its 500s out of its position, as operating.md allows, must not dispute a harmless restart."""
 
+import json
 import time
 
 from harness import Cluster, Service, apps, case, demand, say, wait, wait_for
@@ -44,3 +45,58 @@ def rejected_while_suspended():
 @case("R28")
 def rejected_beside_an_oversized_answer():
     check("2", oversized="4")
+
+
+class BehindAGateway(Service):
+    """The first call of effect 2 never reaches it, and is answered with 500."""
+
+    def __init__(self, cluster):
+        self.has_rejected = False
+        super().__init__(cluster, keeps_position=True)
+
+    def apply(self, headers, body):
+        if self.available and headers["Statite-Effect"] == "2" and not self.has_rejected:
+            self.has_rejected = True
+            return 500, b"", {}
+        return super().apply(headers, body)
+
+    def order(self):
+        return [number for _, _, _, number, *_ in self.record.of("applied")]
+
+
+def reject_once_while_suspended(cluster):
+    service = BehindAGateway(cluster)
+    service.available = False
+    session, client = cluster.serve("s", apps.probe(service.url, "suspend_after_failures = 1"))
+    client.must_be_served(*[b"E"] * 5, b"T")
+    wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
+    service.available = True
+    wait_for(lambda: 5 in service.order(), "the effects")
+    return service, session, client
+
+
+def expect_order(service, client):
+    client.must_be_served(b"E")
+    wait_for(lambda: 6 in apps.answered_effects(client), "the answers")
+    demand(service.order()[:-1] == [1, 3, 4, 5], f"the service applied the effects in the order {service.order()}")
+    demand(apps.answered_effects(client) == [1, 2, 3, 4, 5, 6], f"the app was given {apps.answered_effects(client)}")
+
+
+@case("R28")
+def rejected_once_and_moved():
+    cluster = Cluster(4)
+    service, session, client = reject_once_while_suspended(cluster)
+    cluster.restart(client.source)
+    wait_for(lambda: cluster.attempt("session", "resume", session).status == 0, "the resumption", every=0.2)
+    expect_order(service, client)
+    cluster.restart(*cluster.hosts)
+    demand(client.is_served(30), f"nothing was lost, and after the restart the session is {cluster.state(session)}")
+
+
+@case("R28")
+def rejected_once_and_restored():
+    cluster = Cluster(4)
+    service, _, _ = reject_once_while_suspended(cluster)
+    cluster.operate("session", "close", "s", "--save", cluster.directory / "saved")
+    restored = json.loads(cluster.operate("session", "restore", "s", "--from", cluster.directory / "saved", "--json"))["id"]
+    expect_order(service, cluster.client(restored))

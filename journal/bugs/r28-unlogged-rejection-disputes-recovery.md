@@ -23,3 +23,9 @@ A rejected effect takes one more commit. One more hash of each effect. Entries h
 ## Tests
 
 Both functions of the case found the session `disputed` without the fix. See also `effects_are_left_out_before_their_answers_are_logged_and_one_that_was_not_sent_always_is`.
+
+## Attacks
+
+A tester streamed effects through moves, kills and power cuts, with half of them rejected, and saw no dispute. But when a gateway answered effect 2 with 500 during a suspension, the next source called it again, since its answer had had no turn.
+The service applied 1, 3, 4, 5, 2, and the next restart was `disputed`. A restore did the same. The note now holds the whole answer, and that effect is never called again. The case's `rejected_once_and_moved` and `rejected_once_and_restored` show it.
+The ledger can hold 256 such answers, or 16 MiB. A save that was taken before the rejection knows nothing of it, and its restored copy does call that effect again.

@@ -43,16 +43,8 @@ impl Record {
 }
 
 impl Rejections {
-    /// The service's status for an effect that is not settled, if it is no success.
-    pub fn status(&self, number: Seq) -> Option<u16> {
-        self.unsettled.get(&number).copied()
-    }
-
     pub fn set_status(&mut self, number: Seq, status: u16) {
-        match status {
-            REJECTED_FROM.. => self.unsettled.insert(number, status),
-            _ => self.unsettled.remove(&number),
-        };
+        self.unsettled.insert(number, status);
     }
 
     /// The first of these effects is about to be settled.
@@ -66,24 +58,22 @@ impl Rejections {
 
     /// Whether the service could have applied `count` of these effects, which hash to `digest`.
     pub fn allow(&self, effects: &Backlog, count: Seq, digest: Digest) -> bool {
-        let fits = |mut record: Record, least: u16, repeated: Option<Seq>| {
+        let fits = |(mut record, least): (Record, u16)| {
             let mut number = effects.settled();
             while number < effects.last() && number < count + record.left_out {
                 number = number.next();
-                let status = self.status(number).filter(|_| Some(number) != repeated);
-                record.add(effects, number, status.is_some_and(|status| status >= least));
+                record.add(
+                    effects,
+                    number,
+                    self.unsettled.get(&number).is_some_and(|&status| status >= least),
+                );
             }
             number == count + record.left_out && record.digest == digest
         };
         // Fewer than it has answered with success means that it has forgotten some, which says nothing of the log.
         let has_forgotten = count + self.records[2].left_out < effects.settled();
         let has_all = count >= effects.settled() && effects.accounts_for(count, Some(digest));
-        // A later source may have repeated the last rejected call with success, and not have logged that yet.
-        let last = self.unsettled.keys().next_back().copied();
-        let mut records = self.records.into_iter().zip(LEFT_OUT_FROM);
-        has_forgotten
-            || has_all
-            || records.any(|(record, least)| fits(record, least, None) || fits(record, least, last))
+        has_forgotten || has_all || self.records.into_iter().zip(LEFT_OUT_FROM).any(fits)
     }
 }
 

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::Clients;
-use crate::wire::Hello;
 use crate::{ClientId, Ending, Seq};
 
 /// A tombstone is kept for good, and travels in one message.
@@ -40,11 +39,10 @@ impl Undelivered {
         Self((listed.len() <= MOST_LISTED).then_some(listed))
     }
 
-    /// How the close has ended for the client that says this.
-    pub(crate) fn ending(&self, client: ClientId, hello: &Hello) -> Ending {
+    /// How the close has ended for a client that has had so many acknowledgements and outputs.
+    pub(crate) fn ending(&self, client: ClientId, acknowledged: Seq, outputs: Seq) -> Ending {
         let lacks_some = |it: &Owed| {
-            it.client == client
-                && (hello.outputs < it.last_output || hello.acknowledged < it.last_failed_input)
+            it.client == client && (outputs < it.last_output || acknowledged < it.last_failed_input)
         };
         let has_all = self.0.as_ref().is_some_and(|listed| !listed.iter().any(lacks_some));
         if has_all { Ending::Closed } else { Ending::Discarded }

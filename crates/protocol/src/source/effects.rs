@@ -1,14 +1,17 @@
 //! Calls to the outside service. They go one at a time, so they arrive in order. A new source
 //! starts again at the first one without a logged answer, and the service repeats what it said.
 //!
-//! Answers can wait long to be logged, and a service may leave rejected effects out of its position. So a rejection is
-//! noted in the log before its answer and before the next call, and a recovery can tell which effects to expect.
+//! Answers can wait long for their turns, and a rejection may come from a gateway, so that the service has not seen the
+//! key. A rejection is therefore noted in the log before the next call, and that effect is never called again: it would
+//! be applied after later ones. The note also tells a recovery which effects the service's position may leave out.
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::context::Context;
 use crate::ledger::{REJECTED_FROM, UNSENT};
-use crate::{Action, Call, Event, Ledger, Note, Seq, ServiceAnswer, ServicePosition, Term, Time};
+use crate::{Action, Call, Event, Ledger, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -17,34 +20,38 @@ pub(super) struct Effects {
     answered: Seq,
     /// When the next call may go. [`Time::NEVER`] while a call is in progress.
     call_at: Time,
-    /// How the committed ledger has the effect that was last called as rejected.
-    logged_rejection: Option<u16>,
-    held: Option<HeldAnswer>,
+    /// The next effect has been rejected, and the note of that is not committed yet.
+    awaits_note: bool,
     /// The service's position, once it has answered after a recovery.
     pub position: Option<Option<ServicePosition>>,
 }
 
-/// An answer that waits for the note of its status to be committed.
-struct HeldAnswer {
-    event: Event,
-    rejection: Option<u16>,
-    note: Option<Note>,
+pub(super) enum Answered {
+    Success(Event),
+    Rejection(Note),
 }
 
 impl Effects {
     pub fn after(answered: Seq) -> Self {
-        Self { answered, call_at: Time::ZERO, logged_rejection: None, held: None, position: None }
+        Self { answered, call_at: Time::ZERO, awaits_note: false, position: None }
+    }
+
+    /// The next effect's answer, if it is a rejection that is `committed`. Take them all before issuing a call.
+    pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
+        let effect = self.answered.next();
+        let Rejected { status, body, .. } = committed.rejected.get(&effect)?.clone();
+        (self.answered, self.awaits_note) = (effect, false);
+        Some(Event::Answer { effect, status, body })
     }
 
     /// `committed` holds only effects whose entries are committed.
     pub fn issue(&mut self, ctx: &mut Context, term: Term, lease: Time, committed: &Ledger) {
         let number = self.answered.next();
         if number <= committed.effects.last()
-            && self.held.is_none()
+            && !self.awaits_note
             && ctx.is_due(self.call_at)
             && let Some(effect) = committed.effect(number)
         {
-            self.logged_rejection = committed.rejection(number);
             self.call(ctx, term, lease, Call::Effect { number, effect });
         }
     }
@@ -60,16 +67,16 @@ impl Effects {
         ctx.act(Action::Call { session: ctx.session, term, call, not_after });
     }
 
-    /// Returns the event to log, if this is the answer that was awaited and it needs no note first.
-    pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) -> Option<Event> {
+    /// Returns what to log, if this is the answer that was awaited.
+    pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) -> Option<Answered> {
         self.call_at = now;
         let awaited = self.answered.next();
         match answer {
             ServiceAnswer::Effect { number, status, body } if number == awaited => {
-                return self.take(Event::Answer { effect: number, status, body }, status);
+                return Some(self.take(status, body, status));
             }
             ServiceAnswer::Substitute { number, status, body, original } if number == awaited => {
-                return self.take(Event::Answer { effect: number, status, body }, original.unwrap_or(UNSENT));
+                return Some(self.take(status, body, original.unwrap_or(UNSENT)));
             }
             ServiceAnswer::Position(position) => self.position = Some(position),
             _ => self.call_at = now + RETRY_AFTER,
@@ -77,23 +84,16 @@ impl Effects {
         None
     }
 
-    fn take(&mut self, event: Event, status: u16) -> Option<Event> {
-        self.answered = self.answered.next();
-        let rejection = (status >= REJECTED_FROM).then_some(status);
-        if rejection == self.logged_rejection {
-            return Some(event);
+    fn take(&mut self, status: u16, body: Bytes, original: u16) -> Answered {
+        let effect = self.answered.next();
+        if original >= REJECTED_FROM {
+            self.awaits_note = true;
+            return Answered::Rejection(Note::Rejected(
+                effect,
+                Box::new(Rejected { status, body, original }),
+            ));
         }
-        self.held =
-            Some(HeldAnswer { event, rejection, note: Some(Note::Status { effect: self.answered, status }) });
-        None
-    }
-
-    pub fn take_note(&mut self) -> Option<Note> {
-        self.held.as_mut()?.note.take()
-    }
-
-    /// The answer that was held, once its status is `committed`.
-    pub fn release(&mut self, committed: &Ledger) -> Option<Event> {
-        Some(self.held.take_if(|held| held.rejection == committed.rejection(self.answered))?.event)
+        self.answered = effect;
+        Answered::Success(Event::Answer { effect, status, body })
     }
 }
