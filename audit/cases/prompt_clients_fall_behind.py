@@ -15,8 +15,7 @@ APP = """(module %s (memory 2)
 HEADSETS, OUTPUTS = 15, 210
 
 
-@case("O31", seconds=30, cores=4, memory_gib=4)
-def fifteen():
+def send_to_fifteen(begins_slowly):
     cluster = Cluster()
     session, sender = cluster.serve("s", apps.from_text(APP % (apps.IMPORTS, HEADSETS)))
     radio = Radio(cluster)
@@ -25,11 +24,28 @@ def fifteen():
     for each in headsets:
         each.send("hello")
     wait_for(lambda: all(each.outputs for each in headsets), "the headsets")
-    sender.must_be_served(*[b"x"] * OUTPUTS)
+    if begins_slowly:
+        radio.bytes_a_second_down = 100_000
+        sender.send(*[b"x"] * OUTPUTS)
+        wait_for(lambda: sender.congested or sender.acknowledged == OUTPUTS, "the session to fill")
+        radio.bytes_a_second_down = 1_250_000
+    else:
+        sender.must_be_served(*[b"x"] * OUTPUTS)
     wait(lambda: all(each.ending or each.outputs == OUTPUTS + 1 for each in headsets), 60)
     ended = [str(each) for each in headsets if each.ending]
     demand(not ended, f"{len(ended)} of {HEADSETS} headsets were ended: {ended[:1]}")
     demand(all(each.outputs == OUTPUTS + 1 for each in headsets), f"outputs are missing: {[each.outputs for each in headsets]}")
+
+
+@case("O31", seconds=30, cores=4, memory_gib=4)
+def fifteen():
+    send_to_fifteen(begins_slowly=False)
+
+
+@case("O31", seconds=30, cores=4, memory_gib=4)
+def fifteen_whose_links_begin_slowly():
+    """On a busy machine, links of 10 Mbit/s keep up with the app, and the session never fills."""
+    send_to_fifteen(begins_slowly=True)
 
 
 @case("O31", seconds=15, cores=2, memory_gib=4)

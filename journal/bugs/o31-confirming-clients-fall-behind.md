@@ -27,3 +27,5 @@ The case ended three headsets without the fix.
 
 A tester filled a session through five connected clients that confirmed nothing. A client that was away with one byte was dropped first, since being away outranked any size.
 What is held for one that is away now counts 32 times instead. The case's `one_that_is_owed_nothing` shows it.
+
+On a busy machine `fifteen` passed without the fix too, so `fifteen_whose_links_begin_slowly` waits for the session to fill.
