@@ -61,3 +61,7 @@ Attacking those lost a late failure in two ways. Both are fixed, and these fixes
 The retry held when memory ran out in a generator, a `finally`, a `catch`, a thenable and `Promise.all`, with each turn on another engine and the images compared
 (`wasm_toolchain_an_input_that_runs_out_fails_alone_in_any_kind_of_promise_job`). By reading, the terminal, the headset's library and the audit's client all take `failed` after `acknowledged`.
 The audit's check of histories still demands the other order, which is right for its apps.
+
+The end of a turn before an earlier turn's job brought in a new fault. An app hands its inputs to one long-lived loop, and one input makes that throw while another is unfinished. The loop then failed in the next turn, which is not undone,
+and every later input waited for ever. A turn now ends only before a job that some input's handler may be awaiting. `audit/cases/js_loop_outlives_an_input.py` had no answer without that, and
+`wasm_toolchain_work_that_a_client_wakes_fails_alone_however_its_handler_awaits_it` checks what still counts as awaited. If such a loop fails on an earlier input's work, the event that woke it is the one that is reported and undone.

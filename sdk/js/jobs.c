@@ -76,6 +76,29 @@ bool is_next_job_older(JSContext *js, uint32_t turn) {
     return result && (uint32_t)JS_VALUE_GET_INT(result->promise_result) != turn;
 }
 
+/* Whether a call of `function` waits for the reaction with this `handler` and `resolve`. It may, if that leads through
+ * the engine's own functions, as `Promise.all` does, or through more than `steps` promises. */
+static bool may_lead_to(JSValueConst function, JSValueConst handler, JSValueConst resolve, int *steps) {
+    JSAsyncFunctionData *call = awaiting(handler);
+    if (call && call->is_active && JS_VALUE_GET_OBJ(call->func_state.frame.cur_func) == JS_VALUE_GET_OBJ(function)) return true;
+    if (--*steps < 0 || JS_GetClassID(handler) == JS_CLASS_C_FUNCTION_DATA || unused_resolver(handler)) return true;
+    JSPromiseFunctionData *resolver = unused_resolver(call ? call->resolving_funcs[RESOLVE] : resolve);
+    if (!resolver) return false;
+    JSPromiseData *promise = JS_GetOpaque(resolver->promise, JS_CLASS_PROMISE);
+    struct list_head *link;
+    list_for_each(link, &promise->promise_reactions[RESOLVE]) {
+        JSPromiseReactionData *next = list_entry(link, JSPromiseReactionData, link);
+        if (may_lead_to(function, next->handler, next->resolving_funcs[RESOLVE], steps)) return true;
+    }
+    return false;
+}
+
+/* The next job must be a promise's. */
+bool may_next_job_lead_to(JSContext *js, JSValueConst function) {
+    int steps = 256;
+    return may_lead_to(function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE], &steps);
+}
+
 /* Adds the next job's function to `callbacks`, and those that will be skipped if it fails. */
 void note_next_job(JSContext *js, JSValueConst callbacks) {
     JSJobEntry *job = next_job(js);

@@ -22,6 +22,7 @@ void cancel_next_job(JSContext *js);
 uint32_t count_jobs(JSContext *js);
 JSPromiseHook date_promise;
 bool is_next_job_older(JSContext *js, uint32_t turn);
+bool may_next_job_lead_to(JSContext *js, JSValueConst function);
 void note_next_job(JSContext *js, JSValueConst callbacks);
 void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst error);
 void reject_orphans(JSContext *js, JSValueConst error);
@@ -232,11 +233,21 @@ static bool run_job(void) {
     return ran;
 }
 
+/* Work that no handler awaits, such as a loop over a queue, is part of the event that wakes it. If it fails it is then
+ * undone with that event, where a later turn would end it for good. */
+static bool is_next_job_another_inputs(void) {
+    if (!is_next_job_older(js, turns)) return false;
+    JSValue input = get("input");
+    bool is_awaited = may_next_job_lead_to(js, input);
+    JS_FreeValue(js, input);
+    return is_awaited;
+}
+
 /* A turn lasts until no promise can make progress, or until a client's event has woken other inputs' handlers. If one
  * of those ran out of something in this turn, the event would be dropped, and they would all wait for ever. */
 static void run_jobs(void) {
     while (JS_IsJobPending(JS_GetRuntime(js))) {
-        has_yielded = is_next_job_older(js, turns) && JS_ToBool(js, get("mayYield"));
+        has_yielded = is_next_job_another_inputs() && JS_ToBool(js, get("mayYield"));
         if (has_yielded) break;
         run_job();
     }

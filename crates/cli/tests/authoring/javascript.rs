@@ -458,6 +458,29 @@ fn wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail() 
     assert!(failures.iter().any(is_of_joining), "its exception was swallowed");
 }
 
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_work_that_a_client_wakes_fails_alone_however_its_handler_awaits_it() {
+    let main = "let open;
+        const ready = new Promise((wake) => (open = wake));
+        const work = async () => (await ready, new Uint8Array(1 << 30));
+        export const joined = (client) => client == 1 && open();
+        export const input = async (client, payload) => (await eval(statite.text(payload)), statite.send(client, 'ok'));";
+    let program = Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap();
+    for code in [
+        "work()",
+        "work().then(() => {}).finally(() => {})",
+        "(async () => work())()",
+        "Promise.all([work()])",
+        "Promise.race([work()])",
+    ] {
+        let mut app = Moving::start_on(&program, String::new());
+        [code, "ready"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
+        app.turn(Event::Joined { client: ClientId(1) }).expect(code);
+        assert_eq!(app.run_steps(), "ok, 1 failed", "{code}");
+    }
+}
+
 const WOKEN_BY_A_CLIENT: &str = "let open;
     const ready = new Promise((wake) => (open = wake));
     export const joined = (client) => (client == 1 ? open() : client == 3 && open(null.x));

@@ -1,0 +1,32 @@
+"""An app that hands its inputs to one long-lived loop must survive an input that makes the loop throw."""
+
+from harness import Cluster, apps, case, demand, wait
+
+MAIN = """const queue = [];
+let wake;
+(async () => {
+  for (;;) {
+    while (!queue.length) await new Promise((resolve) => (wake = resolve));
+    const [text, done] = queue.shift();
+    done(JSON.parse(text));
+  }
+})();
+export async function input(client, payload) {
+  const text = statite.text(payload);
+  if (text == "slow") return new Promise((done) => setTimeout(done, 600_000));
+  statite.send(client, `${await new Promise((done) => (queue.push([text, done]), wake?.()))}`);
+}
+"""
+
+
+@case("O19", seconds=40, online=True)
+def while_another_input_waits():
+    cluster, app = Cluster(engines=["winch"]), apps.javascript()
+    (app / "src/main.js").write_text(MAIN)
+    session, client = cluster.serve("job", app)
+    client.must_be_served(b"1", b"slow", b"{")
+    if wait(lambda: cluster.state(session) == "suspended", 3, every=0.2):
+        cluster.operate("session", "resume", session)
+    client.must_be_served(b"7")
+    is_answered = wait(lambda: b"7" in client.outputs(), 15)
+    demand(is_answered and client.failed == {3}, f"{client}, and it was told that {sorted(client.failed)} failed")
