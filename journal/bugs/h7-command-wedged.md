@@ -29,4 +29,7 @@ A line that takes several turns costs the source a copy of the program's memory,
 
 ## Attacks
 The first script was run on a release build, and the program answered again. By reading, a program that polls between sleeps still gets the lines that are left over, and a zero byte among them
-makes them count as one line, so that they fail together. The duplicate has not been attacked.
+makes them count as one line, so that they fail together.
+
+The duplicate failed a good line. Its sleeps took no time by the date, so a program that divides by how long it has slept trapped there. Its date now moves on with its sleeps.
+`audit/cases/command_times_its_sleep.py` had no answer without that.
