@@ -18,6 +18,8 @@ use crate::{Bundle, Engine, command::asyncify::cache_directory};
 /// How long a host waits before it compiles a module again. The wait doubles with each failure.
 const AFTER_INTERRUPTION: Duration = Duration::from_secs(1);
 const AFTER_REFUSAL: Duration = Duration::from_secs(600);
+/// Sessions wait for the module, and an interruption says nothing against it.
+const LONGEST_AFTER_INTERRUPTION: Duration = Duration::from_secs(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(24 * 3600);
 
 /// Says whether every kind of host would load the bundle. That takes seconds the first time that a module is seen.
@@ -63,15 +65,21 @@ impl Refusals {
             let _ = match &outcome {
                 Ok(_) => fs::remove_file(&path),
                 Err(rejection) => {
-                    let is_interrupted = matches!(rejection.0[..], [Reason::Interrupted(_)]);
-                    let least = if is_interrupted { AFTER_INTERRUPTION } else { AFTER_REFUSAL };
-                    let wait = last_wait.saturating_mul(2).clamp(least, LONGEST_WAIT);
+                    let wait = next_wait(last_wait, rejection);
                     fs::write(&path, format!("{}\n{}", wait.as_secs(), rejection.0[0]))
                 }
             };
             outcome
         })
     }
+}
+
+fn next_wait(last: Duration, rejection: &Rejection) -> Duration {
+    let (least, most) = match rejection.0[..] {
+        [Reason::Interrupted(_)] => (AFTER_INTERRUPTION, LONGEST_AFTER_INTERRUPTION),
+        _ => (AFTER_REFUSAL, LONGEST_WAIT),
+    };
+    last.saturating_mul(2).clamp(least, most)
 }
 
 fn read(path: &Path) -> Option<(Duration, String)> {
@@ -84,4 +92,16 @@ fn read(path: &Path) -> Option<(Duration, String)> {
 fn name(bytes: &[u8]) -> String {
     let build = fs::metadata("/proc/self/exe").map(|file| (file.len(), file.mtime())).unwrap_or_default();
     blake3::Hasher::new().update(format!("{build:?}").as_bytes()).update(bytes).finalize().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_soon_compiles_again_however_often_its_compiler_has_been_killed() {
+        let killed = Reason::Interrupted("signal 9".into()).into();
+        let wait = (0..20).fold(Duration::ZERO, |last, _| next_wait(last, &killed));
+        assert!(wait < Duration::from_secs(60), "it waits for {wait:?}");
+    }
 }
