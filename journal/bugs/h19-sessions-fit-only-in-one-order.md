@@ -1,4 +1,4 @@
-Fixed. **H19: sessions that hosts had served together did not all come back after a power cut.** The largest was refused memory on every host, for good. [H3's fix](h3-memory-limit-only-at-admission.md) brought this in.
+Open. **H19: sessions that hosts had served together did not all come back after a power cut.** The largest was refused memory on every host, for good. [H3's fix](h3-memory-limit-only-at-admission.md) brought this in. It is fixed unless hosts stop before they have stored that a session has grown.
 
 ## How it showed
 Found by a tester of the core.
@@ -13,12 +13,19 @@ Loading, growth and admission all leave room to cut the largest copy, which does
 
 That alone failed. `session create` declared no memory, so hosts admitted sessions that they could not build, and after the restart those took the room. It now declares the module's initial memory.
 
+A tester of that fix found another route. After the restart, a session that was back sooner grew into the room of one that had yet to load. A member now stores its session's size with its record of commits.
+New growth and admission leave that much room, whether or not the copy is there yet. No room is kept for a session that could never fit.
+
+**Still open:** a power cut within about a second of the growth, before the size is stored. Likewise two sessions with different sources can grow at once into the same room. Every host then has more state than fits,
+and the session that loads last waits for a host with room or a higher `memory_mib`. Nothing is lost. A whole fix needs a majority to grant memory before the turn that takes it, which has not been tried.
+
 ## Cost
-A host with fewer than about four large sessions admits less. In the case, four small sessions fit where eight were admitted.
+One more field in a replica's metadata. A host with fewer than about four large sessions admits less. In the case, four small sessions fit where eight were admitted.
 
 ## Tests
 The first case, which failed with "the host cannot spare 100 MiB". It first demanded that all eight small sessions were admitted, and now creates them for as long as they are. `whether_copies_fit_does_not_depend_on_their_order` has the rule.
 Two unit tests of admission expected hosts to take sessions that left no room for that cut, and now expect them to decline.
+`audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, and `just_after_its_growth` is expected to fail.
 
 ## Attacks
-None yet.
+Growth just after a restart broke the first fix, as above. The stored sizes have not been attacked in turn.

@@ -166,6 +166,10 @@ impl Driver {
     }
 
     /// The version of its app that a session here runs.
+    pub fn state_sizes(&self) -> BTreeMap<SessionId, u64> {
+        self.node.state_sizes().collect()
+    }
+
     pub fn bundle_of(&self, session: SessionId) -> Option<BundleHash> {
         self.node.bundle_of(session)
     }

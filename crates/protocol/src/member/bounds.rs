@@ -30,6 +30,8 @@ pub(crate) struct LogBounds {
     /// A base that was found beyond this host's log when none was expected, so that log had been put back. It is
     /// remembered until a crew has been confirmed.
     pub unexpected_base: Position,
+    /// How large the state has become. After a restart, the host keeps that much memory for the copy.
+    pub state_bytes: u64,
 }
 
 pub(super) struct BoundsKeeper {

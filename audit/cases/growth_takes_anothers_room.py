@@ -1,0 +1,50 @@
+"""After a power cut, a session that grows must not take the memory of one that has yet to load.
+
+Each host has `memory_mib = 256`. One session computes for seconds and grows to 100 MiB, and has to replay that after the cut.
+The other is back at once, and asks for 70 MiB, which it would have been refused before the cut.
+"""
+
+import time
+
+from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+
+# Hosts store a session's size with their next record of how far it has committed.
+STORED_WITHIN_S = 5
+
+
+def grower(mib, steps):
+    text = f"""(module {apps.IMPORTS} (memory 1)
+     (func (export "statite_input") (param $client i32) (param $length i32) (local $left i64)
+      (if (i32.eq (local.get $length) (i32.const 4)) (then
+       (loop $next (br_if $next (i64.lt_u (local.tee $left (i64.add (local.get $left) (i64.const 1))) (i64.const {steps}))))
+       (drop (memory.grow (i32.const {16 * mib - 1})))))
+      (drop (call $send (local.get $client) (i32.const 0) (i32.const 1)))))"""
+    return apps.from_text(text, limits='memory_mib = 128\nturn_time = "60s"')
+
+
+def check(is_stored):
+    cluster = Cluster(tables="[limits]\nmemory_mib = 256")
+    large, client = cluster.serve("large", grower(100, 8_000_000_000))
+    _, other = cluster.serve("other", grower(70, 1))
+    client.must_be_answered(b"grow")
+    if is_stored:
+        has_grown = lambda host: cluster.metric(host, "statite_state_bytes") >= 100 << 20
+        wait_for(lambda: all(map(has_grown, cluster.hosts)), "every copy to grow")
+        time.sleep(STORED_WITHIN_S)
+    cluster.kill(*cluster.hosts)
+    other.send(b"grow")
+    cluster.start(*cluster.hosts)
+    other.must_be_served()
+    is_served = client.is_served(120 if is_stored else 25)
+    demand(is_served, f"after a power cut, the large session is {cluster.state(large)}: {client}")
+
+
+@case("H19", seconds=30, cores=3)
+def after_a_power_cut():
+    check(is_stored=True)
+
+
+@case("H19", seconds=40, cores=3)
+@expected_to_fail("the large session is")
+def just_after_its_growth():
+    check(is_stored=False)
