@@ -1,5 +1,6 @@
 """A command must end when its `--wait` is over, even if the hosts stop answering meanwhile."""
 
+import json
 import time
 
 from harness import Cluster, Service, apps, case, demand
@@ -11,6 +12,8 @@ def check(*command):
     cluster = Cluster()
     service = Service(cluster)
     _, client = cluster.serve("turbine", apps.probe(service.url))
+    new = cluster.operate("deploy", apps.probe(), "--json")
+    command = [json.loads(new)["app"] if word == "NEW" else word for word in command]
     service.available = False
     client.must_be_served(b"E")
     cluster.freeze(*(host for host in cluster.hosts if host != client.source))
@@ -29,3 +32,8 @@ def close():
 @case("H14")
 def move():
     return check("move", "turbine")
+
+
+@case("H14")
+def upgrade():
+    return check("upgrade", "turbine", "--app", "NEW")

@@ -20,5 +20,15 @@ def a_cell_is_down():
 
 
 @case("O28")
+def two_are_down_and_one_is_empty():
+    cluster = Cluster()
+    cluster.serve("job", apps.probe())
+    cluster.kill(0, 1)
+    cluster.restart(2, emptied=True)
+    status = cluster.attempt("status")
+    demand(status.status == 1, f"nobody serves the session, and status exits with {status.status}")
+
+
+@case("O28")
 def control():
     check(["0.1", "1.1"])

@@ -19,8 +19,8 @@ Found by the independent review of `171906a`.
 6. The source waited for any member whose log had grown at all in the last 30 s.
 
 ## Fix
-1. Calls inside a wait end soon after it. For a move and a plain close the first survey now counts too, and a host that takes half of the wait, or 0.5 s if that is more, to give its status counts as silent.
-   If that shows no live member under the name, the survey is made again without haste. `--force` and `--save` still wait for every host that they can reach.
+1. Calls inside a wait end soon after it. For a move, an upgrade and a plain close the first survey now counts too, and a host that takes half of the wait, or 0.5 s if that is more, to give its status counts as silent.
+   If that shows no live member under the name, the survey is made again without haste. `--force`, `--save`, a resumption and a drain still first wait for every host that they can reach, since they act on what any one says.
 2. A repeat now takes ownership and deletes the earlier attempt. If that attempt's session is still loading, the repeat waits for it.
    An attempt whose hosts restarted was shown as `unconfirmed`, and so blocked every restore. A tester of the operator's tools found that. One that has never owned the state now stays `restoring`.
 3. On a path that loses packets, a large message's fragments are sent up to four times at once: as often as takes the fewest packets for each message that arrives. The transport still sends nothing again later, which only a lease may allow.
@@ -47,3 +47,6 @@ The drain still never ended with three slow spares whose bases took 10 s. Each w
 `a_drain_ends_when_each_of_several_spare_hosts_is_too_slow` waited in vain without that change, which has not been attacked in turn.
 
 The limit on waiting to trim was read against frozen sources, elections and slow learners. A real voter with a full disk was trimmed past after 30 s, and that showed a hole in [R24](r24-old-state-given-up-before-the-new.md).
+
+With two hosts frozen, `session upgrade --wait 1s` took 3 s, and now keeps to its wait too (`commands_overrun_their_wait:upgrade`). A resumption took 3 s and a drain 2.5 s, for their first survey. `close --discard-unsaved` kept to its wait.
+A restore that is cut short was not attacked again.

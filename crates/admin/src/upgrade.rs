@@ -1,15 +1,12 @@
 //! Moving a session to a new version of its app.
 
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{HostId, SessionId, Upgrade};
 
 use super::{Call, Operator, OperatorError, Reply};
-
-const ASK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How an upgrade ended.
 #[derive(Debug, PartialEq)]
@@ -40,19 +37,14 @@ impl Operator {
         bundle: &Bytes,
         wait: Duration,
     ) -> Result<Upgraded, OperatorError> {
-        let (give_up, mut progress) = (Instant::now() + wait, Progress::default());
-        loop {
-            match self.ask_for_upgrade(session, bundle, &mut progress) {
-                Ok(Some(outcome)) => return Ok(outcome),
+        let mut progress = Progress::default();
+        let outcome =
+            self.within(wait, |operator| match operator.ask_for_upgrade(session, bundle, &mut progress) {
                 // Sources die and change, and the next one is asked.
-                Ok(None) | Err(OperatorError::NoSource(_) | OperatorError::Unreachable(_)) => {}
-                Err(error) => return Err(error),
-            }
-            if Instant::now() >= give_up {
-                return Ok(Upgraded::Unknown);
-            }
-            thread::sleep(ASK_INTERVAL);
-        }
+                Err(OperatorError::NoSource(_) | OperatorError::Unreachable(_)) => None,
+                outcome => outcome.transpose(),
+            });
+        outcome.unwrap_or(Ok(Upgraded::Unknown))
     }
 
     fn ask_for_upgrade(

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use statite_protocol::Saving;
 use statite_protocol::wire::{Request, Response, Role};
 
-use super::{Call, Operator, OperatorError, Reply, SessionSurvey};
+use super::{Call, Operator, OperatorError, Reply, SessionSurvey, Survey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long the last look may go on after the time is up.
@@ -25,14 +25,22 @@ impl Operator {
         name: &str,
         wait: Duration,
     ) -> Result<(SessionSurvey, Duration), OperatorError> {
+        let (survey, wait) = self.survey_within(name, wait)?;
+        let session = survey.find(name)?;
+        self.cell = session.cell;
+        Ok((session, wait))
+    }
+
+    /// The survey that [`find_within`](Self::find_within) goes by.
+    pub fn survey_within(&mut self, name: &str, wait: Duration) -> Result<(Survey, Duration), OperatorError> {
         let began = Instant::now();
         self.patience = (wait / 2).max(LEAST_PATIENCE);
-        let is_live = |it: &SessionSurvey| it.is_open() && it.status().role != Role::Recovered;
-        match self.find(name).ok().filter(is_live) {
-            Some(session) => Ok((session, wait.saturating_sub(began.elapsed()))),
+        let is_live = |it: SessionSurvey| it.is_open() && it.status().role != Role::Recovered;
+        match self.survey().ok().filter(|survey| survey.find(name).is_ok_and(is_live)) {
+            Some(survey) => Ok((survey, wait.saturating_sub(began.elapsed()))),
             None => {
                 self.patience = Duration::MAX;
-                Ok((self.find(name)?, wait))
+                Ok((self.survey()?, wait))
             }
         }
     }

@@ -111,14 +111,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(exit::verdict(unserved.is_empty() && hiding.is_empty()))
 }
 
-/// With how many of their hosts are down. Only its own crew knows of a session. Hosts that are away do not count, since
-/// most hosts of a large sky always are.
+/// With how many of their hosts are down. Only its own crew knows of a session, and one of those may have lost its disk.
+/// Hosts that are away do not count, since most hosts of a large sky always are.
 fn cells_that_may_hide_a_crew(rows: &[Row], file: &ClusterFile) -> BTreeMap<CellId, usize> {
     let is_down =
         |row: &&Row| matches!(row.state, "silent" | "faulty") && file.is_usable(row.host.in_cell(row.cell));
     let mut down = BTreeMap::new();
     rows.iter().filter(is_down).for_each(|row| *down.entry(row.cell).or_default() += 1);
-    down.retain(|_, down| *down >= CREW);
+    down.retain(|_, down| *down > CREW / 2);
     down
 }
 

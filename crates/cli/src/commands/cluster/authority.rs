@@ -38,7 +38,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, step: Step) -> Result<ExitCod
     let mut change = Change::begin_with_layout_kept(out, key)?;
     let outcome = match step {
         Step::Add { new_key } => add(&mut change, &new_key)?,
-        Step::Retire { force } => retire(&mut change, force)?,
+        Step::Retire { force } => retire(&mut change, force, out)?,
     };
     out.print(outcome.json(), &outcome.text());
     Ok(exit::verdict(outcome.is_success()))
@@ -63,8 +63,14 @@ fn add(change: &mut Change, path: &Path) -> Result<Outcome> {
     }
 }
 
-fn retire(change: &mut Change, force: bool) -> Result<Outcome> {
+fn retire(change: &mut Change, force: bool, out: &OperatorArgs) -> Result<Outcome> {
     let (mut file, new) = (change.current(), change.key.authority());
+    // An earlier run may have changed only the cluster file.
+    let has_retired = file.next_authority.is_none() && !file.revoked.authorities.is_empty();
+    if has_retired && change.operator.is_ahead() != Some(false) {
+        out.say("The cluster file has one key already, and no host is known to have that version. It is sent again");
+        return Ok(change.repeat());
+    }
     ensure!(
         file.next_authority.is_some(),
         "the cluster has one key; run `statite cluster authority add` first"

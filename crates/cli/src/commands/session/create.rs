@@ -69,12 +69,26 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         error => miette!("{error}"),
     })?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
+    ensure_no_namesake(operator, &survey, &args.name, id)?;
     let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
     out.print(
         json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "cell": cell, "crew": crew }),
         &text,
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// Of two commands that both found the name free, the later one sees the other's session now. Its own is not deleted,
+/// since a client may have opened it by that name already.
+fn ensure_no_namesake(operator: &mut Operator, before: &Survey, name: &str, id: SessionId) -> Result<()> {
+    let sessions = operator.survey_of(&before.answering_in(None)).sessions();
+    match sessions.iter().find(|it| it.is_open() && it.status().name == name && it.id() != id) {
+        Some(other) => bail!(
+            "this command created {id}, but {} has been given the name `{name}` meanwhile. Close one of them by its id",
+            other.id()
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Call it after a survey, which brings the operator's configuration up to date.

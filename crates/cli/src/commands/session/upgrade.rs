@@ -34,11 +34,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let survey = operator.survey().into_diagnostic()?;
+    let (survey, wait) = operator.survey_within(&args.session, args.wait).into_diagnostic()?;
     let (name, id) = (&args.session, survey.find(&args.session).into_diagnostic()?.id());
     let bundle = find_bundle(operator, &survey, &args.app)?;
     let hash = blake3::hash(&bundle).to_string();
-    let (upgraded, why, text) = match operator.upgrade(id, &bundle, args.wait).into_diagnostic()? {
+    let (upgraded, why, text) = match operator.upgrade(id, &bundle, wait).into_diagnostic()? {
         Upgraded::Done => (Some(true), None, format!("{name} now runs {hash}")),
         Upgraded::Unchanged => (Some(true), None, format!("{name} runs {hash} already")),
         Upgraded::Refused(why) => {

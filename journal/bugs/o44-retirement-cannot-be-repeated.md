@@ -1,0 +1,21 @@
+Fixed. **O44: a repeated `cluster authority retire` said "the cluster has one key", while every host still trusted two.**
+
+## How it showed
+Found by a tester of the operator's tools.
+
+`audit/cases/retire_that_no_host_heard.py` retires a key while the hosts are down, starts them, and repeats the command.
+
+## Cause
+The first run had changed the operator's cluster file, and the second judged by that.
+
+## Fix
+If the file has retired a key and no host is known to have its version, the command says so and sends that version again.
+
+## Cost
+None.
+
+## Tests
+The first case, which failed with "hosts have versions [2, 2, 2], and it says: the cluster has one key".
+
+## Attacks
+None yet.
