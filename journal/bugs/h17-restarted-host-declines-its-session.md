@@ -18,4 +18,4 @@ None.
 The first case, which failed with "40 s after a restart of host 1, only hosts [0, 2] are members".
 
 ## Attacks
-None yet.
+A host with no memory for its session was restarted with all the others, and the session served again. By reading, a failing disk still declines, since it counts as draining. Nothing was found.

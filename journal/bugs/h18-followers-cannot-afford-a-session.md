@@ -23,4 +23,5 @@ None.
 The first case, whose `source_emptied` and `source_stays_down` failed with "no service 60 s after one fault". `before_they_are_replaced` failed so with the first attempt.
 
 ## Attacks
-None yet.
+With no spare host and one that could not afford the session, the source was killed six times, three of them emptied, and then all were restarted. The session was served each time.
+A follower that lacked memory became the source once another session had been closed. Nothing was found.

@@ -58,3 +58,5 @@ Three other attacks succeeded. Their fixes were then only read, and nothing more
 **Still open:** every host that answered the save stays out of reach from then until a plain close from another machine, while the others serve on.
 `a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns` is expected to fail. All that the close can reach is then exactly as if that host had been lost and no save had been made, and in that history deleting is what was asked for.
 To refuse in both, a close would need a flag for every session that has ever lost a host. The save says that it has not been logged, and how to close the session.
+
+In one more attack the only host that had answered a save rejoined and was then emptied. A plain close from another machine kept the session, and `--discard-unsaved` closed it.

@@ -31,4 +31,4 @@ Two messages between hosts.
 
 ## Attacks
 
-None yet.
+Only read. A stated term can only raise the one in use, and comes only from a confirmed crew. A source does not ask its own host, so another in range must know the term.

@@ -16,4 +16,4 @@ A joining or an answer waits for the retry, as inputs do.
 `wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail` failed with "its exception was swallowed".
 
 ## Attacks
-None yet.
+Only read, for other events that can run between a retry's steps. None was found.

@@ -16,4 +16,4 @@ None.
 The story `a_close_names_the_silent_client_that_it_waits_for` found no client named.
 
 ## Attacks
-None yet.
+Only read. Nothing was found.

@@ -18,4 +18,4 @@ One flag in a session's status. Such a command waits for the earlier upgrade, or
 The first case, which failed with "the last command said … already, and the session runs" another.
 
 ## Attacks
-None yet.
+Only read, for two upgrades to different versions at once, which share a number so that one is refused. With hosts frozen the command said that the outcome is unknown, but overran its wait ([H14](h14-waits-that-overrun.md)).
