@@ -12,17 +12,20 @@ Found by the independent review of `171906a`.
 | [The audit's](../audit.md) F, J and N | | On that page |
 
 ## Cause
-Not known. The lab stops after a fixed wait, so it cannot tell an input that is still in a backlog from one that is lost.
+Not known. The lab stopped after a fixed wait, so it could not tell an input that is still in a backlog from one that is lost.
 
 ## Fix
-None has been made, and only `dense` has been run again. Left to do: keep each record until every acknowledged input is accounted for, and run each
-case again, with many processes on one machine where it had several machines.
+On one machine, the lab now waits for as long as a session's backlog is being served, and gives up only after 45 s with no receipt. A fleet's wait is still fixed.
+
+Only `dense` has been run again. Left to do: run each case again, with many processes on one machine where it had several machines.
 
 ## Cost
-None.
+A run with a backlog lasts until that is served.
 
 ## Tests
-`audit/cases/run backlog_hides_the_end` runs a small `dense` on two cores that cannot carry it. It decides nothing, since how far hosts fall behind
+`a_minute_behind`, in `audit/cases/backlog_hides_the_end.py`, holds every host to an eighth of its load. Without the wait it failed with "the session never showed its final state".
+
+`dense_on_two_cores`, beside it, runs a small `dense` on two cores that cannot carry it. It decides nothing, since how far hosts fall behind
 depends on the machine. At `171906a` promise 6 was reported as broken, with "the session never showed its final state", as it was then. That shows
 that a backlog is enough to give that failure, and not that nothing else did. No test shows the others.
 

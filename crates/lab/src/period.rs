@@ -45,9 +45,12 @@ impl Period {
         self.stopped.load(Relaxed)
     }
 
-    /// Whether it is time to stop waiting for answers.
-    pub fn should_give_up(&self, now: SkyTime) -> bool {
-        let timeout = if self.was_stopped() { Self::STOPPED_TIMEOUT } else { DRAIN_TIMEOUT };
-        (self.was_stopped() && self.start().is_none()) || now >= self.end() + timeout
+    /// Whether it is time to stop waiting for answers. A backlog that is still being served is waited for, since its
+    /// inputs could not otherwise be told from lost ones.
+    pub fn should_give_up(&self, now: SkyTime, served_at: Option<SkyTime>) -> bool {
+        if self.was_stopped() {
+            return self.start().is_none() || now >= self.end() + Self::STOPPED_TIMEOUT;
+        }
+        now >= self.end().max(served_at.unwrap_or_default()) + DRAIN_TIMEOUT
     }
 }

@@ -21,7 +21,7 @@ const _: () = assert!(OUTAGE_AFTER.as_millis() + WATCH_EVERY.as_millis() < DEAD_
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long past the time allowed for setting up a session may take to answer.
 pub(crate) const WARM_UP_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long clients wait for answers after the load. It is enough to recover a crew from its disks and clear a backlog.
+/// How long clients wait for an answer after the load. It is enough to recover a crew from its disks.
 pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long a machine waits at a milestone for the others.
 pub(crate) const MILESTONE_TIMEOUT: Duration = Duration::from_secs(150);
