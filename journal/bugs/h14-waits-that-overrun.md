@@ -49,4 +49,5 @@ The drain still never ended with three slow spares whose bases took 10 s. Each w
 The limit on waiting to trim was read against frozen sources, elections and slow learners. A real voter with a full disk was trimmed past after 30 s, and that showed a hole in [R24](r24-old-state-given-up-before-the-new.md).
 
 With two hosts frozen, `session upgrade --wait 1s` took 3 s, and now keeps to its wait too (`commands_overrun_their_wait:upgrade`). A resumption took 3 s and a drain 2.5 s, for their first survey. `close --discard-unsaved` kept to its wait.
-A restore that is cut short was not attacked again.
+A drain whose own host froze failed 3.6 s after its wait, when the connection lapsed.
+Ten restores were killed at random moments, five with a restart of one to four hosts, and then repeated. Each time the session served with all its inputs.
