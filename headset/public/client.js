@@ -38,8 +38,9 @@ export class Session {
         this.handlers = handlers;
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
         this.keptBytes = cost(this.position.unacknowledged);
-        if (position?.unservedSince !== undefined)
-            this.beginWait(performance.now() - (Date.now() - position.unservedSince));
+        const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
+        if (unserved < 2 * REFUSE_MS)
+            this.beginWait(performance.now() - Math.max(unserved, 0));
         this.watchdog = setInterval(() => this.watch(), WATCH_MS);
         this.connect();
     }

@@ -137,3 +137,14 @@ test("an output that takes long to arrive is waited for in the end, and the wait
   world.run(2100, () => {});
   assert.notEqual(world.socket, steady);
 });
+
+test("a page that is opened again much later is not refused for the time that it was closed", (t) => {
+  const world = served(t);
+  world.run(20);
+  const [position, refusals] = [world.session.close(), []];
+  t.mock.timers.tick(60_000);
+  const next = new Session("ws://terminal", "token", { refused: () => refusals.push(Date.now()) }, position);
+  t.after(() => next.close());
+  for (let passed = 0; passed < 300; passed += 10) t.mock.timers.tick(10);
+  assert.deepEqual(refusals, []);
+});
