@@ -66,7 +66,7 @@ fn add_site(file: &mut ClusterFile) {
 
 #[test]
 fn hosts_sites_and_cells_come_and_go_while_a_session_is_served() {
-    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let (mut fleet, service) = (Fleet::undisturbed(), Service::start());
     let load = Load::start(fleet.client(&fleet.create_probe("job", &service), 0));
 
     let new = ProcessId::from(HostId(HOSTS));
@@ -230,7 +230,7 @@ fn status_names_a_host_that_is_behind_and_a_file_that_was_never_signed_still_wor
 
 #[test]
 fn hosts_are_restarted_one_at_a_time_and_a_caller_of_another_version_is_told_which_they_speak() {
-    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let (mut fleet, service) = (Fleet::undisturbed(), Service::start());
     let load = Load::start(fleet.client(&fleet.create_probe("job", &service), 0));
     for host in 0..HOSTS {
         fleet.crew("job");

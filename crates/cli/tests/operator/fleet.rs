@@ -15,11 +15,14 @@ use statite_admin::Operator;
 use statite_client::{Cluster, ProcessId};
 use tempfile::TempDir;
 
+use crate::company::{Company, Place};
+
 pub const HOSTS: u32 = 4;
 
 pub struct Fleet {
     pub hosts: Vec<Process>,
     directory: TempDir,
+    _place: Place,
 }
 
 /// Killed when the test ends, even by a panic.
@@ -45,14 +48,22 @@ impl Fleet {
 
     /// `keys` are added to the top of every host's configuration.
     pub fn configured(cells: u16, keys: &str) -> Self {
-        let passes: String =
-            (0..HOSTS).map(|host| format!("{{ host = {host}, rise_s = -99, set_s = 86400 }},")).collect();
-        Self::under(&format!("sites = ['farm']\npasses = [{passes}]"), cells, keys)
+        Self::under(&still_sky(), cells, keys)
+    }
+
+    /// As [`start`](Self::start), for a test that allows no refusal.
+    pub fn undisturbed() -> Self {
+        Self::among(Company::Quiet, &still_sky(), 1, "")
     }
 
     /// `sky` is the body of a `[sky]` table.
     pub fn under(sky: &str, cells: u16, keys: &str) -> Self {
-        let mut fleet = Self { hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
+        Self::among(Company::Any, sky, cells, keys)
+    }
+
+    fn among(company: Company, sky: &str, cells: u16, keys: &str) -> Self {
+        let mut fleet =
+            Self { _place: company.join(), hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
         fs::write(fleet.path("sky.toml"), format!("[sky]\n{sky}")).unwrap();
         let count = HOSTS * u32::from(cells);
         static STARTED: AtomicU32 = AtomicU32::new(0);
@@ -212,6 +223,12 @@ impl Drop for Fleet {
             eprintln!("{}", fs::read_to_string(self.path(&format!("host-{host}.log"))).unwrap_or_default());
         }
     }
+}
+
+fn still_sky() -> String {
+    let passes: String =
+        (0..HOSTS).map(|host| format!("{{ host = {host}, rise_s = -99, set_s = 86400 }},")).collect();
+    format!("sites = ['farm']\npasses = [{passes}]")
 }
 
 pub fn repository() -> &'static Path {

@@ -77,6 +77,7 @@ fn run(session: &Session, base: u64, answered: &AtomicU64, stop: &AtomicBool) ->
                 }
                 ClientEvent::Refused(refusal) => {
                     assert!(refusal.can_reopen(), "{refusal:?}");
+                    println!("{:?} after an answer: {refusal:?}", answered_at.elapsed());
                     seen.refusals += 1;
                 }
                 _ => {}

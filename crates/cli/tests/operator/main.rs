@@ -3,6 +3,7 @@
 mod cells;
 mod clocks;
 mod commands;
+mod company;
 mod configuration;
 mod credentials;
 mod endings;
