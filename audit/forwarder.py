@@ -47,7 +47,10 @@ class Forwarder:
         return {"longest_s": round(max(self.waits), 2), "seconds_behind": sum(wait > BEHIND_S for wait in self.waits)}
 
     def impose(self, links, **rule):
-        """`links` are (from, to). A rule has any of `loss`, `repeat`, `hold_s` and `jitter_s`, and may be `only_bulk`."""
+        """`links` are (from, to). A rule has any of `loss`, `repeat`, `hold_s` and `jitter_s`, and may be `only_bulk`.
+
+        With `mbit` the link is no faster than that, and drops what would wait for longer than `queue_s`.
+        """
         self.rules.send({link: rule for link in links})
 
 
@@ -56,7 +59,7 @@ def forward(net, live_port, windows, seed, delays, carried, waits, updates):
     with contextlib.suppress(PermissionError):
         os.nice(-15)
     draw, selector, sockets = random.Random(seed), selectors.DefaultSelector(), {}
-    rules, held, order = {}, [], itertools.count()
+    rules, free_at, held, order = {}, {}, [], itertools.count()
 
     def public(party, port):
         if (party, port) not in sockets:
@@ -78,6 +81,11 @@ def forward(net, live_port, windows, seed, delays, carried, waits, updates):
         if rule.get("only_bulk") and port != live_port + BULK:
             rule = {}
         carried[(sender * PARTIES + receiver) * 2 + (port == live_port + BULK)] += len(packet)
+        if "mbit" in rule:
+            delay = max(free_at.get((sender, receiver), 0) - now, 0) + len(packet) * 8e-6 / rule["mbit"]
+            if delay > rule["queue_s"]:
+                return
+            free_at[sender, receiver] = now + delay
         if not rule and not delay:
             out.sendto(packet, address)
         elif draw.random() >= rule.get("loss", 0):

@@ -46,6 +46,13 @@ Two of the log's newer tests failed by chance as well, and both causes are fixed
 - `a_flipped_bit_leaves_the_last_state…` was right. Until the bounds are first written, one flipped bit in a spare's blank header was taken for a lost segment, and every session was marked incomplete.
   All 12 failures had their bit in a header. Such a header now counts as blank: `a_flipped_bit_in_a_spare_is_no_lost_segment…` fails without that. Since [R22](r22-damage-to-the-last-frame.md), even a real segment that is taken for blank is missed. The random tests of flipped bits passed 1,500 cases each.
 
+The six operator tests that allow no refusal failed now and then on a machine with four to ten times as many running threads as cores. So they did at `93cb9a9`: 2 of 12 runs failed there and 1 of 12 afterwards,
+side by side and all three within the same second. With the cores to themselves, both builds pass. But the second sync of [R22](r22-damage-to-the-last-frame.md) has halved their margin on a slow disk. With 200 ms added to each sync,
+the longest wait rose from 0.4 to 0.8 s, and with 300 ms three tests now fail.
+
+The suite's other fleets stalled these by 280 to 530 ms, where 400 ms makes a source step down. The six now run apart from the rest (`tests/operator/company.rs`), and waited 17 to 60 ms, in one run of each.
+They demand what they did, and the suite takes about 20 s longer. A machine that is starved from outside still fails them.
+
 ## Attacks
 The changed tests were read against the old ones, and none demands less.
 The change to `give_way` was only read. Beside a live thread that sleeps, the wait is short and nothing changes.

@@ -37,4 +37,5 @@ Four tests in `statite-sim` feed a check something that it passed: `a_refusal_is
 `a_session_that_never_lost_a_host_is_not_recovering` and `a_deletion_is_caught_after_two_damaged_disks`.
 
 ## Attacks
-None yet.
+Read, and 2,500 fresh harsh seeds passed. The allowance for an absent client holds only in a session of over 16 clients, and ends with the client's next acknowledgement.
+Until then the separate check of promise 10 passes over that client too, in any session, which leaves it to the check on silences.

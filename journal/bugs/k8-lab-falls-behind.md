@@ -20,4 +20,4 @@ The lab polls on up to four more of 32 cores, which the hosts then lack. All of 
 `audit/cases/run lab_falls_behind` stops the lab for 50 ms in every 250. Without the fix the verdict named only promises 8 and 9. `eighteen_sessions_get_six_relay_threads_on_32_cores` has the count.
 
 ## Attacks
-None yet.
+Only read. The new check can add a violation and remove none, and the tests that need a run to pass do not judge time.

@@ -17,4 +17,4 @@ Former members and old entries stay for as long as the source takes to load the 
 `a_former_member_is_kept_until_a_restarted_crew_has_rebuilt_the_session`. The stories have no rotten bases, so trimming is left to the simulator.
 
 ## Attacks
-None yet.
+A tester took the fix out, and the story failed. The change was read for a source that must trim before it can get a copy, and none was found. No real disks were tried.

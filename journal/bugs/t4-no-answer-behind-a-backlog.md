@@ -41,3 +41,9 @@ fault, and their earlier cases must be refused.
 ## Attacks
 The simulator checks the promise after every kill of a voter's host, in every seed. `a_fault_that_a_silence_hides_is_answered_too` and
 `the_loss_of_a_follower_is_answered_though_the_source_is_lost_soon_after` pin what it found.
+
+A tester gave a real client 8 s of work, and then moved its session, or stopped its source or a follower with SIGTERM. It was not refused. Slow links with long queues showed
+[T12](t12-refused-behind-a-long-queue.md). And a page that had been closed with an input waiting was refused as soon as it was opened again, however much later. A wait that began
+over 3.6 s ago is no longer taken over, and `a page that is opened again much later is not refused for the time that it was closed` fails without that.
+
+The tester also read the two changed tests. Each still forbids a refusal behind a backlog with no fault. What they allowed after one is now forbidden by others.

@@ -36,4 +36,4 @@ Up to 32 handshakes twice a second from each terminal, while a client that opene
   terminal was killed.
 
 ## Attacks
-None yet.
+The search was only read. It dials more hosts, and changes neither who is sent hellos nor what is believed.
