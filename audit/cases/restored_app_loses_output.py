@@ -2,6 +2,7 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, Service, apps, case, demand, wait, wait_for
 
@@ -58,3 +59,21 @@ def reactor_that_is_given_an_answer():
     wait_for(lambda: 2 in apps.answered_effects(client), "the new effect's answer")
     answered = apps.answered_effects(client)
     demand(answered == [1, 2], f"the app told its client of answers 1 and 2, and the client got {answered}")
+
+
+@case("O38", seconds=25)
+def client_waits_for_room():
+    cluster = Cluster()
+    saved = cluster.directory / "saved"
+    cluster.serve("job", apps.probe(limits='client_expiry = "15s"'))
+    cluster.operate("session", "close", "job", "--save", saved)
+    cluster.operate("session", "restore", "job", "--from", saved)
+    tokens = list(ThreadPoolExecutor().map(lambda number: cluster.token("job", number), range(17)))
+    others = [cluster.client("job", number, token=tokens[number]) for number in range(1, 17)]
+    for each in others:
+        each.must_be_served(b"hello")
+    client = cluster.client("job", token=tokens[0])
+    wait_for(lambda: client.refusal == "too_many_clients", "the refusal")
+    others[0].must_be_served(apps.broadcast(1, 8))
+    wait(lambda: client.ending, 18)
+    demand(not client.ending, f"it was connected, and told to wait for room: {client}")

@@ -22,6 +22,6 @@ Seed 324006 now passes.
 
 ## Attacks
 The first fix could delete a session that had acknowledged an input. With a fourth host silent, seconds pass between the command's look at the founders and the deletion.
-In `starts_as_the_command_gives_up` the disks come back in that time, and it failed with "a session with an acknowledged input was deleted". The command now deletes nothing. That change has not been attacked in turn.
+In `starts_as_the_command_gives_up` the disks come back in that time, and it failed with "a session with an acknowledged input was deleted". The command now deletes nothing. A tester then made 50 creations, under a still sky and a moving one, restarting hosts during most of them and all hosts just after each. Every one succeeded, and served.
 
 `on_one_disk` fails on a build without the fix, and `control` passes on it. Seed 324006 passed on a machine with a load of about five times its cores, and made 25 creations. An app that takes over 30 s to compile was not tried.

@@ -24,7 +24,7 @@ Such a save takes 8 s or more, since the ordinary attempts come first, and reads
 Five runs passed. The second of 328102 lost two inputs in a recovery, before any save, in the way of [R22](r22-damage-to-the-last-frame.md).
 
 ## Attacks
-Two holes were found and closed. Neither change has been attacked in turn.
+Two holes were found and closed. A tester then saved 38 stopped sessions with random sectors overwritten in one to three logs, most with a deposed source. Each save could be replayed, had no gap and no replaced entry, and had every note or said that it was short.
 
 - A save that borrowed an entry from a deposed source went on in that log, into entries that had been replaced, and left out acknowledged inputs that could be read.
   `the_other_log_was_deposed` ended at 47@1 of 69@2. A log that ends in an earlier term is now followed only until a later one goes on from it. That costs a call for each entry borrowed.

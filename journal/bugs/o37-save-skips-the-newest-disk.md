@@ -28,4 +28,7 @@ Case `save_skips_the_newest_disk`. Without the fix: `host 2 held all 110 acknowl
 
 ## Attacks
 
-The first case was run again, and the bug did not show. Nobody else has attacked the fix.
+The first case was run again, and the bug did not show. A tester ran ten variants: the returning disk had no base, a damaged entry, a later term or a trimmed log; the others restarted or lost a disk; the client was away.
+Each save had every input that could be read, or said that it was short.
+
+By reading only: if the returning log is damaged and a backup ends in entries that were replaced, the save can follow those and stop early. It then says that it is short.

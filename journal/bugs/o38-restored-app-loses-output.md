@@ -28,4 +28,10 @@ Case `restored_app_loses_output`, for a command and for a reactor. Without the f
 
 ## Attacks
 
-The first case was run again, and the bug did not show. Nobody else has attacked the fix.
+The first case was run again, and the bug did not show. A tester found two holes:
+
+- A client of the original that was connected, and told to wait for room, expired as if it were away. That was [O35](o35-connected-client-expires.md) again. Its hellos now start its time away afresh.
+  `client_waits_for_room` failed with `ending expired`.
+- One that first came during a close was told `closed`, and not given what had been kept for it. That is fixed with [O30](o30-closed-without-its-outputs.md).
+
+A command was closed and restored 71 times, and a JavaScript app 25 times, while they worked on inputs, with power cuts and an unreliable service. Every result reached the client once.

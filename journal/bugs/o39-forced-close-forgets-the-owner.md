@@ -29,4 +29,6 @@ and `a_stalled_restore_cannot_start_its_copy_after_a_forced_close_has_lost_its_r
 
 ## Attacks
 
-The first case was run again, and the bug did not show. The two other owners were found by reading the fix. Nobody else has attacked the fix.
+The first case was run again, and the bug did not show. The two other owners were found by reading the fix.
+A tester then ran the random mix of restores, resumptions, forced closes, freezes and emptied disks that had shown two copies serving in 4 of 10 runs. In seven runs of ten minutes, with 669 copies, two never served.
+Pausing the closed owner's hosts just while they are asked for the newest owner did no harm, since the search is repeated before each write. Hosts that miss that question every time, and answer all the others, were not tried.

@@ -24,4 +24,4 @@ Case `restore_runs_a_dropped_line`. Without the fix: `it is suspended`.
 
 ## Attacks
 
-The first case was run again, and the bug did not show. Nobody else has attacked the fix.
+The first case was run again, and the bug did not show. A tester restored a JavaScript app that a failed answer had suspended, and one whose answer failed only after the restore. Both retried it in steps, and the other inputs finished. The failed input was not reported, which is [O46](o46-close-hides-an-unfinished-input.md).

@@ -18,4 +18,5 @@ None.
 `a_save_can_be_restored_after_a_last_voter_has_been_removed_from_the_cluster` and `…_has_been_revoked`. Without the fix both restores were refused.
 
 ## Attacks
-None yet.
+A tester read the change, and found no way for a removed or revoked voter to hide an owner that could run: an owner of which no host has a record still stops the search.
+Tombstones are not copied to a disk that has been emptied. If all are lost, a host that was down during the close shows the session as `lost`. It does not run, and a restore is refused until it has been closed by force. Nothing tells that from a session that was never closed and lost two disks.
