@@ -27,7 +27,8 @@ impl Undelivered {
         let owed = clients.with_expected().filter_map(|(client, account)| {
             let outputs = clients.outputs(account);
             // No hello shows that the report of an acknowledged input's failure has arrived.
-            let last_output = if account.last_late_failure().is_some() { UNKNOWN } else { outputs.last() };
+            let may_lack_a_report = account.last_late_failure().is_some() || account.has_unfinished_inputs();
+            let last_output = if may_lack_a_report { UNKNOWN } else { outputs.last() };
             let last_failed_input = account.failed.back().map_or(Seq(0), |it| it.number);
             let may_lack_some = last_output > outputs.settled() || last_failed_input > Seq(0);
             may_lack_some.then_some(Owed { client, last_output, last_failed_input })

@@ -494,6 +494,23 @@ fn a_client_that_never_heard_of_a_late_failure_is_not_told_closed_after_the_dele
 }
 
 #[test]
+fn a_client_whose_input_is_unfinished_is_not_told_closed() {
+    for returns_after_the_deletion in [false, true] {
+        let mut stage = Stage::without_clients();
+        let [waiting, other] = [1, 2].map(|client| stage.join(client));
+        stage.send(waiting, "begin");
+        stage.expect_exact_service(waiting);
+        stage.run(3000);
+        stage.processes[waiting].cut_off = returns_after_the_deletion;
+        stage.close(false);
+        expect_deletion(&mut stage);
+        stage.processes[waiting].cut_off = false;
+        assert_eq!(stage.final_refusal(waiting).reason, Reason::Ended(Ending::Discarded));
+        assert_eq!(stage.final_refusal(other).reason, Reason::Ended(Ending::Closed));
+    }
+}
+
+#[test]
 fn a_client_that_never_heard_that_its_input_failed_is_not_told_closed_after_the_deletion() {
     let mut stage = Stage::without_clients();
     let [informed, uninformed] = [1, 2].map(|client| stage.join(client));
