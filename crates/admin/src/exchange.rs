@@ -74,6 +74,10 @@ impl Operator {
             for event in events.drain(..) {
                 let Some((host, answer)) = answer_in(event, &self.endpoint) else { continue };
                 let Some(mut pending) = outstanding.remove(&host) else { continue };
+                if matches!(answer, Err(OperatorError::Rejected { .. })) {
+                    // The call is still queued. A later connection would carry it, and its reply would pass for the next.
+                    self.endpoint.disconnect(self.endpoint.peer_for(host));
+                }
                 let lost = matches!(answer, Err(OperatorError::Unreachable(_)));
                 if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &calls[pending.at].1)
                 {

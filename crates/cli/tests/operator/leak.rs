@@ -396,3 +396,29 @@ fn a_rival_version_keeps_a_key_that_hosts_have_been_renewed_under() {
     fleet.await_everybody();
     load.finish();
 }
+
+#[test]
+fn a_call_that_ended_in_a_rejection_is_not_answered_in_place_of_the_next() {
+    let fleet = Fleet::start();
+    let load = || statite_client::Cluster::load(&fleet.path("cluster.toml")).unwrap();
+    let (old, credential) =
+        (load(), read_secret::<ClusterKey>(&fleet.path("cluster.key")).unwrap().operator());
+    fleet.json("cluster authority add new.key");
+    fleet.renew_under_new_key(0..1);
+    let (new, host) = (load(), old.file.book.processes()[0]);
+    let is_rejected = |operator: &mut statite_admin::Operator| {
+        matches!(operator.info_of(&[host])[0], Err(statite_admin::OperatorError::Rejected { .. }))
+    };
+    eventually("the host shows its new credential", || {
+        let mut operator = statite_admin::Operator::new(&old, credential.clone(), None).unwrap();
+        is_rejected(&mut operator) && {
+            operator.use_cluster(new.clone());
+            let answer = operator.configuration_of(host);
+            assert!(
+                !matches!(answer, Err(statite_admin::OperatorError::Garbled(_))),
+                "it is the earlier reply"
+            );
+            answer.is_ok()
+        }
+    });
+}
