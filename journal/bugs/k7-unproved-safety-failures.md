@@ -27,7 +27,8 @@ A run with a backlog lasts until that is served.
 
 `dense_on_two_cores`, beside it, runs a small `dense` on two cores that cannot carry it. It decides nothing, since how far hosts fall behind
 depends on the machine. At `171906a` promise 6 was reported as broken, with "the session never showed its final state", as it was then. That shows
-that a backlog is enough to give that failure, and not that nothing else did. No test shows the others.
+that a backlog is enough to give that failure, and not that nothing else did. With the wait it ran twice, on a very busy machine. In one run all 1,439,845 inputs were served, the last 158 s late, and
+promises 4 and 6 were kept. In the other, promise 4 was left unchecked, and why was not traced. No test shows the others.
 
 ## Attacks
 None yet.
