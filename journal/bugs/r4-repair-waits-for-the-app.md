@@ -17,7 +17,7 @@ A base could also be cut only in such a gap.
   At first only a replacement's log began there. In a real run, a learner that had been invited just before the loss then replaced the voter, and waited 38 s for a cut.
 - The threads that move a repair no longer yield their core every 0.1 ms. Beside apps that never sleep, that left them about 40 MB a second.
 - If a newcomer's log began before the first long turn was seen, no stored base leads to it. Once it has waited 1 s in vain for a cut, it gives up its identity and joins again, with a log that begins early enough.
-  It does so only while the other voters are a majority without it, and its disk counts in no recovery until it has caught up again.
+  It does so only while the other voters are a majority without it. At first that let one emptied disk end a session ([R40](r40-lost-while-a-voter-joins-again.md)).
 - A member that has lost only its base, and whose own copy is busy, fetches a stored one instead of saving its own.
 - A stored base is asked of a follower before the source, whose cores the turns keep busy. A learner that becomes a replacement while it waits for a cut asks again at once, for a stored base.
 - While a crew with long turns lacks a base, and for at most 13 s, an overloaded host among its followers replays no long turns of any session, unless the copy is about to take over.

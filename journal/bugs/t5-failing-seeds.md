@@ -33,7 +33,7 @@ Left:
 
 With these fixes and [K4](k4-simulator-excuses.md)'s stricter checks, 3 of 16,000 fresh seeds failed at `19128ce`: 60000999, 60013998, and 60007948, which is a first failed
 turn ([T7](t7-refused-without-cause.md)). None broke a safety promise. One of 3,000 harsh seeds failed, 60000046, where the simulator takes a host that has rejoined as a learner for the voter
-that it was, and so calls a true `recovering` false. In seed 7700441 a client is away for 1.76 s, and its refusal falls due 45 ms after it is back. Harsh seed 50001382 falsely tells a client `lost`, after one emptied disk while a voter joins again.
+that it was, and so calls a true `recovering` false. In seed 7700441 a client is away for 1.76 s, and its refusal falls due 45 ms after it is back.
 
 ## Fix
 See the first table. Left to try: have a winner that is being removed hand over before it completes the change, and choose a hot learner before a restarted host.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{PeerBody, Request};
-use statite_protocol::{Cores, HostId, Input, Notice, Position, Speed, Upgrade};
+use raft::eraftpb::MessageType;
+use statite_protocol::wire::{PeerBody, Reason, Request};
+use statite_protocol::{Cores, Ending, HostId, Input, Notice, Position, Speed, Upgrade};
 use statite_sky::Crossing;
 
-use crate::stage::{Disk, Fate, Link, Stage};
+use crate::stage::{Disk, Fate, Link, Stage, is_raft};
 
 /// Every log has been trimmed, so a newcomer needs a base.
 fn trimmed() -> Stage {
@@ -340,6 +341,47 @@ fn but_it_does_not_give_up_a_vote_that_the_crew_needs() {
     stage.kill(1);
     stage.run(8000);
     assert!(!stage.noticed(2, |it| matches!(it, Notice::Sealed)) && stage.source() == Some(0));
+}
+
+/// Host 2 is still a voter, but has begun a new log as a learner and has none of it yet, when the source's disk is
+/// emptied. `is_put_back` gives host 1 the disk that it had before host 2 gave up its entries.
+fn lose_the_source_as_a_voter_joins_again(is_put_back: bool) -> Stage {
+    let mut stage = trimmed();
+    stage.run(500);
+    empty(&mut stage, 2);
+    let (start, earlier) = (stage.hosts[2].disk.start, stage.hosts[1].disk.clone());
+    stage.run(50);
+    stage.hosts[..2].iter_mut().for_each(|host| host.is_in_a_turn = true);
+    stage.run_until("host 2 gives up its vote", |stage| stage.noticed(2, |it| matches!(it, Notice::Sealed)));
+    stage.intercept(|_, to, body| {
+        if to == 2 && is_raft(body, MessageType::MsgAppend) { Fate::Lose } else { Fate::Deliver }
+    });
+    stage.run_until("its log begins earlier", |stage| stage.hosts[2].disk.start < start);
+    stage.restart_with(0, Disk::default());
+    if is_put_back {
+        stage.restart_with(1, earlier);
+    }
+    stage.heal();
+    stage.hosts.iter_mut().for_each(|host| (host.is_in_a_turn, host.transfers_stalled) = (false, false));
+    stage
+}
+
+#[test]
+fn one_emptied_disk_loses_no_session_while_a_voter_joins_again() {
+    let mut stage = lose_the_source_as_a_voter_joins_again(false);
+    stage.run(3000);
+    let reasons: Vec<_> = stage.refusals.iter().map(|it| &it.reason).collect();
+    assert!(!reasons.contains(&&Reason::Ended(Ending::Lost)), "the client was told {reasons:?}");
+    stage.expect_service();
+}
+
+/// With no client to object, only host 2 knows how far the log was committed.
+#[test]
+fn nor_is_a_log_carried_on_that_lacks_what_that_voter_gave_up() {
+    let mut stage = lose_the_source_as_a_voter_joins_again(true);
+    stage.client_away = true;
+    stage.run(8000);
+    assert!(!(0..3).any(|host| stage.noticed(host, |it| matches!(it, Notice::Reformed { .. }))));
 }
 
 #[test]
