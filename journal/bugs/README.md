@@ -19,6 +19,7 @@ Each file has its own costs. These are the ones that an operator or an author wi
 |---|---|
 | Availability | After a lost majority, a recovery waits for every host that could hold the session ([R1](r1-former-crew-forks-a-session.md)), and for every client that was connected ([R19](r19-unseen-rollback.md)). Nothing is acknowledged while fewer than two disks could rebuild the session ([R5](r5-only-the-source-has-a-base.md)). A host serves nobody while it knows that its trust is out of date ([S2](s2-retired-key-after-empty-disk.md)) |
 | Disks | The log, bases and saves are version 2. Earlier ones are refused, and left as they are. Each write to the log takes two syncs ([R22](r22-damage-to-the-last-frame.md)) |
+| Latency | In three pairs of runs of the farm, the median went from 2.6 to 3.2 ms above the floor, **which is over the limit of 3**, and the pause's p95 from 10 ms to between 12 and 18. The likely cause is [the second sync](r22-damage-to-the-last-frame.md#cost) |
 | Hosts | The protocol and bulk transfers are version 3, and version 2 is not spoken |
 | Headsets | A client that may lack outputs after a close is told `discarded` ([O30](o30-closed-without-its-outputs.md)). A client repeats its last `confirm` after `opened` ([O18](o18-open-confirms-outputs.md)), keeps at most 65,536 inputs under way ([O15](o15-honest-client-out-of-step.md)), and answers a ping before it takes over a token ([O16](o16-live-headset-displaced.md)). `failed` can follow an acknowledgement ([O19](o19-javascript-handler-fails-after-waiting.md)) |
 | Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)) |

@@ -31,6 +31,14 @@ The receipt could have been the bounds file, but a copy of a running host's dire
 Each frame takes two syncs, one after the other, and the first of a segment takes three. That is on the path of every acknowledgement and every fence. A segment has 512 bytes less for frames.
 If the newest segment loses both receipts, as with its whole first block, all of the host's sessions count as incomplete. The log's layout changed, within version 2.
 
+**The farm now misses the limit of 3 ms on the median latency above the floor.** These are three alternating pairs of 210 s of `farm.toml`, with seed 7101, on an idle machine of 32 cores. None had a refusal.
+The other fixes between the two commits are included, so the figures do not isolate this one. The last two pairs had [other limits on logs or on the pool of files](t10-long-pauses.md#fix).
+
+| | Above the floor p50, ms | Pause p95, ms | Control p95, ms | µs per input |
+|---|---|---|---|---|
+| `93cb9a9`, one sync | 2.74, 2.58, 2.64 | 10.2, 10.4, 10.2 | 6.1, 9.0, 6.6 | 116, 106, 108 |
+| `dc53222`, two | 3.22, 3.11, 3.21 | 12.0, 18.4, 16.6 | 6.4, 14.3, 10.7 | 108, 106, 107 |
+
 ## Tests
 `audit/cases/last_frame_is_damaged.py`, and in `crates/store/tests/log`: `a_last_frame_of_any_length_is_missed_at_once_whether_it_is_zeroed_or_overwritten`, `so_is_a_frame_that_a_restart_found_whole_after_its_write_was_cut_short`,
 `a_last_frame_from_the_submitter_is_missed_at_once` and `a_newest_segment_that_has_lost_its_first_sector_is_noticed_even_without_the_bounds`. All failed without the fix.

@@ -19,7 +19,19 @@ alternating pairs of 400 s on an idle machine of 32 cores, each with six relay t
 Elsewhere the control is mostly as bad as the pause.
 
 ## Fix
-None has been tried. Left to do: find which change between those commits did it, and undo that.
+None has worked. The first suspects were [more frequent saves and the limit on the pool of files](../disk-per-copy.md), so `hosts.protocol.log_budget_mib` and `lab.file_pool_mib` were raised to 65,536.
+Each row is one run of 210 s, with seed 7101, about 40 handovers and the same lab threads, on one idle machine. `dc53222` has [R22's second sync](r22-damage-to-the-last-frame.md#cost).
+
+| | Limit lifted | Pause p95, ms | Control p95, ms | Stalls per session-hour | Disk, MiB a copy |
+|---|---|---|---|---|---|
+| `93cb9a9` | None | 10.2 | 6.1 | 84 | 323 |
+| | The pool's | 10.2 | 6.6 | 162 | 336 |
+| | Both | 10.4 | 9.0 | 316 | 295 |
+| `dc53222` | None | 12.0 | 6.4 | 201 | 329 |
+| | The logs' | 16.6 | 10.7 | 724 | 288 |
+| | Both | 18.4 | 14.3 | 1,563 | 294 |
+
+Lifting them gained nothing, so the defaults stay.
 
 ## Cost
 None.
