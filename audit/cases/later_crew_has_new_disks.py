@@ -9,9 +9,9 @@ import time
 from harness import FormerCrew, case, demand, need, wait, wait_for
 
 
-def revive_the_former_crew(has_old_disks):
+def revive_the_former_crew(has_old_disks, slow_by=0):
     """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came."""
-    load = FormerCrew(keeps_position=False)
+    load = FormerCrew(keeps_position=False, steppable_clocks=bool(slow_by))
     cluster, (stayed, returned) = load.cluster, load.clients
     aside = lambda name, host: cluster.directory / f"{name}-{host}"
     cluster.start(3, 4, 5)
@@ -36,6 +36,8 @@ def revive_the_former_crew(has_old_disks):
         cluster.data(host).rename(aside("real", host))
         if host < 3 or has_old_disks:
             aside("old", host).rename(cluster.data(host))
+    for host in (3, 4, 5) if slow_by else ():
+        cluster.step_clock(host, -slow_by)
     cluster.start(*cluster.hosts)
     returned.come_back()
     return cluster, load.session, returned
@@ -49,6 +51,12 @@ def while_they_are_away():
     demand(wait(lambda: "have new disks" in said(), 30, every=0.5), f"the operator is not told why it waits: {said()}")
     wait_for(lambda: cluster.attempt("session", "resume", session, "--accept-loss").status == 0, "the resumption", every=0.5)
     demand(client.is_served(30), "an operator cannot end the wait")
+
+
+@case("R26", seconds=45)
+def whose_clocks_are_slow():
+    _, _, client = revive_the_former_crew(has_old_disks=False, slow_by=600)
+    demand(not client.is_served(15), "the former crew serves")
 
 
 @case("R26", seconds=45)

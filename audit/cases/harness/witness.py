@@ -55,9 +55,9 @@ class Witness:
 class FormerCrew(Witness):
     """It begins on hosts 0, 1 and 2, which stay in range after `move_on` has taken it to hosts 3, 4 and 5."""
 
-    def __init__(self, **rest):
+    def __init__(self, steppable_clocks=False, **rest):
         sets = [5000, 5100, 5200, 90000, 91000, 92000]
-        cluster = mixed_cluster(6, sky_of([(-10, end) for end in sets]), start=False)
+        cluster = mixed_cluster(6, sky_of([(-10, end) for end in sets]), start=False, steppable_clocks=steppable_clocks)
         cluster.start(0, 1, 2, "t0")
         super().__init__(cluster, **rest)
 

@@ -1,13 +1,13 @@
 //! Locks a process's data directories, and ties them permanently to it and to each other.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 use std::{fmt, fs, io};
 
 use statite_cluster::ClusterFile;
 use statite_net::Fingerprint;
 use statite_protocol::{Position, Stored};
-use statite_sky::{CellId, HostId, ProcessId, SkyTime};
+use statite_sky::{CellId, HostId, ProcessId};
 use statite_store::{Disk, RealDisk, Store, StoreError, with_retries};
 
 use crate::{HostConfig, HostError};
@@ -32,7 +32,9 @@ pub(crate) struct Directories {
     /// Canonical, so that the store can tell whether the two are the same.
     pub paths: [PathBuf; 2],
     process: ProcessId,
+    /// As they were found.
     marks: [Option<Mark>; 2],
+    new_log_mark: Option<(Mark, Instant)>,
     /// Two processes writing one log would destroy it. The locks end with the process, however it ends.
     _locks: Vec<fs::File>,
 }
@@ -62,7 +64,7 @@ impl Directories {
             let [path, bases] = paths;
             return Err(HostError::MissingLog { path, mark: bases.join(mark.to_string()) });
         }
-        Ok(Self { paths, process, marks, _locks: locks })
+        Ok(Self { paths, process, marks, new_log_mark: None, _locks: locks })
     }
 
     pub fn check_cluster(&self, file: &ClusterFile) -> Result<(), HostError> {
@@ -78,10 +80,10 @@ impl Directories {
         }
     }
 
-    /// When the log directory was first used.
-    pub fn log_since(&self, file: &ClusterFile) -> SkyTime {
-        let since = Duration::from_secs(self.marks[0].map_or_else(unix_seconds, |mark| mark.since));
-        since.saturating_sub(file.epoch.duration_since(UNIX_EPOCH).unwrap_or_default())
+    /// Call it once the log directory has been marked.
+    pub fn log_mark(&self) -> LogMark {
+        let mark = self.marks[0].or(self.new_log_mark.map(|(mark, _)| mark)).expect("it has been marked");
+        LogMark { directory: self.paths[0].clone(), mark, made_at: self.new_log_mark.map(|(_, at)| at) }
     }
 
     /// The file of the log's mark, if the base directory has none.
@@ -93,7 +95,7 @@ impl Directories {
     /// Returns whether the base directory is new, and the log misses something that the last one held. The new one
     /// may be a bare mount point, so it is marked only at a start that finds nothing missing.
     pub fn settle_half(
-        &self,
+        &mut self,
         file: &ClusterFile,
         store: &Store,
         stored: &[Stored],
@@ -114,16 +116,49 @@ impl Directories {
 
     /// Marks those that are new. The host may stop between the two, so the bases' goes first: beside an unmarked base
     /// directory, any earlier log would be accepted.
-    pub fn mark(&self, file: &ClusterFile) -> Result<(), HostError> {
+    pub fn mark(&mut self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
-        let since = unix_seconds();
+        let (since, now) = (unix_seconds(), Instant::now());
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random(), since };
         let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
         for (n, path) in self.paths.iter().enumerate().rev().filter(|&(n, _)| self.marks[n].is_none()) {
             let name = Mark { used_for: USES[n], since, ..model }.to_string();
             on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;
         }
+        self.new_log_mark =
+            self.marks[0].is_none().then_some((Mark { used_for: USES[0], since, ..model }, now));
         Ok(())
+    }
+}
+
+pub(crate) struct LogMark {
+    directory: PathBuf,
+    mark: Mark,
+    /// If this process made it.
+    pub made_at: Option<Instant>,
+}
+
+impl LogMark {
+    /// In seconds of Unix time.
+    pub fn since(&self) -> u64 {
+        self.mark.since
+    }
+
+    /// Returns the job that stores the new date.
+    pub fn redate(&mut self, since: u64) -> impl FnOnce() + use<> {
+        self.mark.since = since;
+        let (directory, name) = (self.directory.clone(), self.mark.to_string());
+        let rename = move || {
+            let old = marks_in(&directory)?.into_iter().filter(|it| it.used_for == USES[0]);
+            for from in old.map(|it| directory.join(it.to_string())) {
+                on_disk(&directory, || RealDisk.rename(&from, &directory.join(&name)))?;
+            }
+            on_disk(&directory, || RealDisk.sync_directory(&directory))
+        };
+        move || {
+            rename()
+                .unwrap_or_else(|error| tracing::warn!(%error, "cannot correct the date of the log's mark"))
+        }
     }
 }
 

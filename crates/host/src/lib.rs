@@ -31,6 +31,7 @@ mod dependencies;
 mod directories;
 mod environment;
 mod error;
+mod first_use;
 mod host;
 mod live;
 mod machine;

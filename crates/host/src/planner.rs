@@ -91,6 +91,10 @@ impl Planner {
         });
     }
 
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
     pub fn sky_time(&self, at: Instant) -> SkyTime {
         self.cluster.sky_time(at)
     }
