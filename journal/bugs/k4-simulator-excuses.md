@@ -25,7 +25,7 @@ By taking the excuses out. At `171906a` a further 500 ms hides seed 785, and sil
 Two things are still passed, since no host could do better: a release that was right when it was sent, and a former member that keeps what a recovery cut off.
 
 The check asks whether the state and the entries are on some disks, and not whether `session save` can join them. In about one seed in 800, a disputed crew replaces its
-bases by ones of its own term, with the same state, while a host outside it has later entries and no base.
+bases by ones of its own term, with the same state, while a host outside it has later entries and no base. That is [R41](r41-crew-moves-on-from-the-last-old-base.md).
 
 The seeds that then failed showed [R35](r35-state-deleted-on-unread-bases.md), two gaps in [T4](t4-no-answer-behind-a-backlog.md)'s first fix, and some more of [T5](t5-failing-seeds.md).
 

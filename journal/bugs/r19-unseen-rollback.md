@@ -39,3 +39,7 @@ One old disk is enough if the newest log is damaged, and its host restarted with
 
 The check of bundles was attacked on real hosts. Bundles were deleted, cut short, zeroed and overwritten, some while a peer was frozen, and each was fetched again.
 The checks of logs and bases missed files that had been deleted, which is [R36](r36-files-deleted-under-a-host.md).
+
+With real processes, sessions reopened within 1.2 s of a power cut with 16 clients, a client in the middle of joining, one that had hung or lost its terminal some seconds before, a moving sky, and 70 hosts.
+A handover and a second power cut did not make a recovery forget the client that it waited for. A client that leaves while no host is in range stays connected in the log, so a power cut in that gap needs it or an operator.
+Harsh seed 7200342 was this bug's remainder: every disk was put back, the service kept no position, and the operator accepted the loss. The simulator does not allow for that.

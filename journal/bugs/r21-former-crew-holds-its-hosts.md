@@ -24,7 +24,7 @@ A census now carries that tombstone, and the stale crew takes it as it is: `a_fo
 
 That fix deleted a live session. A close by force reached one follower and failed, and the others replaced it and served on. At the next power cut the census found its tombstone, and all three deleted their logs.
 A tombstone that no confirmed log stands behind is now taken only by a crew whose log ends before the tombstone's crew began. `a_power_cut_does_not_delete_a_session_that_outlived_a_failed_close` failed with
-"acknowledged inputs are deleted", and `a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded` shows that a former crew still goes. This last change has not been attacked in turn.
+"acknowledged inputs are deleted", and `a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded` shows that a former crew still goes. A tester read this last change and found no way past it.
 It has a price: if a session is deleted without a source, all three voters' disks are put back, and its learner is silent until they have re-formed, the session comes back.
 
 The audit found it again in seeds 330054, 330056, 331001 and 331002, in sessions that had been recovered before. A base that the former crew cut in its own higher term counted as work that the real crew may lack,

@@ -32,3 +32,7 @@ Expected to fail: `a_former_crew_does_not_serve_while_every_disk_of_the_later_on
 
 ## Attacks
 Fresh simulator seeds, plain and harsh, found no sound crew that was stopped.
+
+A disk's age came from its host's wall clock. Hosts that had lost the time with their disks passed for old ones, and the former crew served (`whose_clocks_are_slow`). Two that were first started with fast clocks made every
+later power cut wait for an operator (`audit/cases/disk_first_used_by_a_wrong_clock.py`). Now the process that marks a directory dates the mark again whenever its clock is corrected (`host/first_use.rs`), and an answer carries its host's time,
+so that the asker can allow for a slow one. A mark stays wrong if that process ends before any peer has corrected it. These last changes have not been attacked in turn.

@@ -14,10 +14,12 @@ The first attempt sent the time by which the client follows the sky. That failed
 If the client's clock is as old as the disks too, nothing present differs from a power cut at that time, which is [R19](r19-unseen-rollback.md).
 
 ## Cost
-A hello is up to five bytes longer. A client whose clock is ahead makes a recovery ask more hosts. In a sky where those are out of reach, the recovery waits until they come round, the clock is put right and the source changes, or an operator resumes.
+A hello is up to five bytes longer. A client whose clock is ahead makes a recovery ask more hosts. In a sky where those are out of reach, the recovery waits until the clock is put right and the source changes, or an operator resumes. The list moves on with time, so waiting may never be enough.
 
 ## Tests
 `while_the_real_one_is_paused` in `audit/cases/former_crew_with_old_clocks.py` failed with "the former crew serves".
 
 ## Attacks
 A client cannot restart the census by naming ever later times, since only its first hello counts, and a stranger's does not count at all. That is by reading.
+
+The case failed on the earlier code and passed on this, and power cuts just after every host's clock had been an hour fast reopened at once.

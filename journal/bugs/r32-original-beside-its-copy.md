@@ -17,4 +17,4 @@ An original that has got its state back waits for the hosts of a copy to load th
 `from_backups` in `audit/cases/original_returns_beside_its_copy.py` failed with "both serve".
 
 ## Attacks
-None yet.
+The case failed on the earlier code and passed on this. By reading, a copy that the original has taken its state back from holds nothing up, unless that copy's hosts cannot load it. Each recovery then needs an operator.

@@ -56,10 +56,12 @@ impl Node {
     /// The whole log counts, but for what a full disk has never synced. A member is not told of a commit at once,
     /// and forgets it when it restarts.
     pub(super) fn has_more_log_than(&self, crew: &Crew, session: SessionId) -> bool {
-        let Some(Evidence { crew: own, committed, .. }) = self.evidence(session) else { return false };
+        let Some(evidence) = self.evidence(session) else { return false };
         let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
         let end = joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end));
-        end.into_iter().chain([committed]).any(|position| crew.lacks_work_of(&own, position))
+        // A tombstone is worth keeping only as proof, and one from a gap that has been merged proves nothing.
+        (end.is_some() || crew.is_contradicted_by(&evidence))
+            && end.into_iter().chain([evidence.committed]).any(|it| crew.lacks_work_of(&evidence.crew, it))
     }
 
     /// The tombstone to leave if this host's crew came back from old disks, and the real one has all that it holds and
@@ -82,6 +84,14 @@ impl Node {
         let is_final =
             |it: &Tombstone| it.progress.is_some() || own.served_end().is_some_and(|end| end < it.crew.since);
         later.ended.clone().filter(is_final).or(has_gone_on.then_some(released))
+    }
+
+    /// Whether this host can rebuild the session as it was before `crew`'s unconfirmed recoveries. Entries that those
+    /// left out cannot be replayed on any later base.
+    pub(super) fn holds_state_from_before(&self, crew: &Crew, session: SessionId) -> bool {
+        let joined = self.replicas.get(&session).map(|replica| replica.member.base());
+        let base = joined.unwrap_or_else(|| self.recovered_replicas.get(&session)?.base());
+        base.zip(crew.served_end()).is_some_and(|(base, end)| base <= end)
     }
 
     /// Whether deleting the session here could delete work that `crew` lacks. A base that the log leads to holds no

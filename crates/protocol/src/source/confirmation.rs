@@ -73,6 +73,12 @@ impl Confirmation {
         (running.is_some() || (is_in_doubt && self.waiver.is_none())).then_some(&self.rivals)
     }
 
+    /// Whether some disk may have entries that follow on from this log. Anyone with a token can object, so that alone
+    /// is no sign of one.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.is_newest() || self.dispute.has_seal || self.dispute.service.is_some()
+    }
+
     /// Whether only an operator can let the session carry on, and none has.
     pub fn is_disputed(&self) -> bool {
         !self.dispute.is_empty() && self.waiver.is_none()
@@ -115,13 +121,14 @@ impl Confirmation {
         effects: &Effects,
         seals: SealKey,
     ) -> Option<Note> {
-        let before = (self.dispute.clients.len(), self.dispute.service);
+        let before = self.dispute.clone();
         for (&client, local_client) in local_clients {
             let hello = &local_client.hello;
             if let Some(objection) = objection(&ledger.clients, client, hello)
                 && (may_object_unproven(&ledger.clients, client) || seals.proves(client, hello))
             {
                 self.dispute.clients.entry(client).or_insert(objection);
+                self.dispute.has_seal |= seals.proves(client, hello);
             }
         }
         if let Some(seen) = effects.position.flatten()
@@ -129,8 +136,7 @@ impl Confirmation {
         {
             self.dispute.service = Some((seen.effects, ledger.effects.last()));
         }
-        let has_grown = (self.dispute.clients.len(), self.dispute.service) != before;
-        has_grown.then(|| Note::Disputed(Box::new(self.dispute.clone())))
+        (self.dispute != before).then(|| Note::Disputed(Box::new(self.dispute.clone())))
     }
 
     /// Finds out whether anything more is waited for.

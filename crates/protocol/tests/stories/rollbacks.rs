@@ -235,3 +235,25 @@ fn after_many_recoveries_a_host_with_an_early_base_is_still_released() {
     stage.run(10_000);
     assert!(stage.disks().iter().all(Disk::is_retired), "a former member is never released");
 }
+
+/// The gaps that are merged then cover the crew that its tombstone names.
+#[test]
+fn after_many_recoveries_a_host_with_an_early_tombstone_can_join_again() {
+    let mut stage = Stage::serving();
+    stage.cut_power();
+    stage.expect_service();
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("host 3 votes", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    stage.wanted = vec![0, 1, 2];
+    stage.run_until("host 3 is released", |stage| stage.hosts[3].disk.is_retired());
+    stage.client_idle = true;
+    for _ in 0..18 {
+        stage.cut_power();
+        let before = stage.acknowledged;
+        stage.offer();
+        stage.run_until("it is served", |stage| stage.acknowledged > before);
+    }
+    stage.wanted = vec![0, 1, 3];
+    stage.run(10_000);
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 3]), "host 3 declines for ever");
+}

@@ -13,9 +13,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{ClientMessage, HostMessage, Refusal};
+use statite_protocol::wire::{ClientMessage, HostMessage, Reason, Refusal};
 use statite_protocol::{
-    Client, ClientEvent, ClientId, ClientSettings, Digest, Holder, HostId, Input, Seq, Start, Term,
+    Client, ClientEvent, ClientId, ClientSettings, Digest, Ending, Holder, HostId, Input, Seq, Start, Term,
 };
 
 use crate::agenda::Alarm;
@@ -161,6 +161,10 @@ impl Terminal {
 
     pub fn is_finished(&self) -> bool {
         self.refusal.as_ref().is_some_and(|refusal| !refusal.can_reopen())
+    }
+
+    pub fn knows_of_the_close(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|refusal| refusal.reason == Reason::Ended(Ending::Closed))
     }
 
     pub fn wants_service(&self) -> bool {

@@ -17,6 +17,7 @@ use crate::{
 fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
     PeerBody::Release {
         member,
+        is_in_doubt: false,
         tombstone: Box::new(Tombstone {
             crew: crew(at(2, 30), &[1, 2, 3]),
             ending,

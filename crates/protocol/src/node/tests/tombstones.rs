@@ -16,7 +16,7 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
         undelivered: Default::default(),
         origin: None,
     };
-    alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone) });
+    alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone), is_in_doubt: false });
     alone.sync();
 
     match alone.node.operate(ms(0), Request::Inspect(spec().id())) {
