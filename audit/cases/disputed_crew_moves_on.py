@@ -10,7 +10,7 @@ import time
 from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
 
 
-def recover_from_backups():
+def recover_from_backups(client_stays):
     cluster = Cluster(6, keys="protocol.least_log_mib = 1")
     cluster.kill(3, 4, 5)
     aside = lambda host: cluster.directory / f"aside-{host}"
@@ -26,7 +26,8 @@ def recover_from_backups():
         cluster.thaw(host)
     for _ in range(10):
         client.must_be_served(b"count")
-    client.leave()
+    if not client_stays:
+        client.leave()
     has_one_end = lambda: len({each["log_end"]["index"] for each in cluster.members(session).values()}) == 1
     wait_for(has_one_end, "every log to have those", every=0.1)
     time.sleep(1)
@@ -61,8 +62,7 @@ def drain_and_save(cluster, session):
 
 @case("R41", seconds=30)
 def while_it_is_disputed():
-    cluster, session, client = recover_from_backups()
-    client.come_back()
+    cluster, session, client = recover_from_backups(client_stays=True)
     wait_for(lambda: cluster.state(session) == "disputed", "the dispute", every=0.2)
     drain_and_save(cluster, session)
     client.leave()
@@ -74,7 +74,7 @@ def while_it_is_disputed():
 @case("R41", seconds=30)
 @expected_to_fail("the later entries cannot be saved")
 def before_anything_shows_that_it_is_old():
-    cluster, session, _ = recover_from_backups()
+    cluster, session, _ = recover_from_backups(client_stays=False)
     is_in_no_doubt = lambda: "a client that remembers it" in (cluster.show(session).get("waits_for") or "")
     wait_for(is_in_no_doubt, "the recovery to wait only for a client", every=0.3)
     drain_and_save(cluster, session)

@@ -15,7 +15,7 @@ A release says whether the recovered log is in doubt: some host is silent, is ah
 The first attempt did so after any objection. Simulator seed 1464 then failed, since a client with a made-up record could keep former members from ever being released.
 Keeping the base for as long as any recovery is unconfirmed would close the rest. But a session whose clients are away would then hold up every drain of its hosts after a plain power cut.
 
-What is left: the crew moves on before anything shows its log to be old, or the only witness is a client that has been restarted. And by reading, a member that stays can replace its own old base.
+What is left: the crew moves on before anything shows its log to be old, or the only witness is a client that has opened its session again since, and so has no seal. And by reading, a member that stays can replace its own old base.
 
 ## Cost
 While a recovery is in doubt, up to three hosts keep the session, and their drains wait. A release and a dispute are one byte larger.
