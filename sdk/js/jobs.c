@@ -76,13 +76,11 @@ bool is_next_job_older(JSContext *js, uint32_t turn) {
     return result && (uint32_t)JS_VALUE_GET_INT(result->promise_result) != turn;
 }
 
-/* Whether a call of `function` waits for the reaction with this `handler` and `resolve`. It may, if that leads through
- * the engine's own functions, as `Promise.all` does, or through more than `steps` promises. */
-static bool may_lead_to(JSValueConst function, JSValueConst handler, JSValueConst resolve, int *steps) {
-    JSAsyncFunctionData *call = awaiting(handler);
-    if (call && call->is_active && JS_VALUE_GET_OBJ(call->func_state.frame.cur_func) == JS_VALUE_GET_OBJ(function)) return true;
-    if (--*steps < 0 || JS_GetClassID(handler) == JS_CLASS_C_FUNCTION_DATA || unused_resolver(handler)) return true;
-    JSPromiseFunctionData *resolver = unused_resolver(call ? call->resolving_funcs[RESOLVE] : resolve);
+static bool may_lead_to(JSValueConst function, JSValueConst handler, JSValueConst resolve, int *steps);
+
+/* Whether a call of `function` may wait for the promise that `resolve` settles. */
+static bool may_await(JSValueConst function, JSValueConst resolve, int *steps) {
+    JSPromiseFunctionData *resolver = unused_resolver(resolve);
     if (!resolver) return false;
     JSPromiseData *promise = JS_GetOpaque(resolver->promise, JS_CLASS_PROMISE);
     struct list_head *link;
@@ -91,6 +89,22 @@ static bool may_lead_to(JSValueConst function, JSValueConst handler, JSValueCons
         if (may_lead_to(function, next->handler, next->resolving_funcs[RESOLVE], steps)) return true;
     }
     return false;
+}
+
+/* Whether a call of `function` waits for the reaction with this `handler` and `resolve`. It may, if that leads through
+ * more than `steps` promises, or through one of the engine's functions other than those of `Promise.all` and `finally`. */
+static bool may_lead_to(JSValueConst function, JSValueConst handler, JSValueConst resolve, int *steps) {
+    enum { RESOLVE_OF_ALL = 3 };
+    JSAsyncFunctionData *call = awaiting(handler);
+    if (call && call->is_active && JS_VALUE_GET_OBJ(call->func_state.frame.cur_func) == JS_VALUE_GET_OBJ(function)) return true;
+    if (--*steps < 0) return true;
+    JSCFunctionDataRecord *builtin = JS_GetOpaque(handler, JS_CLASS_C_FUNCTION_DATA);
+    if (builtin && builtin->func == js_promise_all_resolve_element) {
+        handler = builtin->data[RESOLVE_OF_ALL];
+    } else if (builtin && builtin->func != js_promise_then_finally_func) {
+        return true;
+    }
+    return may_await(function, handler, steps) || may_await(function, call ? call->resolving_funcs[RESOLVE] : resolve, steps);
 }
 
 /* The next job must be a promise's. */

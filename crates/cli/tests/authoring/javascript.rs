@@ -473,11 +473,32 @@ fn wasm_toolchain_work_that_a_client_wakes_fails_alone_however_its_handler_await
         "(async () => work())()",
         "Promise.all([work()])",
         "Promise.race([work()])",
+        "Promise.allSettled([work()]).then(([it]) => Promise.reject(it.reason))",
+        "new Promise((done, fail) => work().then(done, fail))",
     ] {
         let mut app = Moving::start_on(&program, String::new());
         [code, "ready"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
         app.turn(Event::Joined { client: ClientId(1) }).expect(code);
         assert_eq!(app.run_steps(), "ok, 1 failed", "{code}");
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_loop_is_undone_with_the_input_that_fails_it_however_it_was_started() {
+    let main = "let wake;
+        async function loop() {
+            for (;;) statite.send(2, `${JSON.parse(await new Promise((resolve) => (wake = resolve)))}`);
+        }
+        export const start = (args) => eval(statite.text(args));
+        export const input = (client, payload) =>
+            payload.length ? wake(statite.text(payload)) : new Promise((done) => setTimeout(done, 1e6));";
+    let program = Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap();
+    for start in ["void loop()", "loop()", "void Promise.all([loop()])", "void loop().finally(() => {})"] {
+        let mut app = Moving::start_on(&program, start.into());
+        app.run("").unwrap();
+        assert!(app.run("{").is_err(), "{start}: the loop was left to a later turn");
+        assert_eq!(app.run("7").unwrap(), "7", "{start}");
     }
 }
 
