@@ -51,3 +51,5 @@ The limit on waiting to trim was read against frozen sources, elections and slow
 With two hosts frozen, `session upgrade --wait 1s` took 3 s, and now keeps to its wait too (`commands_overrun_their_wait:upgrade`). A resumption took 3 s and a drain 2.5 s, for their first survey. `close --discard-unsaved` kept to its wait.
 A drain whose own host froze failed 3.6 s after its wait, when the connection lapsed.
 Ten restores were killed at random moments, five with a restart of one to four hosts, and then repeated. Each time the session served with all its inputs.
+
+Upgrades to an app of 8 MiB with waits of 0 s and 1 s, also with a fifth of the packets lost, kept to their waits and said that the outcome was unknown. A repeat gave it.

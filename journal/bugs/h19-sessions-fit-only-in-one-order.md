@@ -28,4 +28,4 @@ Two unit tests of admission expected hosts to take sessions that left no room fo
 `audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, and `just_after_its_growth` is expected to fail.
 
 ## Attacks
-Growth just after a restart broke the first fix, as above. The stored sizes have not been attacked in turn.
+Growth just after a restart broke the first fix, as above. A host that was down while a large session closed did not go on keeping room for it. Every host holds a closed session's memory for about 10 s, as it did before.

@@ -33,3 +33,5 @@ makes them count as one line, so that they fail together.
 
 The duplicate failed a good line. Its sleeps took no time by the date, so a program that divides by how long it has slept trapped there. Its date now moves on with its sleeps.
 `audit/cases/command_times_its_sleep.py` had no answer without that.
+
+With that change, real hosts answered programs that time a sleep by either clock, sleep until a date, poll the date, sleep 200 times, or take 30 MiB after a sleep. A line that exits after sleeping for an hour failed alone.

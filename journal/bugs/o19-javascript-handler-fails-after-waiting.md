@@ -65,3 +65,6 @@ The audit's check of histories still demands the other order, which is right for
 The end of a turn before an earlier turn's job brought in a new fault. An app hands its inputs to one long-lived loop, and one input makes that throw while another is unfinished. The loop then failed in the next turn, which is not undone,
 and every later input waited for ever. A turn now ends only before a job that some input's handler may be awaiting. `audit/cases/js_loop_outlives_an_input.py` had no answer without that, and
 `wasm_toolchain_work_that_a_client_wakes_fails_alone_however_its_handler_awaits_it` checks what still counts as awaited. If such a loop fails on an earlier input's work, the event that woke it is the one that is reported and undone.
+
+That missed a loop that `start` returns, one in a `Promise.all` and one with a `finally`. Each counted as awaited, and with real hosts each left later inputs waiting for ever. The search now follows those promises to their ends.
+`wasm_toolchain_a_loop_is_undone_with_the_input_that_fails_it_however_it_was_started` failed without that, which has not been attacked in turn. A loop that is reached through another of the engine's functions, such as an `import()`, still counts as awaited.

@@ -18,4 +18,4 @@ None.
 The first case, which failed with "hosts have versions [2, 2, 2], and it says: the cluster has one key".
 
 ## Attacks
-None yet.
+It was repeated with no host up, which failed, and with one of three up, which succeeded. The others then got the version from that one. Once a host has it, a repeat says that the cluster has one key, and fails.

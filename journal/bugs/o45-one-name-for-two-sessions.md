@@ -19,4 +19,4 @@ One more call to each host that answered the first survey.
 The first case, which failed with "both succeeded".
 
 ## Attacks
-None yet.
+Of four commands at once on six hosts, none succeeded, in each of four rounds. A name could be used again straight after a plain or a forced close.

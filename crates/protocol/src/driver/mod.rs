@@ -165,11 +165,11 @@ impl Driver {
         self.node.bookings_for_other_cells(now)
     }
 
-    /// The version of its app that a session here runs.
     pub fn state_sizes(&self) -> BTreeMap<SessionId, u64> {
         self.node.state_sizes().collect()
     }
 
+    /// The version of its app that a session here runs.
     pub fn bundle_of(&self, session: SessionId) -> Option<BundleHash> {
         self.node.bundle_of(session)
     }
