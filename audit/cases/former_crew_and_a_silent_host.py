@@ -9,9 +9,13 @@ import time
 from harness import FormerCrew, case, demand, wait, wait_for
 
 
-def move_on_without_a_client():
+def move_on_without_a_client(backed_up=()):
     load = FormerCrew(keeps_position=False)
     cluster = load.cluster
+    cluster.start(*backed_up)
+    cluster.kill(*backed_up)
+    for host in backed_up:
+        shutil.copytree(cluster.data(host), cluster.directory / f"old-{host}")
     load.send_all_away()
     for host in (1, 2):
         cluster.freeze(host)
@@ -33,12 +37,14 @@ def revive_the_former_crew(cluster):
     cluster.start(0, 1, 2)
 
 
-def lose_two_disks(is_the_third_down):
-    load = move_on_without_a_client()
+def lose_two_disks(is_the_third_down, put_back=()):
+    load = move_on_without_a_client(put_back)
     cluster, (stayed, returned) = load.cluster, load.clients
     stayed.leave()
     cluster.kill(3, 4, 5)
     cluster.empty(4, 5)
+    for host in put_back:
+        (cluster.directory / f"old-{host}").rename(cluster.data(host))
     cluster.start(4, 5, *[3] * (not is_the_third_down))
     revive_the_former_crew(cluster)
     returned.come_back()
@@ -48,6 +54,12 @@ def lose_two_disks(is_the_third_down):
 @case("R20", seconds=30)
 def one_host_is_down():
     lose_two_disks(is_the_third_down=True)
+
+
+@case("R20", seconds=40)
+def one_host_is_down_and_no_disk_is_new():
+    # Two new disks hold a recovery up by themselves.
+    lose_two_disks(is_the_third_down=True, put_back=(4, 5))
 
 
 @case("R20", seconds=40)

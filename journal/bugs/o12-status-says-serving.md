@@ -30,3 +30,4 @@ in `crates/cli/tests/operator/recovery.rs`, found `"closed": true`. In the first
 
 The first case was run again, and the bug did not show. An idle session whose followers' disks had failed still said `serving`, until its next input.
 `an_idle_source_that_could_not_commit_does_not_say_that_it_serves` failed with "it says that it serves" until that was fixed too.
+A tester read the check of an idle source, and ran the case again.

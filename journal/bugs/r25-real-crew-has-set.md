@@ -25,3 +25,5 @@ Both cases of `audit/cases/real_crew_has_set.py` failed with "the former crew se
 ## Attacks
 On real hosts with an idle session, wall clocks were stepped by an hour: back on one host and on all, forward on all, and back and then right again. Each time a power cut followed, with the clocks put right,
 and the session reopened without waiting for hosts that had set. The cases of both files passed again. A former crew whose disks bear a time that is too late was not tried.
+
+The cases now send their clients away before the disks are copied. With the first successors left out of the census, both still failed.

@@ -23,3 +23,4 @@ Expected to fail: `while_the_added_hosts_are_silent`.
 
 ## Attacks
 Hosts that have been removed from the book are called by nobody. By reading, three such hosts that come back from old disks stay apart for good.
+A tester ran the cases again, on the earlier code too, and read the late census without finding a way past it.

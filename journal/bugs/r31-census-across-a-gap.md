@@ -18,3 +18,4 @@ After a long outage a recovery waits for more hosts. After a plain power cut it 
 
 ## Attacks
 The cases of R23 and R25 passed again.
+A tester saw the case fail on the earlier code, and six power cuts in a moving sky each reopened within 0.7 s.

@@ -17,3 +17,4 @@ Such a host fetches a base.
 
 ## Attacks
 By reading, a log that starts before the second recovery of a crew that remembers more than eight is still reused, since merged gaps cannot show what was left out.
+A tester saw the case fail on the earlier code and pass on this.
