@@ -13,6 +13,12 @@ use crate::{Seq, Time};
 
 /// The most that may be sent and not yet received. It paces the burst after an outage.
 const WINDOW_BYTES: usize = 256 << 10;
+/// An item of this size travels in many packets, and is lost with any of them. On a thin link a full window of those
+/// overflows the queue every time, so each repeat halves the window, down to the least.
+const LARGE_BYTES: usize = 16 << 10;
+const LEAST_WINDOW_BYTES: usize = 64 << 10;
+/// The window then grows by a byte for this many that arrive at the first try.
+const BYTES_PER_GROWTH: usize = 16;
 const WINDOW_ITEMS: u64 = 4096;
 const HOLES_REPORTED: usize = 4;
 /// About what the encoding adds to each item.
@@ -119,6 +125,7 @@ pub(crate) struct Outbound {
     /// One for each item after `through` that has been sent.
     flights: VecDeque<Flight>,
     bytes: usize,
+    window: usize,
     lost: BTreeSet<Seq>,
     /// Items up to here have had their spare copy, or will never get one.
     spared: Seq,
@@ -128,7 +135,15 @@ pub(crate) struct Outbound {
 impl Outbound {
     pub fn after(through: Seq) -> Self {
         let (flights, lost) = Default::default();
-        Self { through, flights, bytes: 0, lost, spared: through, round_trip: FIRST_ROUND_TRIP }
+        Self {
+            through,
+            flights,
+            bytes: 0,
+            window: WINDOW_BYTES,
+            lost,
+            spared: through,
+            round_trip: FIRST_ROUND_TRIP,
+        }
     }
 
     pub fn through(&self) -> Seq {
@@ -140,7 +155,7 @@ impl Outbound {
     }
 
     pub fn has_room(&self) -> bool {
-        self.bytes < WINDOW_BYTES && (self.flights.len() as u64) < WINDOW_ITEMS
+        self.bytes < self.window && (self.flights.len() as u64) < WINDOW_ITEMS
     }
 
     /// The receiver may be ahead of anything sent from here, having had items by another way.
@@ -149,6 +164,9 @@ impl Outbound {
         let (mut newest, mut clean) = (None, true);
         for flight in self.flights.drain(..arrived) {
             self.bytes -= flight.bytes;
+            if !flight.repeated {
+                self.window = (self.window + flight.bytes.div_ceil(BYTES_PER_GROWTH)).min(WINDOW_BYTES);
+            }
             clean &= !flight.repeated;
             newest = Some(flight.sent);
         }
@@ -226,6 +244,9 @@ impl Outbound {
                 let flight = &mut self.flights[number.beyond(self.through.next()) as usize];
                 if !std::mem::take(&mut flight.spare) {
                     (flight.sent, flight.repeated) = (now, true);
+                    if bytes >= LARGE_BYTES {
+                        self.window = (self.window / 2).max(LEAST_WINDOW_BYTES);
+                    }
                 }
             }
             run.push(Bytes::copy_from_slice(payload));
@@ -294,6 +315,20 @@ mod tests {
     #[test]
     fn a_spare_copy_repairs_a_loss_without_a_round_trip() {
         assert_eq!((delivered(false), delivered(true)), (Seq(1), Seq(5)));
+    }
+
+    #[test]
+    fn fewer_large_items_are_sent_at_once_after_repeats_until_they_get_through_again() {
+        let (mut sender, item) = (Outbound::after(Seq(0)), vec![0; 64 << 10]);
+        let burst = |sender: &mut Outbound, ms| {
+            std::iter::from_fn(|| sender.next_run(at(ms), 1000, true, |_| Some(&item[..]))).count()
+        };
+        assert_eq!([0, 100].map(|ms| burst(&mut sender, ms)), [4, 2]);
+        let bursts = Vec::from_iter((101..150).map(|ms| {
+            sender.on_received(at(ms), &Received { through: sender.next_unsent() - 1, holes: Vec::new() });
+            burst(&mut sender, ms)
+        }));
+        assert_eq!((bursts[0], bursts[48]), (1, 4));
     }
 
     #[test]
