@@ -32,4 +32,5 @@ The dry run's model of the transport now sends a slow piece in steps, as the rea
 fresh seeds. `jitter_does_not_starve_a_donor` and `a_busy_machine_leaves_a_donor_that_is_behind_most_of_its_link` fail with the old throttle.
 
 ## Attacks
-None yet.
+A tester compared the dry run's pacer with the real one in `net/src/lanes.rs`. Both apply a new rate to the piece that is leaving, and the model's steps are no finer, so it is as strict as before and nearer the truth.
+Like the old model, it leaves out the real pacer's first burst of 32 KiB. By reading, one stall of a few hundred milliseconds counts as jitter, and hides a queue for about a second. That was not tried.

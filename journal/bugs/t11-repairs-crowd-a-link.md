@@ -15,8 +15,8 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 4. A learner's base that was under way went on when a new source chose another host for the repair, so the state crossed twice.
 
 ## Fix
-1. A donor cuts its striped bases one after another, repairs first, as it does those for one receiver.
-2. The sky says which bases share their links with other sessions', and the 30 s do not run for those.
+1. A donor cuts the bases that it stripes over the same links one after another, repairs first, as it does those for one receiver.
+2. The sky says which bases share their links with other sessions', and the time that those should take is added to the 30 s.
 3. Only one host is the replacement. Any other waits for its turn, and is usually seeded from the first.
 4. Such a learner gives up its base, and is seeded from the voter afterwards. At first it went on fetching, since a host that is to be invited again is not released. One that must wait now is.
 
@@ -26,11 +26,19 @@ Making a new source prefer the learner as its successor changed nothing. Left to
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
 
 ## Cost
-What a learner had of its base is wasted when it gives it up. A voter whose base will never come is replaced only 30 s after its links have become quiet. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
+What a learner had of its base is wasted when it gives it up. A voter whose base will never come is replaced later, by the time that the other bases on its links should take. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
 
 ## Tests
 `audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links is expected to fail.
 The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth.
 
 ## Attacks
-None yet.
+A tester found three holes, each of which could hold up a repair or a successor. They are closed, and those changes have not been attacked in turn.
+
+- The 30 s did not run at all while other bases were booked. So voters of several sessions that were stuck on one host excused each other for good.
+  In `audit/cases/run stuck_voters_excuse_each_other`, four sessions still had two whole copies after 100 s. They now have three after 36 s, and had after 34 s before T11's fix.
+  The story is `a_voter_is_replaced_if_the_bases_that_it_waits_behind_never_end`.
+- A donor's striped bases all waited for the first, even if its receiver took no pieces or it crossed other links: `a_receiver_whose_disk_hangs_holds_up_no_striped_base_for_another`.
+- A learner gave up its base for a voter's that crossed to another plane, and from which it could not be seeded: `a_learner_keeps_its_base_if_a_voters_crosses_to_another_plane`.
+
+The audit's plan `stripes` with seeds 418001 and 418003, which once had waits of 24 s, had nothing wrong or late, and no wait over 2.9 s. Its faults are aimed by the traffic, so they were not the same ones, and the earlier waits remain untraced.

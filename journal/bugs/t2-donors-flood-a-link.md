@@ -37,4 +37,5 @@ A learner whose advised path is broken gets its first entries 400 ms later.
 | 4 | The stories `a_new_learner_is_sent_its_entries_by_the_advised_path_from_the_first` and `a_learner_is_not_sent_a_second_copy_of_entries_that_have_yet_to_reach_the_member_that_relays` |
 
 ## Attacks
-None yet.
+A tester read the changes for ways to lose or repeat a piece or an entry, and found none. The first second runs from the request, so a donor whose first piece leaves later still takes a full queue for its baseline. That was not tried.
+`plane-pass.toml` with a tenth of its sessions lost and repeated nothing in two runs. It had refusals, but the lab's relay was over 0.7 s late in both, so they say nothing.

@@ -55,4 +55,4 @@ Of draws 1000 to 1199, which were not looked at while fixing it, none with a loa
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.
 
 ## Attacks
-None yet.
+A tester read the changes, and ran the audit's plan `stripes` twice with nothing wrong or late. What was found is in [T11](t11-repairs-crowd-a-link.md).

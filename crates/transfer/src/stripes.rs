@@ -90,6 +90,15 @@ impl Stripes {
         }
     }
 
+    /// Whether pieces are awaited, and none has arrived for a long time.
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        !self.unconfirmed.is_empty() && now > self.advanced + LONG_OVERDUE
+    }
+
+    pub fn first_link(&self) -> LinkId {
+        self.links[0].link
+    }
+
     pub fn is_complete(&self) -> bool {
         self.has_sent_all && self.unconfirmed.is_empty()
     }

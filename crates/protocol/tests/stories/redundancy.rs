@@ -191,6 +191,16 @@ fn a_voter_whose_base_waits_behind_other_sessions_is_not_replaced() {
     stage.run_until("it is replaced", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
 }
 
+/// They may be stuck on the same host.
+#[test]
+fn a_voter_is_replaced_if_the_bases_that_it_waits_behind_never_end() {
+    let mut stage = trimmed();
+    empty(&mut stage, 2);
+    (stage.wanted, stage.crowded, stage.client_idle) = (vec![0, 1, 2, 3], vec![HostId(2)], true);
+    stage.run(65_000);
+    stage.run_until("it is replaced", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+}
+
 #[test]
 fn one_lost_voter_lets_only_one_base_jump_the_queue() {
     let mut stage = trimmed();

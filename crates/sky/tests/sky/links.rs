@@ -213,3 +213,31 @@ fn a_learner_gives_up_its_base_if_a_voters_must_cross_as_well() {
         "{advice:?}"
     );
 }
+
+#[test]
+fn a_learner_keeps_its_base_if_a_voters_crosses_to_another_plane() {
+    let windows = [(-100, 200), (170, 900), (-100, 400)];
+    let pass = |host: usize| {
+        let (rise, set) = windows[host / 3];
+        format!("{{ host = {host}, plane = {}, rise_s = {rise}, set_s = {set} }}", host / 3)
+    };
+    let link = |a, b, mbit| format!("{{ between = [{a}, {b}], mbit = {mbit} }}");
+    let rings = (0..9).map(|host| link(host, host / 3 * 3 + (host + 1) % 3, 2500));
+    let joins = (0..3).flat_map(|near| [link(near, near + 3, 50), link(near, near + 6, 50)]);
+    let sky = sky(&format!(
+        "sites = ['a']\ntopology = 'listed'\nreach_before_s = 500\npasses = [{}]\nlinks = [{}]",
+        (0..9).map(pass).collect::<Vec<_>>().join(","),
+        rings.chain(joins).collect::<Vec<_>>().join(","),
+    ));
+    let fetch = |host| Fetching { host: HostId(host), donor: Some(HostId(1)), bytes_left: Some(200 * MIB) };
+    let repairing = Situation {
+        members: [1, 3, 4, 6].map(HostId).into(),
+        hot: vec![HostId(1), HostId(3)],
+        avoid: vec![HostId(2)],
+        fetching: vec![fetch(4), fetch(6)],
+        successor: Some(HostId(3)),
+        ..session(0, 256)
+    };
+    let advice = sky.advise(&repairing, secs(20.0));
+    assert!(advice.crew.contains(&HostId(6)) && advice.upcoming.contains(&HostId(4)), "{advice:?}");
+}

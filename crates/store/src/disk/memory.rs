@@ -31,6 +31,7 @@ struct State {
     crowded: bool,
     sync_delays: VecDeque<Duration>,
     holds_allocations: bool,
+    holds_writes: bool,
     /// Files whose first sector cannot be read.
     bad_starts: Vec<usize>,
 }
@@ -107,6 +108,11 @@ impl MemoryDisk {
     /// Makes whoever allocates a file wait, until this is called with false.
     pub fn hold_allocations(&self, hold: bool) {
         self.0.lock().holds_allocations = hold;
+    }
+
+    /// The same for whoever writes to one.
+    pub fn hold_writes(&self, hold: bool) {
+        self.0.lock().holds_writes = hold;
     }
 
     /// Makes the disk report this much free space, whatever is written.
@@ -288,6 +294,9 @@ impl File for MemoryFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let offset = offset as usize;
         assert!((offset | bytes.len()).is_multiple_of(SECTOR));
+        while self.disk.0.lock().holds_writes {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         let mut state = self.disk.change()?;
         let fitting = bytes.len().min(state.limit(self.number).saturating_sub(offset));
         if fitting > 0 {
