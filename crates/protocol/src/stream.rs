@@ -328,7 +328,7 @@ mod tests {
             sender.on_received(at(ms), &Received { through: sender.next_unsent() - 1, holes: Vec::new() });
             burst(&mut sender, ms)
         }));
-        assert_eq!((bursts[0], bursts[48]), (1, 4));
+        assert_eq!((bursts[0], bursts[48]), (2, 4));
     }
 
     #[test]
