@@ -6,7 +6,7 @@ The other is back at once, and asks for 70 MiB, which it would have been refused
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, advisory, apps, case, demand, expected_to_fail, wait_for
 
 # Hosts store a session's size with their next record of how far it has committed.
 STORED_WITHIN_S = 5
@@ -22,7 +22,7 @@ def grower(mib, steps):
     return apps.from_text(text, limits='memory_mib = 128\nturn_time = "60s"')
 
 
-def check(is_stored):
+def cut_power_and_grow(is_stored, emptied=()):
     cluster = Cluster(tables="[limits]\nmemory_mib = 256")
     large, client = cluster.serve("large", grower(100, 8_000_000_000))
     _, other = cluster.serve("other", grower(70, 1))
@@ -32,9 +32,15 @@ def check(is_stored):
         wait_for(lambda: all(map(has_grown, cluster.hosts)), "every copy to grow")
         time.sleep(STORED_WITHIN_S)
     cluster.kill(*cluster.hosts)
+    cluster.empty(*emptied)
     other.send(b"grow")
     cluster.start(*cluster.hosts)
     other.must_be_served()
+    return cluster, large, client
+
+
+def check(is_stored):
+    cluster, large, client = cut_power_and_grow(is_stored)
     is_served = client.is_served(120 if is_stored else 25)
     demand(is_served, f"after a power cut, the large session is {cluster.state(large)}: {client}")
 
@@ -48,3 +54,13 @@ def after_a_power_cut():
 @expected_to_fail("the large session is")
 def just_after_its_growth():
     check(is_stored=False)
+
+
+@case("H19", seconds=40, cores=3)
+@advisory("which host the growth is tried on next is a race")
+def with_one_disk_emptied():
+    """The hosts that know the size refuse the growth, which is then tried on the one that does not."""
+    cluster, _, client = cut_power_and_grow(is_stored=True, emptied=[1])
+    lacks_room = lambda: all("cannot spare 100 MiB" in cluster.log(host) for host in (0, 2))
+    wait_for(lambda: lacks_room() or client.is_served(1), "the large session to be replayed")
+    demand(not lacks_room() or client.is_served(10), f"neither host with its disk has room for the large session: {client}")

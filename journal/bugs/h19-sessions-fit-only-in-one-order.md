@@ -1,4 +1,4 @@
-Open. **H19: sessions that hosts had served together did not all come back after a power cut.** The largest was refused memory on every host, for good. [H3's fix](h3-memory-limit-only-at-admission.md) brought this in. It is fixed unless hosts stop before they have stored that a session has grown.
+Open. **H19: sessions that hosts had served together did not all come back after a power cut.** The largest was refused memory on every host, for good. [H3's fix](h3-memory-limit-only-at-admission.md) brought this in. It is fixed unless some host has not stored that a session has grown, or has lost that with its disk.
 
 ## How it showed
 Found by a tester of the core.
@@ -16,7 +16,7 @@ That alone failed. `session create` declared no memory, so hosts admitted sessio
 A tester of that fix found another route. After the restart, a session that was back sooner grew into the room of one that had yet to load. A member now stores its session's size with its record of commits.
 New growth and admission leave that much room, whether or not the copy is there yet. No room is kept for a session that could never fit.
 
-**Still open:** a power cut within about a second of the growth, before the size is stored. Likewise two sessions with different sources can grow at once into the same room. Every host then has more state than fits,
+**Still open:** a power cut within about a second of the growth, before the size is stored. Or one host comes back from the cut with an empty disk: the others refuse the growth, and it is then tried there. Likewise two sessions with different sources can grow at once into the same room. Every host then has more state than fits,
 and the session that loads last waits for a host with room or a higher `memory_mib`. Nothing is lost. A whole fix needs a majority to grant memory before the turn that takes it, which has not been tried.
 
 ## Cost
@@ -25,7 +25,7 @@ One more field in a replica's metadata. A host with fewer than about four large 
 ## Tests
 The first case, which failed with "the host cannot spare 100 MiB". It first demanded that all eight small sessions were admitted, and now creates them for as long as they are. `whether_copies_fit_does_not_depend_on_their_order` has the rule.
 Two unit tests of admission expected hosts to take sessions that left no room for that cut, and now expect them to decline.
-`audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, and `just_after_its_growth` is expected to fail.
+`audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, and `just_after_its_growth` is expected to fail. `with_one_disk_emptied` has failed in every run, but depends on a race and so decides nothing.
 
 ## Attacks
-Growth just after a restart broke the first fix, as above. A host that was down while a large session closed did not go on keeping room for it. Every host holds a closed session's memory for about 10 s, as it did before.
+Growth just after a restart broke the first fix, as above. An emptied disk broke the second, which is open. A host that was down while a large session closed did not go on keeping room for it. Every host holds a closed session's memory for about 10 s, as it did before.

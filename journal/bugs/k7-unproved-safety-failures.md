@@ -31,4 +31,4 @@ that a backlog is enough to give that failure, and not that nothing else did. Wi
 promises 4 and 6 were kept. In the other, promise 4 was left unchecked, and why was not traced. No test shows the others.
 
 ## Attacks
-None yet.
+The longer wait was read for a run that never ends. Only a receipt prolongs it, and only the final input falls due after the load. `a_minute_behind` passed on a heavily loaded machine.

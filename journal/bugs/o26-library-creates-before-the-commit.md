@@ -16,4 +16,4 @@ A creation through the library waits for one commit.
 `a_session_is_committed_when_the_library_has_created_it` failed with "nothing is committed".
 
 ## Attacks
-Only read: no caller but the lab skips the wait. Two creations at once showed [O45](o45-one-name-for-two-sessions.md).
+Four sessions were served after every host was killed straight after their creation. By reading, no caller but the lab skips the wait. Two creations at once showed [O45](o45-one-name-for-two-sessions.md).
