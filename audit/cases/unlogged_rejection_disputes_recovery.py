@@ -3,7 +3,7 @@
 import json
 import time
 
-from harness import Cluster, Service, apps, case, demand, say, wait, wait_for
+from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait, wait_for
 
 
 class Choosy(Service):
@@ -100,3 +100,33 @@ def rejected_once_and_restored():
     cluster.operate("session", "close", "s", "--save", cluster.directory / "saved")
     restored = json.loads(cluster.operate("session", "restore", "s", "--from", cluster.directory / "saved", "--json"))["id"]
     expect_order(service, cluster.client(restored))
+
+
+def close_and_restore(is_saved_first):
+    cluster = Cluster()
+    service, saved = BehindAGateway(cluster), cluster.directory / "saved"
+    service.available = False
+    _, client = cluster.serve("job", apps.probe(service.url))
+    client.must_be_served(*[b"E"] * 5)
+    if not is_saved_first:
+        service.available = True
+        wait_for(lambda: 5 in service.order(), "the effects")
+    closing = cluster.operate_in_background("session", "close", "job", "--save", saved, "--wait", "60s")
+    wait_for(lambda: closing.poll() is not None or cluster.state("job") == "closing", "the save", every=0.2)
+    service.available = True
+    need(closing.wait() == 0, cluster.log("operator"))
+    need(service.order() == [1, 3, 4, 5], f"the original's effects were applied as {service.order()}")
+    restored = json.loads(cluster.operate("session", "restore", "job", "--from", saved, "--json"))["id"]
+    wait_for(lambda: cluster.show(restored).get("unanswered_effects") == 0, "the answers", every=0.2)
+    demand(service.order() == [1, 3, 4, 5], f"the service applied the effects in the order {service.order()}")
+
+
+@case("R43")
+@expected_to_fail("in the order [1, 3, 4, 5, 2]")
+def rejected_after_the_save():
+    close_and_restore(is_saved_first=True)
+
+
+@case("R43")
+def rejected_before_the_save():
+    close_and_restore(is_saved_first=False)

@@ -20,8 +20,8 @@ A command that loses to one which is then cut short has to be repeated.
 
 ## Tests
 
-That test, which shows the bug only by chance.
+That test shows the bug only by chance. The case `restores_take_turns` holds each of two restores while the other takes a step. Without the fix both gave up.
 
 ## Attacks
 
-It was run 195 times with the fix, and never failed.
+The first test was run 195 times with the fix, and never failed. A tester then wrote the case, in which one restore succeeds and serves.

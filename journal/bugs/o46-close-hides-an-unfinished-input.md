@@ -28,4 +28,4 @@ Case `close_hides_an_unfinished_input`. Without the fix: ``its input has failed,
 
 ## Attacks
 
-The first case was run again, and the bug did not show. Nobody else has attacked the fix.
+The first case was run again, and the bug did not show. A tester closed a session that then stayed `unsaved`. Its idle client, with an unfinished input, was told `discarded` without waiting for the deletion.
