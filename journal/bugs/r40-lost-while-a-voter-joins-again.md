@@ -21,4 +21,5 @@ None.
 last voter's disk back as well, and passes with and without it. The seed passes.
 
 ## Attacks
-Only its author's, in that second story and in fresh harsh seeds.
+A tester emptied either of the other disks at eight points of the new log's refill, with the third disk put back or not, and the joining host restarted or not.
+No recovery lacked a commit, and with one bad disk the client was always served (`a_recovery_that_counts_that_voter_keeps_every_commit`). Fresh seeds found nothing in it either.

@@ -160,12 +160,13 @@ impl Bases {
 
     /// Deletes bases of a history that was overwritten, and those that a held one has replaced.
     ///
-    /// One from before the log's start is kept while no newer state is in sight. It may be the last, and another host
-    /// may have the log that follows it.
-    pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus, has_donor: bool) {
+    /// One from before the log's start is kept until a newer one is held, unless that one needs its room. The donor may
+    /// be lost first, and it would then be the last.
+    pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus, needs_room: bool) {
         let held = self.held(consensus);
-        let may_be_last =
-            |base: Position| held.is_none() && !has_donor && base.index < consensus.log().outline.start.index;
+        let may_be_last = |base: Position| {
+            held.is_none() && !needs_room && base.index < consensus.log().outline.start.index
+        };
         let useless = |base: &mut Position| {
             let is_replaced = Some(*base) < held || consensus.log().outline.judge(*base) == Verdict::Never;
             let is_of_former_log = consensus.former_logs().continue_from(*base);

@@ -31,13 +31,19 @@ impl FormerLogs {
         self.0.iter().any(|log| log.judge(base) == Verdict::Holds)
     }
 
-    /// `bases` are those on the disk, oldest first.
-    pub fn describe(&self, bases: &[Position]) -> Vec<FormerLog> {
+    /// `bases` are those on the disk, oldest first, and `start` is where the present log starts.
+    ///
+    /// A base that no log reached is given as a log without entries, so that a save finds it. Only one of the same term
+    /// as `start` is sure to have been committed.
+    pub fn describe(&self, bases: &[Position], start: Position) -> Vec<FormerLog> {
         let describe = |log: &StoredLog| {
             let mut newest_first = bases.iter().rev().copied().chain([Position::GENESIS]);
             let base = newest_first.find(|&base| log.judge(base) == Verdict::Holds);
             FormerLog { start: log.start, end: log.end(), base }
         };
-        self.0.iter().map(describe).collect()
+        let is_alone =
+            |&&base: &&Position| base.term == start.term && base < start && !self.continue_from(base);
+        let alone = bases.iter().rfind(is_alone).map(|&base| StoredLog::after(base));
+        self.0.iter().chain(&alone).map(describe).collect()
     }
 }

@@ -394,6 +394,39 @@ fn nor_is_a_log_carried_on_that_lacks_what_that_voter_gave_up() {
     assert!(!(0..3).any(|host| stage.noticed(host, |it| matches!(it, Notice::Reformed { .. }))));
 }
 
+/// Whichever of the others is emptied, and however far the new log has got, across a restart too.
+#[test]
+fn a_recovery_that_counts_that_voter_keeps_every_commit() {
+    for case in 0..64 {
+        let (emptied, is_put_back, restarts, refill) = (case & 1, case & 2 > 0, case & 4 > 0, case >> 3);
+        let mut stage = trimmed();
+        stage.run(500);
+        empty(&mut stage, 2);
+        let (start, earlier) = (stage.hosts[2].disk.start, stage.hosts[1 - emptied].disk.clone());
+        stage.run(50);
+        stage.hosts[..2].iter_mut().for_each(|host| host.is_in_a_turn = true);
+        stage.run_until("its log begins earlier", |stage| stage.hosts[2].disk.start < start);
+        stage.run(refill as u64 * 3);
+        let committed = stage.status(0).unwrap().committed;
+        stage.client_away = true;
+        stage.restart_with(emptied, Disk::default());
+        if is_put_back {
+            stage.restart_with(1 - emptied, earlier);
+        }
+        if restarts {
+            stage.restart_with(2, stage.hosts[2].disk.clone());
+        }
+        stage.hosts.iter_mut().for_each(|host| (host.is_in_a_turn, host.transfers_stalled) = (false, false));
+        stage.run(5000);
+        let is_short = |it: &Notice| matches!(it, Notice::Reformed { log, .. } if log.index < committed);
+        assert!(!(0..3).any(|host| stage.noticed(host, is_short)), "case {case} carries on without a commit");
+        if !is_put_back {
+            stage.client_away = false;
+            stage.expect_service();
+        }
+    }
+}
+
 #[test]
 fn a_voter_whose_base_rots_during_its_own_long_turn_gets_a_stored_one() {
     let mut stage = trimmed();

@@ -192,6 +192,39 @@ fn it_keeps_that_state_through_restarts_and_gives_it_up_for_a_new_base() {
     assert_eq!(stage.status(2).unwrap().former_logs, []);
 }
 
+/// A base can get to the disk ahead of the log, and then belongs to no former log.
+#[test]
+fn it_keeps_a_base_that_its_old_log_never_reached_until_it_has_a_newer_one() {
+    for is_full in [false, true] {
+        let mut stage = Stage::serving();
+        let [.., mut old] = stage.disks();
+        let end = old.entries.last().unwrap().position;
+        stage.run_until("host 2 has only a later base", |stage| {
+            stage.hosts[2].disk.bases.keys().next().is_some_and(|&base| base > end)
+        });
+        old.bases = stage.hosts[2].disk.bases.clone();
+        let base = *old.bases.keys().last().unwrap();
+        stage.run_until("the log is trimmed", |stage| stage.disks().iter().all(|disk| disk.start > base));
+        stage.restart_with(2, old);
+        stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = true);
+        stage.run_until("its log begins anew", |stage| stage.hosts[2].disk.start > base);
+        stage.run(1000);
+        assert!(stage.hosts[2].disk.bases.contains_key(&base), "it has deleted its only state");
+        let alone = FormerLog { start: base, end: base, base: Some(base) };
+        assert!(stage.status(2).unwrap().former_logs.contains(&alone), "a save would not find it");
+
+        if is_full {
+            // Nothing is deleted during a fetch. A full disk would end this one, and so does its donor's death.
+            stage.hosts[2].node.as_mut().unwrap().set_disk_failing(true);
+            stage.run(200);
+            stage.kill(1);
+        }
+        stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = false);
+        stage.run_until("the old base goes", |stage| !stage.hosts[2].disk.bases.contains_key(&base));
+        assert_eq!(stage.hosts[2].disk.bases.is_empty(), is_full, "only a full disk gives it up first");
+    }
+}
+
 #[test]
 fn an_emptied_disk_counts_in_none_of_several_recoveries_that_are_cut_short() {
     for (first_cut, second_cut) in (0..900).step_by(75).flat_map(|it| [(it, 0), (it, 350), (it, 800)]) {
