@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. The README has [the open ones](../../README.md#known-issues), worst first.
+One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. Each says who found it. The README has [the open ones](../../README.md#known-issues), worst first.
 
 | Letter | Area |
 |---|---|
@@ -18,12 +18,13 @@ Each file has its own costs. These are the ones that an operator or an author wi
 | | Since `171906a` |
 |---|---|
 | Availability | After a lost majority, a recovery waits for every host that could hold the session ([R1](r1-former-crew-forks-a-session.md)), and for every client that was connected ([R19](r19-unseen-rollback.md)). Nothing is acknowledged while fewer than two disks could rebuild the session ([R5](r5-only-the-source-has-a-base.md)). A host serves nobody while it knows that its trust is out of date ([S2](s2-retired-key-after-empty-disk.md)) |
+| Refusals | A client behind a backlog is refused for a while after a fault, where it used to wait in silence ([T4](t4-no-answer-behind-a-backlog.md)). On a slow link that can happen with no fault ([T12](t12-refused-behind-a-long-queue.md)) |
 | Disks | The log, bases and saves are version 2. Earlier ones are refused, and left as they are. Each write to the log takes two syncs ([R22](r22-damage-to-the-last-frame.md)) |
 | Latency | In three pairs of runs of the farm, the median went from 2.6 to 3.2 ms above the floor, **which is over the limit of 3**, and the pause's p95 from 10 ms to between 12 and 18. The likely cause is [the second sync](r22-damage-to-the-last-frame.md#cost) |
 | Hosts | The protocol and bulk transfers are version 3, and version 2 is not spoken |
 | Headsets | A client that may lack outputs after a close is told `discarded` ([O30](o30-closed-without-its-outputs.md)). A client repeats its last `confirm` after `opened` ([O18](o18-open-confirms-outputs.md)), keeps at most 65,536 inputs under way ([O15](o15-honest-client-out-of-step.md)), and answers a ping before it takes over a token ([O16](o16-live-headset-displaced.md)). `failed` can follow an acknowledgement ([O19](o19-javascript-handler-fails-after-waiting.md)) |
-| Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)) |
-| Commands | Restoring is `close --save` and then `restore`, and a close that would drop inputs since a save needs a flag ([O2](o2-documented-restore-loses-inputs.md)). A command that acts needs a name or a whole id ([O1](o1-close-wrong-session.md)) |
+| Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)), and a host keeps room to cut its largest ([H19](h19-sessions-fit-only-in-one-order.md)) |
+| Commands | Restoring is `close --save` and then `restore`, and a close that would drop inputs since a save needs a flag ([O2](o2-documented-restore-loses-inputs.md)). A command that acts needs a name or a whole id ([O1](o1-close-wrong-session.md)). `status` fails while two hosts of a cell are silent ([O28](o28-status-misses-a-silent-crew.md)), and a short save exits with 1 |
 
 With no fault, the fixes up to `55dfdee` cost nothing that three pairs of runs could show. These are `baseline.toml`, run alternately on a 32-core machine with nothing else on it. All six passed, with every input served and no refusal.
 
