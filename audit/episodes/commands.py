@@ -120,7 +120,7 @@ def interrupted_close(world):
     scene.wait(lambda: all(actor.ending for actor in world.clients), 10)
     turns = [(actor.ending, actor.report and actor.report.turn) for actor in world.clients]
     last = max(turn for _, turn in turns)
-    scene.expect("honest refusal", all(turn == last for ending, turn in turns if ending == "closed"), f"clients ended at {turns}")
+    scene.expect("honest refusal", all(turn == last for ending, turn in turns if ending in ("closed", "discarded")), f"clients ended at {turns}")
     world.discard()
 
 
