@@ -604,30 +604,54 @@ Reading the code found more than the seeds did. Each of these was shown on real 
 
 | | What happens | Case |
 |---|---|---|
-| N1 | A former crew whose clocks are as old as its disks does not ask the paused real crew, and both serve (R25 again) | `former_crew_with_old_clocks` |
-| N2 | A former crew serves if the session left it across a gap in the sky (R25 again) | `former_crew_before_a_gap` |
-| N3 | A former crew does not ask hosts that were added since, and both serve (R1 again) | `former_crew_with_an_old_book` |
-| N4 | A forced close erases the record of the owner, and two restored copies serve | `forced_close_forgets_the_owner` |
-| N5 | A closed session that is put back from backups serves beside its copy | `original_returns_beside_its_copy` |
-| N6 | A save passes over the one disk that has every input, and the close deletes that | `save_skips_the_newest_disk` |
-| N7 | Followers that cannot afford a session are never replaced, and one fault then stops it for good | `followers_that_cannot_afford_a_session` |
-| N8 | After a power cut the largest session is refused memory on every host that had served it | `sessions_fit_only_in_one_order` |
-| N9 | After 17 recoveries a member is never released, so a drain never ends | `many_power_cuts` |
-| N10 | A restarted host declines a session of its own that has grown past a limit | `restart_past_a_limit` |
-| N11 | A drain succeeds while a restore is founding a session on that host | `drain_misses_a_founding` |
-| N12 | After an accepted loss, a host with the lost history becomes a voter and never catches up | `host_of_a_lost_history` |
-| N13 | The app's clock leaps at a handover, so timers fire early | `clock_leaps_at_a_move` |
-| N14 | An answer that a reset cut short reaches the app as whole | `answer_cut_by_a_reset` |
-| N15 | JavaScript inputs are acknowledged, and neither handled nor reported as failed | `js_waits_for_a_joining` |
-| N16 | A headset is told `closed` with half of its outputs | `closed_without_its_outputs` |
-| N17 | Headsets that confirm promptly are ended as `fell_behind` | `prompt_clients_fall_behind` |
-| N18 | A command's output is cut at 1 MiB, or dropped after a restore | `command_write_is_cut`, `restored_command_loses_output` |
-| N19 | `status` succeeds while a whole crew is down | `status_misses_a_silent_crew` |
-| N20 | An upgrade says that the old version runs, while a new one is on its way | `upgrade_back_is_overtaken` |
-| N21 | A restore runs a dropped line again, or ends an app's hold on its inputs | `restore_runs_a_dropped_line`, `restore_ends_a_hold` |
-| N22 | A service's rejections make a harmless restart `disputed` | `unlogged_rejection_disputes_recovery` |
-| N23 | A restore is refused for good | `restore_is_refused_for_good` |
-| N24 | A large output never arrives over a slow link | `large_output_on_a_slow_link` |
-| N25 | A client that waits for room is ended as `expired` | `waiting_client_expires` |
+| R30 | A former crew whose clocks are as old as its disks does not ask the paused real crew, and both serve (R25 again) | `former_crew_with_old_clocks` |
+| R31 | A former crew serves if the session left it across a gap in the sky (R25 again) | `former_crew_before_a_gap` |
+| R29 | A former crew does not ask hosts that were added since, and both serve (R1 again) | `former_crew_with_an_old_book` |
+| O39 | A forced close erases the record of the owner, and two restored copies serve | `forced_close_forgets_the_owner` |
+| R32 | A closed session that is put back from backups serves beside its copy | `original_returns_beside_its_copy` |
+| O37 | A save passes over the one disk that has every input, and the close deletes that | `save_skips_the_newest_disk` |
+| H18 | Followers that cannot afford a session are never replaced, and one fault then stops it for good | `followers_that_cannot_afford_a_session` |
+| H19 | After a power cut the largest session is refused memory on every host that had served it | `sessions_fit_only_in_one_order` |
+| R34 | After 17 recoveries a member is never released, so a drain never ends | `many_power_cuts` |
+| H17 | A restarted host declines a session of its own that has grown past a limit | `restart_past_a_limit` |
+| O29 | A drain succeeds while a restore is founding a session on that host | `drain_misses_a_founding` |
+| R33 | After an accepted loss, a host with the lost history becomes a voter and never catches up | `host_of_a_lost_history` |
+| O32 | The app's clock leaps at a handover, so timers fire early | `clock_leaps_at_a_move` |
+| O33 | An answer that a reset cut short reaches the app as whole | `answer_cut_by_a_reset` |
+| O19 | JavaScript inputs are acknowledged, and neither handled nor reported as failed | `js_waits_for_a_joining` |
+| O30 | A headset is told `closed` with half of its outputs | `closed_without_its_outputs` |
+| O31 | Headsets that confirm promptly are ended as `fell_behind` | `prompt_clients_fall_behind` |
+| O34 and O38 | A command's output is cut at 1 MiB, or dropped after a restore | `command_write_is_cut`, `restored_app_loses_output` |
+| O28 | `status` succeeds while a whole crew is down | `status_misses_a_silent_crew` |
+| O27 | An upgrade says that the old version runs, while a new one is on its way | `upgrade_back_is_overtaken` |
+| O41 and O40 | A restore runs a dropped line again, or ends an app's hold on its inputs | `restore_runs_a_dropped_line`, `restore_ends_a_hold` |
+| R28 | A service's rejections make a harmless restart `disputed` | `unlogged_rejection_disputes_recovery` |
+| O42 and H14 | A restore is refused for good | None is kept. Their files name the tests |
+| H15 | A large output never arrives over a slow link | `large_output_on_a_slow_link` |
+| O35 | A client that waits for room is ended as `expired` | `waiting_client_expires` |
 
 The kernel's own killer of processes has still not been used.
+
+### `da18376`, after the fixes of that check
+
+A release build, with load averages of 77 to 301. The audit's network was at most 0.77 s behind. Fixes that landed later, such as R40 and R41, were not in it.
+No run had an output with two values, an effect applied twice or a divergence.
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| `everything.py`: 65 runs with 59 disasters. Three had 256 MiB at the reference load | 517000 to 517064 | 35 passed. The others follow |
+| The same | 517057, 517058, 517061 | **Wrong:** a new client was refused (R17) |
+| The same | 517062 | **Wrong:** a restored session lacked acknowledged inputs. Damage that was aimed at a deleted session's input also made one entry of the live session unreadable on all three disks, probably since they shared a frame. The session was refused as `lost`, and its save failed and said that it was short. The audit then closed it by force. The check was left as it is |
+| The same | 517050 | **Wrong:** two sessions were still working off inputs and effects when the run ended. One had waited a minute for an operator, since visitors had left as the power went (R51) |
+| The same | 517022, 517027, 517030, 517040, 517041, 517045 to 517047, 517049 | **Inputs were left unserved,** and clients were refused or waited too long. Two of these had 256 MiB at the reference load |
+| The same | 517018, 517020, 517021, 517023, 517028, 517029, 517031 to 517033, 517037 to 517039, 517042 to 517044, 517048 | Late |
+| Once more each, with priority over the machine's other work | Those nine, 517050, and 517020, 517031, 517032 and 517048 | Nothing wrong and nothing late. That points to the machine, and does not undo the first results |
+| `interrupted_close`, 44 times | 518001, 518002 | Nothing wrong |
+| 215 cases | | 203 kept their demand, 7 failed as they are marked to, and 5 were advisory. None failed otherwise. Ten files were left out, most of which need a quiet machine |
+| Attacks on the fixes of R9, R24 and R36 | | **Wrong:** hosts that had lost their base directory went on counting as copies (R50). Those bugs' files have the rest |
+
+A recovery now waits for every client that was connected. That is a recorded cost of R19's fix, but promise 11 does not allow the wait, so it is open as R51.
+
+Every line of the checkers and scenarios that had changed since `93cb9a9` was read, and one check had become weaker. `interrupted_close` demanded the last turn only of clients that were told `closed`,
+and a close may now say `discarded` instead, which the history excuses after any silence of 2 s, however long ago. It now demands that turn of both, and these runs had that demand.
+A short save now exits with 1 and is still replayed and judged, as it was when it exited with 0. The other changes are as strict as before.

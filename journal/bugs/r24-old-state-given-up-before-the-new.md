@@ -27,7 +27,10 @@ The log has a new record, and the metadata and a session's status a new field, w
 ## Attacks
 The fix brought in a hang. A real voter's log disk was filled until the crew trimmed past it. It kept its old log, so it had no room for the entries that lead to a new base, and the session stayed at two copies.
 Before the fix it had caught up. A host whose disk is full, nearly full or failing now gives up the old state as soon as a member can send it a new one, and the real voter caught up again.
-`on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offer` fails without that. So such a host can still lose its old state, if that last donor then fails. That change has not been attacked in turn.
+`on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offer` fails without that. So such a host can still lose its old state, if that last donor then fails.
 
 The store's random tests of power cuts, damage and full disks now draw skips too, and found a second hole. If damage took the record of a skip to an earlier start, the entries after it passed for a former log's,
 and the log for a whole one. Such a log is now incomplete: `a_lost_skip_to_an_earlier_start_is_noticed`.
+
+The change for full disks was then attacked on real hosts, twelve times. A voter's log disk or base disk was filled, it was stopped while 19 MB went into a log with a budget of 4 MiB, and hosts restarted just after its return.
+Once it had room it caught up, and every note outlived the loss of another disk. The loss of the last donor, and the lost skip, were not tried there.

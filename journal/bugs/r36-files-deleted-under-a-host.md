@@ -24,5 +24,9 @@ Three listings a second, and two messages a second to the live thread.
 `the_bases` and `the_segments` in `audit/cases/files_vanish_under_a_host.py` failed with "the notes are gone". The store's part is `deleted_segments_are_noticed_and_what_follows_them_is_kept`.
 
 ## Attacks
-Only by its author. In seven runs of 100 s, running hosts lost their bases, bundles, bounds, spares, or one or all segments, or had a segment cut short or a directory moved away and back.
+First by its author. In seven runs of 100 s, running hosts lost their bases, bundles, bounds, spares, or one or all segments, or had a segment cut short or a directory moved away and back.
 One host or all often restarted within 2 s. Every note was kept, and every crew became whole again.
+
+Then by someone else, on all three hosts at once. Segments or the log's directory were replaced by copies, and bases were cut to nothing, and the next note outlived a restart. With the log's directory deleted, nothing was acknowledged.
+With the base directory deleted, a note was acknowledged and lost, which is [R50](r50-base-directory-vanishes.md). Two other faults lost nothing, but needed an operator after the restart.
+If all the files in the log's directory go, its mark is not written again, so the host does not start until the other mark is deleted, as it advises. If the bundle goes everywhere, inputs are still acknowledged, and the session loads again once any session is created with that app.
