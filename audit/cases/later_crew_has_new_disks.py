@@ -6,10 +6,10 @@ The session moves from hosts 0 to 2 to hosts 3 to 5, which then start from bare 
 import shutil
 import time
 
-from harness import FormerCrew, case, demand, need, wait, wait_for
+from harness import FormerCrew, case, demand, expected_to_fail, need, wait, wait_for
 
 
-def revive_the_former_crew(has_old_disks, slow_by=0):
+def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False):
     """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came."""
     load = FormerCrew(keeps_position=False, steppable_clocks=bool(slow_by))
     cluster, (stayed, returned) = load.cluster, load.clients
@@ -38,6 +38,11 @@ def revive_the_former_crew(has_old_disks, slow_by=0):
             aside("old", host).rename(cluster.data(host))
     for host in (3, 4, 5) if slow_by else ():
         cluster.step_clock(host, -slow_by)
+    if is_put_right:
+        cluster.start(3, 4, 5)
+        cluster.kill(3, 4, 5)
+        for host in (3, 4, 5):
+            cluster.step_clock(host, 0)
     cluster.start(*cluster.hosts)
     returned.come_back()
     return cluster, load.session, returned
@@ -57,6 +62,13 @@ def while_they_are_away():
 def whose_clocks_are_slow():
     _, _, client = revive_the_former_crew(has_old_disks=False, slow_by=600)
     demand(not client.is_served(15), "the former crew serves")
+
+
+@case("R26", seconds=45)
+@expected_to_fail("the former crew serves")
+def whose_slow_clocks_are_put_right_at_a_restart():
+    _, _, client = revive_the_former_crew(has_old_disks=False, slow_by=600, is_put_right=True)
+    demand(not client.is_served(30), "the former crew serves")
 
 
 @case("R26", seconds=45)

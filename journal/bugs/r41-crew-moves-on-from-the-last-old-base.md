@@ -25,4 +25,5 @@ While a recovery is in doubt, up to three hosts keep the session, and their drai
 Expected to fail: `before_anything_shows_that_it_is_old`.
 
 ## Attacks
-None yet.
+After the disputed crew had moved on, every host was restarted. In another run it was moved back to the two hosts with the old base, and away again. Both times the later entries could still be saved.
+A drain that went on waiting after a save is [O48](o48-drain-after-an-unconfirmed-save.md).

@@ -1,0 +1,35 @@
+"""A save of a session that waits to be confirmed must not hold up a drain, or else the drain must say that it does.
+
+The power is cut while the only client is away. An operator saves the session, and drains one of its hosts.
+"""
+
+from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+
+
+def drain_while_unconfirmed(saves):
+    cluster = Cluster(4)
+    session, client = cluster.serve("job", apps.notes())
+    client.must_be_served()
+    client.leave()
+    cluster.restart(*cluster.hosts)
+    wait_for(lambda: "client" in (cluster.show(session).get("waits_for") or ""), "the recovery to wait for its client", every=0.3)
+    host = wait_for(lambda: cluster.with_a_base(session)[2:], "three members with a base", every=0.2)[0]
+    if saves:
+        cluster.operate("session", "save", "job", "--out", cluster.directory / "saved")
+    drain = cluster.attempt("host", "drain", host, "--wait", "30s")
+
+    client.come_back()
+    client.must_be_served()
+    need(cluster.attempt("host", "drain", host, "--wait", "60s").status == 0, "the drain does not end after the confirmation")
+    demand(drain.status == 0 or "save" in drain.text, f"the drain waits, and does not say why: {drain.text}")
+
+
+@case("O48", seconds=35)
+@expected_to_fail("the drain waits")
+def while_its_client_is_away():
+    drain_while_unconfirmed(saves=True)
+
+
+@case("O48", seconds=10)
+def control():
+    drain_while_unconfirmed(saves=False)
