@@ -1,6 +1,6 @@
 """An app that hands its inputs to one long-lived loop must survive an input that makes the loop throw."""
 
-from harness import Cluster, apps, case, demand, wait
+from harness import Cluster, apps, case, demand, expected_to_fail, wait
 
 MAIN = """const queue = [];
 let wake;
@@ -30,3 +30,42 @@ def while_another_input_waits():
     client.must_be_served(b"7")
     is_answered = wait(lambda: b"7" in client.outputs(), 15)
     demand(is_answered and client.failed == {3}, f"{client}, and it was told that {sorted(client.failed)} failed")
+
+
+RECURSIVE = """let wake;
+async function loop() {
+  const [text, done] = await new Promise((resolve) => (wake = resolve));
+  done(JSON.parse(text));
+  return loop();
+}
+loop();
+export async function input(client, payload) {
+  const text = statite.text(payload);
+  if (text == "slow") return new Promise((done) => setTimeout(done, 600_000));
+  statite.send(client, `${await new Promise((done) => wake([text, done]))}`);
+}
+"""
+
+
+def fail_a_loop_that_calls_itself(rounds):
+    cluster, app = Cluster(engines=["winch"]), apps.javascript()
+    (app / "src/main.js").write_text(RECURSIVE)
+    session, client = cluster.serve("job", app)
+    client.must_be_answered(*[b"1"] * rounds)
+    client.must_be_served(b"slow", b"{")
+    if wait(lambda: cluster.state(session) == "suspended", 3, every=0.2):
+        cluster.operate("session", "resume", session)
+    client.must_be_served(b"7")
+    is_answered = wait(lambda: b"7" in client.outputs(), 15)
+    demand(is_answered, f"the loop has ended: {client}, and it was told that {sorted(client.failed)} failed")
+
+
+@case("O19", seconds=55, online=True)
+@expected_to_fail("the loop has ended")
+def after_it_has_called_itself_often():
+    fail_a_loop_that_calls_itself(300)
+
+
+@case("O19", seconds=40, online=True)
+def control():
+    fail_a_loop_that_calls_itself(3)
