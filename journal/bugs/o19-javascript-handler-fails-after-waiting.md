@@ -1,4 +1,4 @@
-Fixed. **O19: a JavaScript handler that fails after an `await` could take other inputs with it.** They were acknowledged, and neither handled nor reported as failed.
+Open. **O19: a JavaScript handler that fails after an `await` could take other inputs with it.** They were acknowledged, and neither handled nor reported as failed. What is left needs a loop that calls itself, or that is reached through an `import()`.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -45,6 +45,7 @@ In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_rep
 `wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept` has nine such promises, each with an exception and with a lack of memory, and with the input before and after the failure.
 `wasm_toolchain_an_input_fails_if_too_many_are_unfinished_to_keep_track_of_it` found the input "taken and not tracked".
 `wasm_toolchain_an_input_that_a_client_wakes_fails_alone` and `audit/cases/js_waits_for_a_joining.py` cover the waking input and joining.
+Expected to fail: `after_it_has_called_itself_often` in `audit/cases/js_loop_outlives_an_input.py`.
 
 ## Attacks
 The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it.
@@ -67,4 +68,8 @@ and every later input waited for ever. A turn now ends only before a job that so
 `wasm_toolchain_work_that_a_client_wakes_fails_alone_however_its_handler_awaits_it` checks what still counts as awaited. If such a loop fails on an earlier input's work, the event that woke it is the one that is reported and undone.
 
 That missed a loop that `start` returns, one in a `Promise.all` and one with a `finally`. Each counted as awaited, and with real hosts each left later inputs waiting for ever. The search now follows those promises to their ends.
-`wasm_toolchain_a_loop_is_undone_with_the_input_that_fails_it_however_it_was_started` failed without that, which has not been attacked in turn. A loop that is reached through another of the engine's functions, such as an `import()`, still counts as awaited.
+`wasm_toolchain_a_loop_is_undone_with_the_input_that_fails_it_however_it_was_started` failed without that. A loop that is reached through another of the engine's functions, such as an `import()`, still counts as awaited.
+
+**Still open:** a second tester wrote the loop as a function that ends with `return loop()`. Each round adds a promise to a chain, and the search gives up after 256 and counts the loop as awaited. After 300 inputs, one that made it throw
+ended it for good. That input and the next were acknowledged, and neither answered nor reported. After 3 inputs the loop survived. No fix has been tried, for lack of time.
+Left to try: follow a chain to its end however long it is, and guard against cycles by marking promises and not by counting them.
