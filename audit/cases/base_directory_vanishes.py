@@ -7,7 +7,7 @@ In the control they lose everything in the directory instead, and fetch it again
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 NOTICED_WITHIN_S = 25
 
@@ -37,7 +37,6 @@ def check(delete):
 
 
 @case("R50", seconds=65)
-@expected_to_fail("the acknowledged note is gone")
 def on_two_hosts():
     return check(shutil.rmtree)
 

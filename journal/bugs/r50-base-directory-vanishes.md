@@ -1,4 +1,4 @@
-Open. **R50: a running host whose whole base directory is deleted goes on counting as a copy.** With two such hosts, inputs are acknowledged that only one disk can rebuild, and its loss ends the session. This is [R36](r36-files-deleted-under-a-host.md) by another route.
+Fixed. **R50: a running host whose whole base directory was deleted went on counting as a copy.** With two such hosts, inputs were acknowledged that only one disk could rebuild, and its loss ended the session. This is [R36](r36-files-deleted-under-a-host.md) by another route.
 
 ## How it showed
 Found by the check of `da18376`, in an attack on the fix of R36.
@@ -8,16 +8,16 @@ the session stayed `recovering` and could not be saved. With the directory delet
 Hosts that lose everything inside the directory instead fetch it again, and the note is kept.
 
 ## Cause
-`report_missing` in `host/src/base_disk.rs` gives up if the listing fails, also when the directory does not exist. A host that then fails to write there calls its disk unfit, but its member still claims its base.
+`report_missing` in `host/src/base_disk.rs` gave up if the listing failed, also when the directory did not exist. A host that then failed to write there called its disk unfit, but its member still claimed its base.
 
 ## Fix
-None has been tried. A directory that is not found could count as an empty one, as it does for the log.
+A directory that is not found counts as an empty one, as it does for the log.
 
 ## Cost
-None yet.
+With no other host to move to, two such hosts stop the session.
 
 ## Tests
-Expected to fail: `on_two_hosts` in `audit/cases/base_directory_vanishes.py`. Its control passes.
+`on_two_hosts` in `audit/cases/base_directory_vanishes.py`, which failed with "the acknowledged note is gone".
 
 ## Attacks
-None, since there is no fix.
+None yet.

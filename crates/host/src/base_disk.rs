@@ -1,6 +1,7 @@
 //! Watches the disk that holds bases and bundles, so that sessions leave it when it is full or failing, and so that
 //! a base which has rotted or been deleted is replaced before it is needed.
 
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{RecvTimeoutError, Sender, bounded};
@@ -63,7 +64,11 @@ struct Scrubber {
 impl Scrubber {
     /// A member lets go of a base before it deletes it. So one that it held before a listing and after it should be there.
     fn report_missing(&self) -> Option<()> {
-        let (mut missing, listed) = (self.held()?, self.bases.list().ok()?);
+        let mut missing = self.held()?;
+        let listed = match self.bases.list() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            listed => listed.ok()?,
+        };
         missing.retain(|base| !listed.contains(base));
         if !missing.is_empty() {
             for (session, base) in self.held()?.into_iter().filter(|base| missing.contains(base)) {
