@@ -8,7 +8,7 @@ In the runs of [the results](../../docs/results/README.md). In three alternating
 `171906a` for 14.0, 17.0 and 10.1. Only the last pair had the machine to itself.
 
 ## Cause
-With the default `far_handovers`, light time alone breaks the limit for a far successor. For the farm it is the product that got worse, and not [the lab](k8-lab-falls-behind.md). These are three
+With the default `far_handovers`, light time alone breaks the limit for a far successor. The farm's cause is not known, but it is not that [the lab falls behind](k8-lab-falls-behind.md). These are three
 alternating pairs of 400 s on an idle machine of 32 cores, each with six relay threads and four for the load. The relay was under 0.1 ms late at p99 in all.
 
 | | Pause p95, ms | Control p95, ms | Stalls per session-hour |
@@ -32,6 +32,18 @@ Each row is one run of 210 s, with seed 7101, about 40 handovers and the same la
 | | Both | 18.4 | 14.3 | 1,563 | 294 |
 
 Lifting them gained nothing, so the defaults stay.
+
+The next suspect was io_uring. These are two runs each of 140 s, with 24 handovers, taken in turn on another idle machine.
+
+| | Pause p95, ms | Control p95, ms | Stalls per session-hour | Above the floor p50, ms | µs per input |
+|---|---|---|---|---|---|
+| `2a20481` | 6.7, 5.6 | 5.6, 3.9 | 98, 31 | 2.58, 2.40 | 126, 116 |
+| `dc53222` | 6.9, 6.9 | 5.7, 5.4 | 101, 97 | 3.21, 3.23 | 110, 112 |
+| The same, with `hosts.protocol.io_uring=false` | 7.0, 6.6 | 4.9, 4.8 | 51, 46 | 3.29, 3.11 | 122, 117 |
+
+Without it there were half as many stalls, but the old commit's two runs differ by more than that. No row shows the long pauses, so these runs neither clear it nor blame it, and that default stays too.
+
+Left to do, in runs of 400 s: switch off io_uring, and undo `6323980`, since which the lab checks records on the core that takes the disk's interrupts. Equal numbers of threads do not rule that change out.
 
 ## Cost
 None.
