@@ -24,4 +24,4 @@ A host that is rejected is dialled once for each call.
 
 ## Attacks
 
-Only its finder has tried it, by repeating the test that first showed it.
+Its finder repeated the test that first showed it. A tester read the other ways in which a call ends, and found none that leaves it queued. The new test failed without the fix, and passed 25 times in 25 with it.

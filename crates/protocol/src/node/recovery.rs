@@ -247,6 +247,15 @@ impl Recovery {
         HeldLog { is_incomplete: log.is_incomplete || self.crew.has_outlived(stored, writer), ..log }
     }
 
+    /// The crew that lists the recoveries in the asker's log. A later attempt, which that log never joined, may have
+    /// begun from another one.
+    fn crew_of_own_log(&self, end: Position) -> &Crew {
+        let is_unlisted = |term| term <= end.term && self.crew.gaps.iter().all(|&(_, it)| it != term);
+        let is_rival =
+            self.crew.since.term > end.term && self.own.0.gaps.iter().any(|&(_, term)| is_unlisted(term));
+        if is_rival { &self.own.0 } else { &self.crew }
+    }
+
     fn decide_recovery(&self, ctx: &mut Context, own: HeldLog) -> Option<Finding> {
         let me = ctx.host.id;
         self.crew.electors().find(|member| member.host() == me)?;
@@ -291,7 +300,7 @@ impl Recovery {
             learners: Vec::new(),
             reformed: term,
             stopped_at: self.stopped_at,
-            gaps: self.crew.gaps_after_recovery(end, term),
+            gaps: self.crew_of_own_log(end).gaps_after_recovery(end, term),
             ..self.crew
         };
         crew.is_well_formed().then_some(Finding::Reform(crew))

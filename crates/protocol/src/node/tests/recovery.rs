@@ -1,6 +1,6 @@
 use super::metadata;
 use crate::context::Host;
-use crate::fixtures::{at, crew, joint_crew, member, ms, outline, restarted};
+use crate::fixtures::{at, crew, joint_crew, member, ms, outline, recovered_crew, restarted};
 use crate::node::recovery::{Finding, Recovery};
 use crate::wire::{CensusAnswer, HeldLog, Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
 use crate::{Action, Crew, Ending, HostId, Index, MemberId, Position, SessionId, Settings};
@@ -266,4 +266,17 @@ fn no_recovery_is_needed_while_a_majority_may_be_holding_an_election() {
     assert!(!is_needed([None, None], 1100) && is_needed([None, None], 1600));
     assert!(!is_needed([replica(member(1), None), replica(member(2), None)], 1600));
     assert!(is_needed([replica(member(1), None), disk(2, at(1, 8), true)], 1100));
+}
+
+/// The list of what recoveries left out is all that makes a host keep a base from beyond their logs.
+#[test]
+fn a_recovery_keeps_the_gaps_in_its_own_log_though_it_has_followed_a_later_attempt() {
+    let (own, later) = (recovered_crew(at(0, 2), 1), recovered_crew(at(0, 5), 7));
+    let mut asker = Asker::new(own.clone(), false);
+    asker.finds([Some(retired(later.clone(), None))]);
+    assert_eq!(asker.recovery.crew(), &later);
+    let Some(Finding::Reform(crew)) = asker.finds([disk(1, at(0, 2), true), disk(2, at(0, 2), true)]) else {
+        panic!("it does not re-form the crew");
+    };
+    assert_eq!(crew.gaps, [own.gaps[0], (at(1, 9), crew.reformed)], "a gap is forgotten");
 }
