@@ -35,6 +35,15 @@ With these fixes and [K4](k4-simulator-excuses.md)'s stricter checks, 3 of 16,00
 turn ([T7](t7-refused-without-cause.md)). None broke a safety promise. One of 3,000 harsh seeds failed, 60000046, where the simulator takes a host that has rejoined as a learner for the voter
 that it was, and so calls a true `recovering` false. In seed 7700441 a client is away for 1.76 s, and its refusal falls due 45 ms after it is back.
 
+Between `ff675d2` and the fix of R46, 5 of 20,000 more plain seeds failed, and 6 of 24,000 harsh ones. Two of the harsh ones were [R44](r44-source-stuck-on-a-committed-entry.md) and [R46](r46-gap-forgotten-after-a-rival-attempt.md). The rest are left:
+
+| Seeds | What the simulator reports |
+|---|---|
+| 93000860; harsh 92001843, 92005447, 96004168 | A client is falsely told `recovering`. Not traced to a cause |
+| 95002464, 97002968 | After several faults, a client has neither an acknowledgement nor a refusal within 2 s. Not traced |
+| 95003899, 95004439 | A client is refused after a single fault. Not traced |
+| Harsh 94001578 | A former crew goes back behind its service. That service keeps no position, and an operator had accepted the loss, so the check may be too strict |
+
 ## Fix
 See the first table. Left to try: have a winner that is being removed hand over before it completes the change, and choose a hot learner before a restarted host.
 
