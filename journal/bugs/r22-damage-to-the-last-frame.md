@@ -39,7 +39,7 @@ The other fixes between the two commits are included, so the figures do not isol
 | `93cb9a9`, one sync | 2.74, 2.58, 2.64 | 10.2, 10.4, 10.2 | 6.1, 9.0, 6.6 | 116, 106, 108 |
 | `dc53222`, two | 3.22, 3.11, 3.21 | 12.0, 18.4, 16.6 | 6.4, 14.3, 10.7 | 108, 106, 107 |
 
-Four more runs of `dc53222`, of 140 s on another machine, had medians of 3.11 to 3.29 ms, with io_uring and without. They served every input and failed no check of safety. No test shows the missed limit.
+Four more runs of `dc53222`, of 140 s on another machine, had medians of 3.11 to 3.29 ms, with io_uring and without. They served every input and failed no check of safety. The missed limit is [T13](t13-median-over-its-limit.md).
 
 ## Tests
 `audit/cases/last_frame_is_damaged.py`, and in `crates/store/tests/log`: `a_last_frame_of_any_length_is_missed_at_once_whether_it_is_zeroed_or_overwritten`, `so_is_a_frame_that_a_restart_found_whole_after_its_write_was_cut_short`,

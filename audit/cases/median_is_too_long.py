@@ -1,0 +1,11 @@
+"""The median input must be served within 3 ms of the floor that light time sets."""
+
+from harness import advisory, case, demand, scenarios
+
+
+@case("T13", seconds=50, cores=4, memory_gib=8)
+@advisory("only a quiet machine can keep the limit")
+def on_a_small_farm():
+    overrides = ["duration=30s", "sessions[0].count=3", "sessions[1].count=1", "lab.poll=false"]
+    median = scenarios.real_run(scenarios.SCENARIOS / "farm.toml", *overrides)["above_floor_ms"]["p50"]
+    demand(median <= 3, f"the median was {median:.2f} ms above the floor")

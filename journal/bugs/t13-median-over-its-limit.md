@@ -1,0 +1,19 @@
+Open. **T13: on the farm, the median latency is 3.1 to 3.3 ms above the floor, where the limit is 3.** It was 2.6 to 2.7 ms before the fixes that followed `93cb9a9`.
+
+## How it showed
+Found while measuring what [R22's fix](r22-damage-to-the-last-frame.md#cost) costs, in seven runs of seven on an idle machine. That file has the figures.
+
+## Cause
+Probably the second sync before each acknowledgement. No run has had that change alone.
+
+## Fix
+None has been tried. The second sync stays, since acknowledged inputs could be lost without it. Left to try: measure it alone, and have the kernel start it as soon as the first has ended.
+
+## Cost
+None.
+
+## Tests
+`audit/cases/run median_is_too_long` runs the farm with four sessions. It decides nothing, since only a quiet machine can keep the limit, and so few sessions may keep it. No test runs the whole farm.
+
+## Attacks
+None, since there is no fix.
