@@ -122,7 +122,6 @@ def close_and_restore(is_saved_first):
 
 
 @case("R43")
-@expected_to_fail("in the order [1, 3, 4, 5, 2]")
 def rejected_after_the_save():
     close_and_restore(is_saved_first=True)
 
@@ -130,3 +129,42 @@ def rejected_after_the_save():
 @case("R43")
 def rejected_before_the_save():
     close_and_restore(is_saved_first=False)
+
+
+def save_with_five_unanswered(cluster):
+    service, saved = BehindAGateway(cluster), cluster.directory / "saved"
+    service.available = False
+    session, client = cluster.serve("job", apps.probe(service.url, "suspend_after_failures = 1"))
+    client.must_be_served(*[b"E"] * 5)
+    cluster.operate("session", "save", "job", "--out", saved)
+    return service, session, client, saved
+
+
+def restore(cluster, name, saved):
+    return json.loads(cluster.operate("session", "restore", name, "--from", saved, "--json"))["id"]
+
+
+@case("R43")
+def rejected_after_an_earlier_save():
+    cluster = Cluster(4)
+    service, session, client, saved = save_with_five_unanswered(cluster)
+    client.must_be_served(b"T")
+    wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
+    service.available = True
+    wait_for(lambda: 5 in service.order(), "the effects")
+    expect_order(service, cluster.client(restore(cluster, "copy", saved)))
+
+
+@case("R43")
+@expected_to_fail("in the order [1, 3, 4, 5, 2]")
+def rejected_in_another_restored_session():
+    cluster = Cluster()
+    service, _, _, saved = save_with_five_unanswered(cluster)
+    cluster.operate("session", "close", "job", "--force")
+    restore(cluster, "first", saved)
+    service.available = True
+    wait_for(lambda: 5 in service.order(), "the effects")
+    cluster.operate("session", "close", "first", "--wait", "60s")
+    second = restore(cluster, "second", saved)
+    wait_for(lambda: cluster.show(second).get("unanswered_effects") == 0, "the answers", every=0.2)
+    demand(service.order() == [1, 3, 4, 5], f"the service applied the effects in the order {service.order()}")

@@ -28,6 +28,6 @@ Both functions of the case found the session `disputed` without the fix. See als
 
 A tester streamed effects through moves, kills and power cuts, with half of them rejected, and saw no dispute. But when a gateway answered effect 2 with 500 during a suspension, the next source called it again, since its answer had had no turn.
 The service applied 1, 3, 4, 5, 2, and the next restart was `disputed`. A restore did the same. The note now holds the whole answer, and that effect is never called again. The case's `rejected_once_and_moved` and `rejected_once_and_restored` show it.
-The ledger can hold 256 such answers, or 16 MiB. A save that was taken before the rejection knows nothing of it, and its restored copy does call that effect again. That is [R43](r43-restore-repeats-a-rejected-effect.md).
+The ledger can hold 256 such answers, or 16 MiB. A save that was taken before the rejection knows nothing of it, and its restored copy called that effect again. That is [R43](r43-restore-repeats-a-rejected-effect.md).
 
 A second tester had a gateway reject a third of 989 effects, with 60 KB each, through six killed sources and two power cuts. The order held, and nothing was disputed.

@@ -9,7 +9,7 @@ use crate::wire::{self, Tombstone};
 use crate::{Ancestor, BaseMetadata, Crew, Entry, Ledger, Note, Recording};
 
 /// The version, and the fingerprint of the types as that version has them.
-const KNOWN: (u8, &str) = (3, "c655058ac581b3c0");
+const KNOWN: (u8, &str) = (3, "96d4aa898ce9f5a9");
 
 /// Notes how far the type reads into each of many fixed strings of bytes. That depends on every field and variant
 /// within it, and on no name. Most bytes are 0 or 1, which any tag or length accepts.

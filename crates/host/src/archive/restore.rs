@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};
 use statite_membrane::Engine;
-use statite_protocol::{Ancestor, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
+use statite_protocol::{
+    Ancestor, BaseMetadata, Ledger, Needs, PastRejections, Seq, SessionSpec, SiteId, Term, wire,
+};
 use statite_transfer::Base;
 
 use super::replay::{Run, app_error};
@@ -20,6 +22,7 @@ pub struct SavedState {
     /// keys, and the service would give the answers to those.
     pub doubtful_effects: u64,
     bundle: Bytes,
+    base_metadata: BaseMetadata,
     first_base: Base,
 }
 
@@ -42,7 +45,15 @@ impl Archive {
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base =
             Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
-        Ok(SavedState { term: saved.through.term, saved, ledger, doubtful_effects, bundle, first_base })
+        Ok(SavedState {
+            term: saved.through.term,
+            saved,
+            ledger,
+            doubtful_effects,
+            bundle,
+            base_metadata,
+            first_base,
+        })
     }
 }
 
@@ -50,6 +61,12 @@ impl SavedState {
     /// How many effects the restored session sends again, because the app has not had their answers.
     pub fn unanswered_effects(&self) -> u64 {
         self.ledger.effects.last().beyond(self.ledger.last_answer_told())
+    }
+
+    /// The restored session gives the app these answers, and does not call their effects again.
+    pub fn inherit_rejections(&mut self, original: &PastRejections) {
+        self.base_metadata.ledger.inherit_rejections(original);
+        self.first_base.ledger = wire::encode(&self.base_metadata);
     }
 
     /// Founds a session with this state. The caller must have made sure that the original cannot emit.

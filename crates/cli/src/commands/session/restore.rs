@@ -53,7 +53,8 @@ pub struct Args {
     // could get a wrong answer. Use it once the service's own record agrees with the save. See
     // journal/bugs/o7-restore-drops-answers.md.
     /// Restore an unconfirmed save that ends with effects which may never have been committed. If the original made others
-    /// under their keys, these are not applied, and the app is given the answers to those
+    /// under their keys, these are not applied, and the app is given the answers to those. Also restore a save whose
+    /// unanswered effects may have been rejected too long ago for the original to remember. They are called again
     #[arg(long)]
     accept_doubtful_effects: bool,
     /// The engine that replays the save here
@@ -69,7 +70,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let mut state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
     let survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
-    let original = &state.saved.spec;
+    let original = &state.saved.spec.clone();
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
     let reached = match operator.liveness(&survey, original.id()) {
         Liveness::Alive(session) => bail!("the original, {}", still_runs(&session)),
@@ -87,6 +88,17 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
          more of its hosts answer; or compare with the service's records, and give --accept-doubtful-effects",
         count(state.doubtful_effects, "unanswered effect")
     );
+    if let Some(Progress { rejections, .. }) = &reached {
+        let forgotten = rejections.forgotten_of(&state.ledger);
+        ensure!(
+            forgotten == 0 || args.accept_doubtful_effects,
+            "this save has {} that may have been rejected since, and the original has had too many rejections to \
+             remember. The service could apply such an effect after later ones. Restore a later save; or compare with \
+             the service's records, and give --accept-doubtful-effects",
+            count(forgotten, "unanswered effect")
+        );
+        state.inherit_rejections(rejections);
+    }
     let is_earlier_attempt = |it: &SessionSurvey| {
         let status = it.status();
         status.name == args.name
