@@ -34,3 +34,6 @@ fresh seeds. `jitter_does_not_starve_a_donor` and `a_busy_machine_leaves_a_donor
 ## Attacks
 A tester compared the dry run's pacer with the real one in `net/src/lanes.rs`. Both apply a new rate to the piece that is leaving, and the model's steps are no finer, so it is as strict as before and nearer the truth.
 Like the old model, it leaves out the real pacer's first burst of 32 KiB. By reading, one stall of a few hundred milliseconds counts as jitter, and hides a queue for about a second. That was not tried.
+
+At `f10406c`, on an idle machine, 130 s of `plane-pass.toml` and 150 s of `crossing-faults.toml` each served every input, refused nobody and kept every promise of safety. Each ran once. Both missed the limits on latency:
+the plane pass paused for 99 ms at p95, beside a control of 108.

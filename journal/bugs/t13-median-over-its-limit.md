@@ -3,6 +3,8 @@ Open. **T13: on the farm, the median latency is 3.1 to 3.3 ms above the floor, w
 ## How it showed
 Found while measuring what [R22's fix](r22-damage-to-the-last-frame.md#cost) costs, in seven runs of seven on an idle machine. That file has the figures.
 
+At `f10406c`, in one run each on an idle machine, the demo passed with 2.99 ms, and 150 s of `crossing-faults.toml` failed with 3.23.
+
 ## Cause
 Probably the second sync before each acknowledgement. No run has had that change alone.
 
