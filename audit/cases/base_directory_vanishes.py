@@ -10,12 +10,10 @@ import time
 from harness import Cluster, apps, case, demand, wait_for
 
 NOTICED_WITHIN_S = 25
+SHORT_LOGS = "[protocol]\nleast_log_mib = 1\nlog_budget_mib = 1"
 
 
-def check(delete):
-    cluster = Cluster(tables="[protocol]\nleast_log_mib = 1\nlog_budget_mib = 1")
-    session, writer = cluster.serve("notes", apps.notes())
-
+def write_until_bases_are_needed(cluster, session, writer):
     def is_trimmed():
         writer.must_be_answered(*[bytes(60000)] * 5)
         return all(member["log_start"] > 0 for member in cluster.members(session).values())
@@ -24,6 +22,12 @@ def check(delete):
     # A base that is still to be saved would fail, and so give the loss away.
     time.sleep(2)
     cluster.wait_until_whole(session)
+
+
+def check(delete):
+    cluster = Cluster(tables=SHORT_LOGS)
+    session, writer = cluster.serve("notes", apps.notes())
+    write_until_bases_are_needed(cluster, session, writer)
     for host in (0, 1):
         delete(cluster.data(host) / "bases")
     time.sleep(NOTICED_WITHIN_S)

@@ -15,7 +15,7 @@ The newest segment stays open, so writes to it succeeded. A missing segment with
 - Once a second the log's directory is listed. A missing segment is cleared out like a damaged one: the log goes on in a new file, the entries are marked as unreadable, and the member saves a new base (`store/src/log/scrub.rs`).
 - If the log's whole directory is missing, no entry is given up, since it may only have been moved. The log stalls, so the host stops acknowledging.
 
-Inputs that are acknowledged in the second before a host notices are on one disk fewer, as they would be if it had been deleted just after. A bundle that is deleted on every host is not written back from memory.
+Inputs that are acknowledged in the second before a host notices are on one disk fewer, as they would be if it had been deleted just after. Bundles are [R53](r53-missing-bundle-counts.md).
 
 ## Cost
 Three listings a second, and two messages a second to the live thread.
@@ -29,4 +29,4 @@ One host or all often restarted within 2 s. Every note was kept, and every crew 
 
 Then by someone else, on all three hosts at once. Segments or the log's directory were replaced by copies, and bases were cut to nothing, and the next note outlived a restart. With the log's directory deleted, nothing was acknowledged.
 With the base directory deleted, a note was acknowledged and lost, which is [R50](r50-base-directory-vanishes.md). Two other faults lost nothing, but needed an operator after the restart.
-If all the files in the log's directory go, its mark is not written again, so the host does not start until the other mark is deleted, as it advises. If the bundle goes everywhere, inputs are still acknowledged, and the session loads again once any session is created with that app.
+If all the files in the log's directory go, its mark is not written again, so the host does not start until the other mark is deleted, as it advises. If the bundle went everywhere, inputs were still acknowledged, which is R53.

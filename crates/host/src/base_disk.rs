@@ -1,7 +1,6 @@
 //! Watches the disk that holds bases and bundles, so that sessions leave it when it is full or failing, and so that
 //! a base which has rotted or been deleted is replaced before it is needed.
 
-use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{RecvTimeoutError, Sender, bounded};
@@ -65,10 +64,8 @@ impl Scrubber {
     /// A member lets go of a base before it deletes it. So one that it held before a listing and after it should be there.
     fn report_missing(&self) -> Option<()> {
         let mut missing = self.held()?;
-        let listed = match self.bases.list() {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            listed => listed.ok()?,
-        };
+        // A disk that has died lists nothing, and nothing can be rebuilt from it.
+        let listed = self.bases.list().or_else(|_| self.bases.list()).unwrap_or_default();
         missing.retain(|base| !listed.contains(base));
         if !missing.is_empty() {
             for (session, base) in self.held()?.into_iter().filter(|base| missing.contains(base)) {

@@ -11,10 +11,11 @@ use statite_protocol::{BundleHash, HostId, Input, SessionId};
 use statite_store::Bundles;
 
 use crate::dependencies::Dependencies;
+use crate::mail::Mail;
 use crate::threads::{Spawner, Worker};
 
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
-/// One bundle is checked this often. After a large one, the next waits a second for each MiB.
+/// The bundles are listed this often, and one is read. After a large one, the next waits a second for each MiB.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A damaged bundle counts as missing.
@@ -68,12 +69,7 @@ impl BundleManager {
             worker: Worker::new("bundles", spawner),
             kept_for,
             sweep_at: Instant::now(),
-            scrubber: Scrubber {
-                worker: Worker::new("bundle-scrubber", spawner),
-                last: None,
-                due: Instant::now() + CHECK_INTERVAL,
-                rest: None,
-            },
+            scrubber: Scrubber::new(spawner),
         };
         manager.sweep_at += manager.interval();
         manager
@@ -91,11 +87,7 @@ impl BundleManager {
         self.sweep_at.min(self.scrubber.due)
     }
 
-    pub fn check_if_due(
-        &mut self,
-        now: Instant,
-        stored: impl FnOnce() -> BTreeMap<BundleHash, BTreeSet<HostId>>,
-    ) {
+    pub fn check_if_due(&mut self, now: Instant, stored: impl FnOnce() -> Stored) {
         if now >= self.scrubber.due {
             self.scrubber.step(now, &self.dependencies, stored());
         }
@@ -123,46 +115,83 @@ impl BundleManager {
     }
 }
 
-/// Goes round the bundles, one at a time. A running copy never reads its bundle again, so nothing else would find damage
-/// while other hosts can still make up for it.
+/// The bundles that should be on the disk, each with the other hosts that should have it.
+type Stored = BTreeMap<BundleHash, BTreeSet<HostId>>;
+
+/// A running copy never reads its bundle again, so nothing else would find damage while it can still be made up for.
 struct Scrubber {
     /// A fetch from a silent host must not hold up an upgrade, so this is not the manager's.
     worker: Worker,
-    last: Option<BundleHash>,
     due: Instant,
-    /// Says how much longer to wait, once the last check has ended.
-    rest: Option<Receiver<Duration>>,
+    /// The worker has it until a check has ended.
+    progress: Receiver<Progress>,
 }
 
 impl Scrubber {
-    fn step(
-        &mut self,
-        now: Instant,
-        dependencies: &Arc<Dependencies>,
-        stored: BTreeMap<BundleHash, BTreeSet<HostId>>,
-    ) {
+    fn new(spawner: &Spawner) -> Self {
+        let ((give, progress), due) = (bounded(1), Instant::now() + CHECK_INTERVAL);
+        give.send(Progress { last: None, read_at: Instant::now(), missing: BTreeSet::new() }).ok();
+        Self { worker: Worker::new("bundle-scrubber", spawner), due, progress }
+    }
+
+    fn step(&mut self, now: Instant, dependencies: &Arc<Dependencies>, stored: Stored) {
         self.due = now + CHECK_INTERVAL;
-        match self.rest.as_ref().map(Receiver::try_recv) {
-            Some(Err(error)) if error.is_empty() => return,
-            Some(Ok(rest)) if !rest.is_zero() => return self.due = now + rest,
-            _ => {}
-        }
-        let next = stored.iter().find(|&(&hash, _)| Some(hash) > self.last).or(stored.first_key_value());
-        let Some((&hash, peers)) = next else { return };
-        let (dependencies, peers, (report, rest)) = (dependencies.clone(), peers.clone(), bounded(1));
-        (self.last, self.rest) = (Some(hash), Some(rest));
+        let Ok(mut progress) = self.progress.try_recv() else { return };
+        let (dependencies, (give_back, given_back)) = (dependencies.clone(), bounded(1));
+        self.progress = given_back;
         self.worker.run(move || {
-            let size = check(&dependencies, hash, peers).map_or(0, |bundle| bundle.bytes().len() as u64);
-            report.send(Duration::from_secs(size >> 20).saturating_sub(CHECK_INTERVAL)).ok();
+            progress.check(now, &dependencies, &stored);
+            give_back.send(progress).ok();
         });
     }
 }
 
-fn check(dependencies: &Dependencies, hash: BundleHash, peers: BTreeSet<HostId>) -> Option<Bundle> {
-    read(&dependencies.bundles, &hash).or_else(|| {
-        let bundle = blake3::Hash::from(hash);
-        tracing::error!(%bundle, "a bundle is damaged or missing; it will be replaced");
-        let found = find(dependencies, hash, peers.into_iter());
-        found.inspect_err(|error| tracing::error!(%bundle, %error, "cannot replace a bundle")).ok()
-    })
+struct Progress {
+    /// The last that had its turn to be read, and when the next may.
+    last: Option<BundleHash>,
+    read_at: Instant,
+    missing: BTreeSet<BundleHash>,
+}
+
+impl Progress {
+    /// Reads one bundle in turn, and any that seems to be gone.
+    fn check(&mut self, now: Instant, dependencies: &Dependencies, stored: &Stored) {
+        let listed = dependencies.bundles.list().unwrap_or_default();
+        let next = stored.keys().find(|&&hash| Some(hash) > self.last).or(stored.keys().next());
+        let next = next.copied().filter(|_| now >= self.read_at);
+        self.last = next.or(self.last);
+        let mut missing = BTreeSet::new();
+        for &hash in stored.keys() {
+            if Some(hash) == next || self.missing.contains(&hash) || !listed.contains(&hash) {
+                match read(&dependencies.bundles, &hash) {
+                    Some(it) => self.read_at = now + Duration::from_secs(it.bytes().len() as u64 >> 20),
+                    None => _ = missing.insert(hash),
+                }
+            }
+        }
+        // A repair may take long, and nothing is to be acknowledged on the strength of these meanwhile.
+        self.report(dependencies, missing.clone());
+        missing.retain(|&hash| !replace(dependencies, hash, &stored[&hash]));
+        self.report(dependencies, missing);
+    }
+
+    fn report(&mut self, dependencies: &Dependencies, missing: BTreeSet<BundleHash>) {
+        if missing != self.missing {
+            dependencies.mailbox.post(Mail::MissingBundles(missing.clone()));
+            self.missing = missing;
+        }
+    }
+}
+
+/// Returns whether the bundle is on the disk again. A running copy may have the last of it, so that is tried first.
+fn replace(dependencies: &Dependencies, hash: BundleHash, peers: &BTreeSet<HostId>) -> bool {
+    let bundle = blake3::Hash::from(hash);
+    tracing::error!(%bundle, "a bundle is damaged or missing; it will be replaced");
+    let replaced = match Program::in_memory(hash, dependencies.engine) {
+        Some(program) => {
+            dependencies.bundles.put(program.bundle().bytes()).map(drop).map_err(|it| it.to_string())
+        }
+        None => find(dependencies, hash, peers.iter().copied()).map(drop),
+    };
+    replaced.inspect_err(|error| tracing::error!(%bundle, %error, "cannot replace a bundle")).is_ok()
 }

@@ -1,6 +1,6 @@
 //! What all of a host's sessions share: its settings, and the actions waiting to be taken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::bookings::KnownBookings;
@@ -8,8 +8,8 @@ use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{
-    Action, ClientId, CopyId, CopySpec, Fetch, HostId, MemberId, Needs, Notice, Order, Position, SessionId,
-    Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
+    Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, MemberId, Needs, Notice, Order, Position,
+    SessionId, Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
 };
 
 /// A route through a site closes this long after it was last requested. That keeps it open after a fence for the
@@ -49,6 +49,8 @@ pub(crate) struct Host {
     pub repairs_until: Time,
     /// One of its disks is full, nearly full or failing.
     pub disk_failing: bool,
+    /// They were on its disk, and can no longer be read from there.
+    pub missing_bundles: BTreeSet<BundleHash>,
     /// As of the last poll. It only widens the choice of hosts that a recovery asks.
     pub sky_time: statite_sky::SkyTime,
     /// See [`ProbeReply::lacks_a_disk`](crate::wire::ProbeReply::lacks_a_disk).
@@ -86,6 +88,7 @@ impl Host {
             is_overloaded: false,
             repairs_until: Time::ZERO,
             disk_failing: false,
+            missing_bundles: BTreeSet::new(),
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
             disk_since: Duration::ZERO,

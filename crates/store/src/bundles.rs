@@ -75,7 +75,7 @@ impl Bundles {
     }
 
     /// The hashes of the bundles on disk, damaged or not.
-    fn list(&self) -> io::Result<Vec<[u8; 32]>> {
+    pub fn list(&self) -> io::Result<Vec<[u8; 32]>> {
         Ok(self.disk.list(&self.directory)?.iter().filter_map(|path| parse_name(path)).collect())
     }
 

@@ -233,6 +233,11 @@ impl Driver {
         self.node.distrust_base(session, base);
     }
 
+    /// These bundles are damaged or gone, and have not been replaced yet. No member that runs one counts as a copy.
+    pub fn set_missing_bundles(&mut self, bundles: BTreeSet<BundleHash>) {
+        self.node.set_missing_bundles(bundles);
+    }
+
     pub fn is_base_disk_unfit(&self) -> bool {
         self.disk.refuses_bases
     }

@@ -523,3 +523,16 @@ fn a_former_member_is_kept_until_a_restarted_crew_has_rebuilt_the_session() {
     stage.hosts.iter_mut().for_each(|host| host.copy_stalled = false);
     stage.run_until("host 2 is released", |stage| stage.hosts[2].disk.is_retired());
 }
+
+#[test]
+fn a_voter_whose_bundle_has_gone_is_not_the_second_disk_until_it_is_back() {
+    let mut stage = Stage::serving();
+    let bundle = stage.spec.bundle;
+    stage.hosts[2].node.as_mut().unwrap().set_missing_bundles([bundle].into());
+    stage.expect_service();
+    stage.kill(1);
+    stage.run(500);
+    stage.expect_no_service_for(2000);
+    stage.hosts[2].node.as_mut().unwrap().set_missing_bundles([].into());
+    stage.expect_service();
+}
