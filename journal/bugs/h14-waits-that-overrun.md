@@ -44,7 +44,8 @@ Found by the independent review of `171906a`.
 
 ## Attacks
 The drain still never ended with three slow spares whose bases took 10 s. Each was passed over for 20 s, so another was always left to try. A learner that is found too slow for a second time is now kept too.
-`a_drain_ends_when_each_of_several_spare_hosts_is_too_slow` waited in vain without that change, which has not been attacked in turn.
+`a_drain_ends_when_each_of_several_spare_hosts_is_too_slow` waited in vain without that change. On real hosts, with three spares that ran the interpreter and a base of 16 MiB on a slow link,
+a drain ended in 8 s, and the session was served 0.4 s after its source was then killed. That may have been too quick for any spare to be found slow twice.
 
 The limit on waiting to trim was read against frozen sources, elections and slow learners. A real voter with a full disk was trimmed past after 30 s, and that showed a hole in [R24](r24-old-state-given-up-before-the-new.md).
 
@@ -57,3 +58,4 @@ Upgrades to an app of 8 MiB with waits of 0 s and 1 s, also with a fifth of the 
 The copies of fragments made congestion feed itself. Inputs of 64 KiB took two fifths of a link with a queue of 50 ms, and after one second of loss their backlog grew for good, where before it had stayed level.
 Each repeat of a large item now halves its stream's window, down to 64 KiB, and the backlog is gone within seconds. So a stream that has repeated large items catches up more slowly, until about 3 MB have got through.
 `fewer_large_items_are_sent_at_once_after_repeats_until_they_get_through_again` pins that, and the case is `repeated_fragments_fill_a_link:with_a_short_queue`. With a longer queue the link stays full, as it always did: [H21](h21-repeats-fill-an-uplink.md).
+On real hosts, 30 inputs of 64 KiB, with large outputs, got through 15% of loss each way in 1.5 s, and the same client then kept up with 1 MB a second.

@@ -16,4 +16,6 @@ A joining or an answer waits for the retry, as inputs do.
 `wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail` failed with "its exception was swallowed".
 
 ## Attacks
-Only read, for other events that can run between a retry's steps. None was found.
+It was read for other events that can run between a retry's steps, and none was found.
+
+On real hosts, a client whose `joined` throws waited while a session was resumed into a retry of 30,000 steps. That was done plainly, with a restart of the source, and with a move. Each time the session was suspended for that joining.

@@ -16,4 +16,4 @@ None.
 The story `a_close_names_the_silent_client_that_it_waits_for` found no client named.
 
 ## Attacks
-Only read. Nothing was found.
+On real hosts, a terminal was frozen during a slow download and the source was restarted. Each of four short closes named the silent client, and the next found the session closed.

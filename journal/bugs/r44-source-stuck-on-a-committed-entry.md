@@ -20,3 +20,6 @@ None in a session that could have gone on. The source still waits for a silent l
 
 ## Attacks
 Only its author's, in fresh plain and harsh seeds.
+
+Then by someone else, in 18 rounds on three real hosts with a slow link. One follower was frozen, the other's log was damaged after its base, in about half of the rounds across a restart, and the source restarted.
+Each time the session served every note within 5 s. Whether any round reached the new rule was not established.

@@ -19,3 +19,6 @@ None.
 
 ## Attacks
 Only its author's, in fresh plain and harsh seeds.
+
+Then by someone else, in six runs on four real hosts. Each had seven power cuts, at which three disks could be put back at random to earlier cuts, some in the middle of a recovery, while the fourth kept the last note and was often away.
+Every run ended with the session serving that note. Whether any reached the new rule was not established.

@@ -33,7 +33,7 @@ What a learner had of its base is wasted when it gives it up. A voter whose base
 The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth.
 
 ## Attacks
-A tester found three holes, each of which could hold up a repair or a successor. They are closed, and those changes have not been attacked in turn.
+A tester found three holes, each of which could hold up a repair or a successor. They are closed.
 
 - The 30 s did not run at all while other bases were booked. So voters of several sessions that were stuck on one host excused each other for good.
   In `audit/cases/run stuck_voters_excuse_each_other`, four sessions still had two whole copies after 100 s. They now have three after 36 s, and had after 34 s before T11's fix.
@@ -42,3 +42,5 @@ A tester found three holes, each of which could hold up a repair or a successor.
 - A learner gave up its base for a voter's that crossed to another plane, and from which it could not be seeded: `a_learner_keeps_its_base_if_a_voters_crosses_to_another_plane`.
 
 The audit's plan `stripes` with seeds 418001 and 418003, which once had waits of 24 s, had nothing wrong or late, and no wait over 2.9 s. Its faults are aimed by the traffic, so they were not the same ones, and the earlier waits remain untraced.
+
+The first of those changes was then attacked on five real hosts, with three sessions whose voter and one of two spares could get no base. All had three whole copies after 37 s. The other two changes were only read, and nothing was found.
