@@ -3,7 +3,7 @@
 import json
 import time
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, Service, apps, case, demand, need, say, wait, wait_for
 
 
 class Choosy(Service):
@@ -156,7 +156,6 @@ def rejected_after_an_earlier_save():
 
 
 @case("R43")
-@expected_to_fail("in the order [1, 3, 4, 5, 2]")
 def rejected_in_another_restored_session():
     cluster = Cluster()
     service, _, _, saved = save_with_five_unanswered(cluster)
@@ -168,3 +167,71 @@ def rejected_in_another_restored_session():
     second = restore(cluster, "second", saved)
     wait_for(lambda: cluster.show(second).get("unanswered_effects") == 0, "the answers", every=0.2)
     demand(service.order() == [1, 3, 4, 5], f"the service applied the effects in the order {service.order()}")
+
+
+@case("R43")
+def rejected_before_a_forced_close_without_a_source():
+    cluster = Cluster()
+    service, _, _, saved = save_with_five_unanswered(cluster)
+    service.available = True
+    wait_for(lambda: 5 in service.order(), "the effects")
+    cluster.kill(*cluster.hosts)
+    cluster.start(0, 1)
+    cluster.operate("session", "close", "job", "--force")
+    cluster.start(2)
+    wait_for(lambda: not cluster.sessions(), "its deletion", every=0.3)
+
+    done = cluster.attempt("session", "restore", "copy", "--from", saved)
+    if done.status == 0:
+        wait_for(lambda: cluster.show("copy").get("unanswered_effects") == 0, "the answers", every=0.2)
+    demand(service.order() == [1, 3, 4, 5], f"the service applied the effects in the order {service.order()}")
+    demand(done.status == 2 and "may have been rejected" in done.text, done.text)
+    cluster.operate("session", "restore", "copy", "--from", saved, "--accept-doubtful-effects")
+
+
+def restore_beside_a_suspended_original(cluster):
+    """The original has a sixth effect, which the save lacks."""
+    service, session, client, saved = save_with_five_unanswered(cluster)
+    client.must_be_served(b"E", b"T")
+    wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
+    return service, session, client, restore(cluster, "copy", saved)
+
+
+def deliver_from_the_copy(cluster, service, copy):
+    service.available = True
+    wait_for(lambda: cluster.show(copy).get("unanswered_effects") == 0, "the answers", every=0.2)
+
+
+@case("R43")
+def rejected_beside_a_suspended_original_that_is_then_closed():
+    cluster = Cluster()
+    service, session, _, copy = restore_beside_a_suspended_original(cluster)
+    early = cluster.attempt("session", "close", session, "--discard-unsaved", "--wait", "1s")
+    deliver_from_the_copy(cluster, service, copy)
+    cluster.operate("session", "close", session, "--discard-unsaved", "--wait", "60s")
+    demand(service.order() == [1, 3, 4, 5, 6], f"the service applied the effects in the order {service.order()}")
+    demand(early.status == 1, early.text)
+
+
+@case("R43")
+def rejected_beside_a_suspended_original_that_is_then_resumed():
+    cluster = Cluster()
+    service, session, client, copy = restore_beside_a_suspended_original(cluster)
+    deliver_from_the_copy(cluster, service, copy)
+    cluster.operate("session", "close", copy, "--wait", "60s")
+    cluster.operate("session", "resume", session, "--wait", "60s")
+    wait_for(lambda: cluster.show(session).get("unanswered_effects") == 0, "the answers", every=0.2)
+    demand(service.order() == [1, 3, 4, 5, 6], f"the service applied the effects in the order {service.order()}")
+    cluster.restart(*cluster.hosts)
+    demand(client.is_served(30), f"nothing was lost, and after the restart the session is {cluster.state(session)}")
+
+
+@case("R43")
+def rejected_effects_are_not_counted_as_sent_again():
+    cluster = Cluster()
+    service, session, client, saved = save_with_five_unanswered(cluster)
+    service.available = True
+    wait_for(lambda: 5 in service.order(), "the effects")
+    cluster.operate("session", "close", session, "--force")
+    said = cluster.operate("session", "restore", "copy", "--from", saved)
+    demand("It sends 4 unanswered effects again" in said, said)

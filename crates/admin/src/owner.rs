@@ -11,7 +11,7 @@ use statite_protocol::wire::{Request, Response, State, Tombstone, Trace};
 use statite_protocol::{Crew, MemberId, Owner, SessionId};
 use statite_sky::ProcessId;
 
-use super::{Call, Operator, OperatorError, Reply, Survey};
+use super::{Call, CallError, Operator, OperatorError, Reply, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Long enough for an election, and for the new source to load the session.
@@ -24,6 +24,8 @@ pub struct Search<'a> {
     pub lineage: Vec<SessionId>,
     /// The operator promises that an owner which cannot be asked will never run.
     pub is_vouched_for: bool,
+    /// The new owner may call effects that another session may have had rejected.
+    pub accepts_doubtful_effects: bool,
 }
 
 impl Search<'_> {
@@ -46,6 +48,8 @@ pub enum OwnerError {
     Undecided(SessionId),
     #[error("session {0} has taken the state over first")]
     Overtaken(SessionId),
+    #[error(transparent)]
+    Effects(#[from] CallError),
 }
 
 /// What the hosts that answer have recorded about who owns one session's state.
@@ -103,9 +107,30 @@ impl Operator {
                 for unstarted in search.copies_in(State::Restoring).filter(|&it| it != new_owner) {
                     self.tell_owner(search.survey, unstarted, next, give_up)?;
                 }
+                // Only now has the last owner stopped calling the service.
+                self.await_rejections(search, new_owner, give_up)?;
                 return self.tell_owner(search.survey, new_owner, next, give_up);
             }
             wait_until(give_up, record.session)?;
+        }
+    }
+
+    fn await_rejections(
+        &mut self,
+        search: &Search,
+        session: SessionId,
+        give_up: Instant,
+    ) -> Result<(), CallError> {
+        loop {
+            match self.pass_rejections_to(
+                session,
+                search.lineage[0],
+                search.survey,
+                search.accepts_doubtful_effects,
+            ) {
+                Err(error) if !error.is_doubt() && Instant::now() < give_up => thread::sleep(POLL_INTERVAL),
+                outcome => return outcome,
+            }
         }
     }
 
@@ -209,10 +234,14 @@ impl Operator {
     }
 
     fn read_ownership(&mut self, survey: &Survey, session: SessionId) -> Ownership {
-        // A revoked host can no longer take part in any session.
+        Ownership::of(session, &self.traces(survey, session), &self.unrevoked_processes())
+    }
+
+    /// A revoked host can no longer take part in any session.
+    pub(super) fn unrevoked_processes(&self) -> Vec<ProcessId> {
         let mut everyone = self.cluster.file.book.processes();
         everyone.retain(|process| !self.cluster.file.revoked.hosts.contains(&process.host));
-        Ownership::of(session, &self.traces(survey, session), &everyone)
+        everyone
     }
 
     /// Returns whether it is durable. If not, the record must be read again, since the session may have moved.

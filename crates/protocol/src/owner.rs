@@ -39,7 +39,7 @@ pub enum Tenure {
     Never,
     #[default]
     Current,
-    /// It runs no turns, and still delivers what its earlier ones emitted.
+    /// It runs no turns. Its clients still get their outputs, and its effects wait until it is resumed or closed.
     Past,
 }
 

@@ -3,9 +3,7 @@
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};
 use statite_membrane::Engine;
-use statite_protocol::{
-    Ancestor, BaseMetadata, Ledger, Needs, PastRejections, Seq, SessionSpec, SiteId, Term, wire,
-};
+use statite_protocol::{Ancestor, BaseMetadata, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
 use statite_transfer::Base;
 
 use super::replay::{Run, app_error};
@@ -58,15 +56,14 @@ impl Archive {
 }
 
 impl SavedState {
-    /// How many effects the restored session sends again, because the app has not had their answers.
+    /// How many effects the app has not had the answers to.
     pub fn unanswered_effects(&self) -> u64 {
         self.ledger.effects.last().beyond(self.ledger.last_answer_told())
     }
 
-    /// The restored session gives the app these answers, and does not call their effects again.
-    pub fn inherit_rejections(&mut self, original: &PastRejections) {
-        self.base_metadata.ledger.inherit_rejections(original);
-        self.first_base.ledger = wire::encode(&self.base_metadata);
+    /// Those of them that it calls, unless another session has had them rejected since.
+    pub fn effects_to_call(&self) -> Vec<Seq> {
+        self.base_metadata.ledger.effects_to_call().collect()
     }
 
     /// Founds a session with this state. The caller must have made sure that the original cannot emit.

@@ -1,4 +1,4 @@
-//! The latest rejections, for a session that is restored from an earlier save. It must not call those effects again: a
+//! The latest rejections, for another session that awaits the same effects. It must not call those effects again: a
 //! gateway may have rejected them, and the service would then apply them after later ones.
 
 use std::collections::BTreeMap;
@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Rejected};
-use crate::Seq;
+use super::Rejected;
+use crate::{Ancestor, EffectKey, Seq, SessionId};
 
 /// As many as a save can have unanswered, so that a close forgets none.
 const MOST_KEPT: usize = 256;
@@ -26,14 +26,35 @@ pub struct PastRejections {
 struct Kept {
     status: u16,
     original: u16,
-    body: Option<Bytes>,
+    rest: Rest,
+}
+
+/// The first two are stored as an optional body is, which is all that earlier builds had here.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Rest {
+    Nothing,
+    Body(Bytes),
+    /// With the session that made the effect. A restored session's tombstone has nothing else to tell that by.
+    Made(SessionId, Option<Bytes>),
 }
 
 impl Kept {
+    fn body(&self) -> Option<&Bytes> {
+        match &self.rest {
+            Rest::Nothing => None,
+            Rest::Body(body) => Some(body),
+            Rest::Made(_, body) => body.as_ref(),
+        }
+    }
+
+    fn maker(&self) -> Option<SessionId> {
+        if let Rest::Made(maker, _) = self.rest { Some(maker) } else { None }
+    }
+
     /// Without its body the answer is replaced, like one that was too long. An empty body would pass for the service's.
     fn answer(&self) -> Rejected {
         let Self { status, original, .. } = *self;
-        match self.body.clone() {
+        match self.body().cloned() {
             Some(body) => Rejected { status, body, original },
             None => {
                 let body = format!("the answer had status {status}, and its body was not kept").into();
@@ -46,55 +67,50 @@ impl Kept {
 impl PastRejections {
     pub(super) fn add(&mut self, effect: Seq, Rejected { status, body, original }: &Rejected) {
         // A copy, since the body may be a slice of a far larger buffer.
-        let body = (body.len() <= BODY_BYTES).then(|| Bytes::copy_from_slice(body));
-        self.kept.insert(effect, Kept { status: *status, original: *original, body });
+        let rest =
+            if body.len() <= BODY_BYTES { Rest::Body(Bytes::copy_from_slice(body)) } else { Rest::Nothing };
+        self.kept.insert(effect, Kept { status: *status, original: *original, rest });
         if self.kept.len() > MOST_KEPT
             && let Some((oldest, _)) = self.kept.pop_first()
         {
-            self.forgotten = oldest;
+            self.forgotten = self.forgotten.max(oldest);
         }
         let mut room = BODY_BYTES;
         for kept in self.kept.values_mut().rev() {
-            kept.body = kept.body.take().filter(|body| body.len() <= room);
-            room -= kept.body.as_ref().map_or(0, Bytes::len);
-        }
-    }
-
-    /// How many of the effects that are unanswered in `saved` may have had a rejection that is forgotten.
-    pub fn forgotten_of(&self, saved: &Ledger) -> u64 {
-        saved
-            .unanswered_numbers()
-            .filter(|it| *it <= self.forgotten && !saved.rejected.contains_key(it))
-            .count() as u64
-    }
-}
-
-impl Ledger {
-    /// Takes over the original's rejections of the effects that this restored ledger awaits answers to.
-    pub fn inherit_rejections(&mut self, original: &PastRejections) {
-        for effect in self.unanswered_numbers() {
-            if let Some(kept) = original.kept.get(&effect) {
-                self.rejected.entry(effect).or_insert_with(|| kept.answer());
+            match room.checked_sub(kept.body().map_or(0, Bytes::len)) {
+                Some(left) => room = left,
+                None => kept.rest = Rest::Nothing,
             }
         }
     }
 
-    fn unanswered_numbers(&self) -> impl Iterator<Item = Seq> + use<> {
-        (self.effects.settled().next().0..=self.effects.last().0).map(Seq)
+    /// For use outside `session`, where an effect's number does not say whose it is.
+    pub(crate) fn with_makers(mut self, session: SessionId, ancestors: &[Ancestor]) -> Self {
+        for (&effect, kept) in self.kept.iter_mut().filter(|_| !ancestors.is_empty()) {
+            kept.rest = Rest::Made(EffectKey::of(effect, session, ancestors).session, kept.body().cloned());
+        }
+        self
+    }
+
+    /// The rejection of the effect that `maker` made with this number, if these are the rejections of `session`.
+    pub fn of(&self, session: SessionId, effect: Seq, maker: SessionId) -> Option<Rejected> {
+        self.kept.get(&effect).filter(|it| it.maker().unwrap_or(session) == maker).map(Kept::answer)
+    }
+
+    /// Whether [`of`](Self::of) could miss a rejection with this number. An earlier build's tombstone names no makers,
+    /// which matters only if its session was restored.
+    pub fn is_unsure_of(&self, effect: Seq, is_restored: bool) -> bool {
+        self.kept.get(&effect).map_or(effect <= self.forgotten, |it| is_restored && it.maker().is_none())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Effect, Outcome, Step};
+    use crate::{Term, wire};
 
-    fn awaiting(effects: usize) -> Ledger {
-        let made = Step::Effect(Effect { path: "/".into(), body: "effect".into() }.into());
-        let mut ledger = Ledger::default();
-        ledger.apply(&Outcome { steps: vec![made; effects], ..Outcome::default() });
-        ledger
-    }
+    const ORIGINAL: SessionId = SessionId([1; 16]);
+    const COPY: SessionId = SessionId([2; 16]);
 
     fn rejection(length: usize) -> Rejected {
         Rejected { status: 500, body: vec![0; length].into(), original: 500 }
@@ -102,22 +118,42 @@ mod tests {
 
     #[test]
     fn only_awaited_rejections_are_inherited_and_a_body_that_was_not_kept_is_not_passed_off_as_empty() {
-        let (mut past, mut restored) = (PastRejections::default(), awaiting(4));
+        let mut past = PastRejections::default();
         for (effect, length) in [(1, 3000), (2, 3000), (4, 60_000), (5, 0)] {
             past.add(Seq(effect), &rejection(length));
         }
-        restored.inherit_rejections(&past);
-        let statuses: Vec<_> = restored.rejected.iter().map(|(effect, it)| (effect.0, it.status)).collect();
+        let answer = |effect| past.of(ORIGINAL, Seq(effect), ORIGINAL);
+        let statuses: Vec<_> = (1..=4).filter_map(|effect| Some((effect, answer(effect)?.status))).collect();
         assert_eq!(statuses, [(1, 502), (2, 500), (4, 502)]);
-        assert_eq!(restored.rejected[&Seq(2)], rejection(3000));
+        assert_eq!(answer(2), Some(rejection(3000)));
     }
 
     #[test]
     fn a_save_is_in_doubt_once_a_rejection_that_it_may_lack_is_forgotten() {
-        let (mut past, saved) = (PastRejections::default(), awaiting(3));
+        let mut past = PastRejections::default();
+        let doubts = |past: &PastRejections| (1..=3).filter(|&it| past.is_unsure_of(Seq(it), false)).count();
         (2..258).for_each(|effect| past.add(Seq(effect), &rejection(0)));
-        assert_eq!(past.forgotten_of(&saved), 0);
+        assert_eq!(doubts(&past), 0);
         past.add(Seq(258), &rejection(0));
-        assert_eq!((past.forgotten_of(&saved), past.forgotten_of(&awaiting(0))), (2, 0));
+        assert_eq!(doubts(&past), 2);
+    }
+
+    #[test]
+    fn a_copys_own_effect_is_not_taken_for_the_originals_with_that_number() {
+        let mut past = PastRejections::default();
+        (1..=2).for_each(|effect| past.add(Seq(effect), &rejection(1)));
+        let past = past.with_makers(COPY, &[Ancestor { session: ORIGINAL, effects: Seq(1), term: Term(1) }]);
+        assert_eq!([1, 2].map(|effect| past.of(COPY, Seq(effect), ORIGINAL)), [Some(rejection(1)), None]);
+        assert!(!past.is_unsure_of(Seq(2), true));
+    }
+
+    #[test]
+    fn rejections_that_were_stored_without_makers_are_read_and_leave_a_copys_in_doubt() {
+        let kept =
+            BTreeMap::from([(Seq(1), (500u16, 500u16, None)), (Seq(2), (500, 500, Some(vec![0u8; 3])))]);
+        let past: PastRejections = wire::decode(&wire::encode(&(kept, Seq(0)))).unwrap();
+        assert_eq!(past.of(ORIGINAL, Seq(1), ORIGINAL).unwrap().status, BAD_GATEWAY);
+        assert_eq!(past.of(ORIGINAL, Seq(2), ORIGINAL), Some(rejection(3)));
+        assert_eq!([false, true].map(|is_restored| past.is_unsure_of(Seq(2), is_restored)), [false, true]);
     }
 }

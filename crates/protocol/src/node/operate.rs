@@ -52,6 +52,10 @@ impl Node {
             Request::LogOwner { session, owner } => return self.log_owner(now, session, owner),
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
             Request::NewestOwner(origin) => return Response::Owner(self.newest_owner(origin)),
+            Request::Callers(origin) => return Response::Callers(self.callers(origin)),
+            Request::LogRejections { session, rejections } => {
+                return self.log_rejections(now, session, rejections);
+            }
             Request::Bar { session, client } => return self.bar(now, session, client),
             Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade),
             Request::LogSaving { session, saving } => return self.log_saving(now, session, saving),

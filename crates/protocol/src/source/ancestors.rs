@@ -19,7 +19,7 @@ pub(super) struct AncestorInquiry {
 
 impl AncestorInquiry {
     pub fn poll(&mut self, ctx: &mut Context, member: &Member, hosts: impl Iterator<Item = HostId>) {
-        let Some(ledger) = member.ledger().filter(|ledger| ledger.owes_effects()) else { return };
+        let Some(ledger) = member.ledger().filter(|it| it.may_call() && it.owes_effects()) else { return };
         let effect = ledger.effects.settled().next();
         let ancestor = EffectKey::of(effect, ctx.session, &member.consensus.spec.ancestors).session;
         match self.awaited {

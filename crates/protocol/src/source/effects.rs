@@ -36,6 +36,10 @@ impl Effects {
         Self { answered, call_at: Time::ZERO, awaits_note: false, position: None }
     }
 
+    pub fn answered(&self) -> Seq {
+        self.answered
+    }
+
     /// The next effect's answer, if it is a rejection that is `committed`. Take them all before issuing a call.
     pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
         let effect = self.answered.next();

@@ -4,7 +4,7 @@ use super::Source;
 use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Resume, Role, State};
-use crate::{ClientId, Closure, HostId, Index, Owner, Saving, SessionId, Time, Upgrade};
+use crate::{ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, Time, Upgrade};
 
 impl Source {
     pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
@@ -73,6 +73,16 @@ impl Source {
             Saving::Unwanted if committed.closure != Closure::Open => true,
             Saving::Never | Saving::Unwanted => self.log_saving(member, Saving::Through(Index(0))),
         }
+    }
+
+    /// Like [`log_saving`](Self::log_saving).
+    pub fn log_rejections(&mut self, member: &Member, rejections: Vec<(Seq, Rejected)>) -> bool {
+        let open = self.pipeline.as_mut().zip(member.ledger());
+        open.is_some_and(|(pipeline, committed)| pipeline.log_rejections(rejections, committed))
+    }
+
+    pub fn last_answered(&self) -> Seq {
+        self.pipeline.as_ref().map_or(Seq(0), Pipeline::last_answered)
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {

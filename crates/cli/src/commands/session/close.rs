@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Call, Discarded, Liveness, Operator, SessionSurvey};
+use statite_admin::{Call, CallError, Discarded, Liveness, Operator, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State};
 use statite_protocol::{Index, Saving, SessionId};
 
 use super::condition::{numbers, waits_for};
 use super::find;
+use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
 use super::unlogged_save::UnloggedSave;
 use crate::exit;
@@ -50,6 +51,12 @@ pub struct Args {
     /// Discard pending outputs and effects, and whatever has not been saved. This works even if the session has no source
     #[arg(long)]
     force: bool,
+    // It closes although a restored session's rejections cannot be read. There is no gain to measure. It is off
+    // because the service could apply an effect after later ones. Use it after comparing the service's record by
+    // hand. See journal/bugs/r43-restore-repeats-a-rejected-effect.md.
+    /// Call its unanswered effects although another session with its state may have had them rejected
+    #[arg(long, conflicts_with = "force")]
+    accept_doubtful_effects: bool,
     /// How long to wait for it to close. With --save, that long again for it to stop
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
@@ -85,8 +92,9 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     if let Some(source) = session.source().filter(|_| args.force) {
         let _ = operator.call(source, &Call::Node(Request::Close { session: session.id(), force: true }));
     }
+    let mut closer = Closer::new(&args, args.wait);
     let saved =
-        archive.map(|archive| stop_and_save(operator, &mut session, &archive, args.wait)).transpose()?;
+        archive.map(|archive| stop_and_save(operator, &mut session, &archive, &mut closer)).transpose()?;
     let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
     let is_remembered = session.holders.iter().any(|(_, held)| held.has_unlogged_save);
     let saving = match &saved {
@@ -99,19 +107,22 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         Some(saving) => operator.log_saving(&mut session, saving, args.wait),
         None => saved.is_none(),
     };
-    let mut is_closed = may_close && through_source(operator, &mut session, false, args.wait);
+    let mut is_closed = may_close && closer.close(operator, &mut session);
     // A host may have reported a save between the note and the close. It cannot undo a note that follows the close.
     if args.discard_unsaved && may_close && session.state() == Some(&State::Unsaved) {
         is_closed = operator.log_saving(&mut session, Saving::Unwanted, args.wait)
-            && through_source(operator, &mut session, false, args.wait);
+            && closer.close(operator, &mut session);
     }
     if is_closed || (may_close && args.discard_unsaved) {
         unlogged.forget();
     }
 
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
-    let mut text =
-        if is_closed { format!("{name} is closed. Its id was {id}") } else { why_open(name, &session) };
+    let mut text = match closer.obstacle {
+        _ if is_closed => format!("{name} is closed. Its id was {id}"),
+        Some(error) => format!("{name} has not begun to close: {}", explain_doubt(error)),
+        None => why_open(name, &session),
+    };
     if let Some((directory, is_saved)) = args.save.zip(is_saved) {
         text += &match is_saved {
             true => format!("\nAll that it acknowledged is saved in {}", directory.display()),
@@ -133,7 +144,7 @@ fn stop_and_save(
     operator: &mut Operator,
     session: &mut SessionSurvey,
     archive: &Archive,
-    wait: Duration,
+    closer: &mut Closer,
 ) -> Result<Option<Saved>> {
     if let Some(saved) = archive.last_save_of(session.id()) {
         // Old disks may have taken it back to before the close, and it may have run on from there.
@@ -144,10 +155,10 @@ fn stop_and_save(
         return Ok(Some(saved));
     }
     archive.check_directory().into_diagnostic()?;
-    if !operator.log_saving(session, Saving::Awaited, wait) {
+    if !operator.log_saving(session, Saving::Awaited, closer.wait) {
         return Ok(None);
     }
-    if !through_source(operator, session, false, wait) && session.state() != Some(&State::Unsaved) {
+    if !closer.close(operator, session) && session.state() != Some(&State::Unsaved) {
         return Ok(None);
     }
     archive.save_last(operator, session).map(Some).into_diagnostic()
@@ -185,7 +196,7 @@ fn force(
     let (name, id, discarded) = (&args.session, session.id().to_string(), owed(&session));
     out.say(&format!("Discarding the state of {name} ({id}), with {discarded}"));
     let Discarded { unreached, may_serve } =
-        match through_source(operator, &mut session, true, args.wait.min(SOURCE_TIME)) {
+        match Closer::new(args, args.wait.min(SOURCE_TIME)).close(operator, &mut session) {
             true => Discarded::default(),
             false => operator.discard(&session).into_diagnostic()?,
         };
@@ -224,23 +235,60 @@ fn owed(session: &SessionSurvey) -> String {
     }
 }
 
-/// Returns whether it closed in time, and leaves `session` as it was last seen. The request is lost if the source fails
-/// before committing it, so it is repeated to each new source until the close is committed.
-fn through_source(operator: &mut Operator, session: &mut SessionSurvey, force: bool, wait: Duration) -> bool {
-    let id = session.id();
-    let is_closed = operator.within(wait, |operator| {
-        if let Some(source) = session.source().filter(|_| session.is_open()) {
-            // Ignore the reply: the next poll shows the outcome.
-            let _ = operator.call(source, &Call::Node(Request::Close { session: id, force }));
+/// Closes a session through its source.
+struct Closer {
+    force: bool,
+    accepts_doubtful_effects: bool,
+    wait: Duration,
+    /// Why the source was not asked, the last time that it could have been.
+    obstacle: Option<CallError>,
+}
+
+impl Closer {
+    fn new(args: &Args, wait: Duration) -> Self {
+        Self {
+            force: args.force,
+            accepts_doubtful_effects: args.accept_doubtful_effects,
+            wait,
+            obstacle: None,
         }
-        match operator.follow(session) {
-            Some(newer) => *session = newer,
-            None => return is_deleted(operator, id).then_some(true),
+    }
+
+    /// Returns whether it closed in time, and leaves `session` as it was last seen. The request is lost if the source fails
+    /// before committing it, so it is repeated to each new source until the close is committed.
+    fn close(&mut self, operator: &mut Operator, session: &mut SessionSurvey) -> bool {
+        let (id, force) = (session.id(), self.force);
+        let is_closed = operator.within(self.wait, |operator| {
+            if let Some(source) = session.source().filter(|_| session.is_open())
+                && (force || self.may_call_service(operator, session))
+            {
+                // Ignore the reply: the next poll shows the outcome.
+                let _ = operator.call(source, &Call::Node(Request::Close { session: id, force }));
+            }
+            match operator.follow(session) {
+                Some(newer) => *session = newer,
+                None => return is_deleted(operator, id).then_some(true),
+            }
+            let awaits_save = !force && session.state() == Some(&State::Unsaved);
+            (awaits_save || !session.is_open()).then_some(!awaits_save)
+        });
+        is_closed == Some(true)
+    }
+
+    /// A stopped session may have given up its state. It then calls nothing until it closes, and the owner may have called
+    /// the same effects meanwhile.
+    fn may_call_service(&mut self, operator: &mut Operator, session: &SessionSurvey) -> bool {
+        let Some(state) = session.state() else { return false };
+        let is_stopped = matches!(state, State::Suspended { .. }) || state.is_unconfirmed();
+        self.obstacle = None;
+        if is_stopped && session.status().unanswered_effects > 0 {
+            let Ok(survey) = operator.survey() else { return false };
+            let (id, origin) = (session.id(), session.origin());
+            self.obstacle =
+                operator.pass_rejections_to(id, origin, &survey, self.accepts_doubtful_effects).err();
         }
-        let awaits_save = !force && session.state() == Some(&State::Unsaved);
-        (awaits_save || !session.is_open()).then_some(!awaits_save)
-    });
-    is_closed == Some(true)
+        self.obstacle.is_none()
+    }
 }
 
 /// That no host reports the session does not prove that it closed. Hosts must have left tombstones.

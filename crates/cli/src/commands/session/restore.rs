@@ -8,7 +8,9 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Report, Result, bail, ensure, miette};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{Call, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey};
+use statite_admin::{
+    Awaited, Call, CallError, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey,
+};
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
 use statite_protocol::wire::{Request, State};
@@ -54,7 +56,7 @@ pub struct Args {
     // journal/bugs/o7-restore-drops-answers.md.
     /// Restore an unconfirmed save that ends with effects which may never have been committed. If the original made others
     /// under their keys, these are not applied, and the app is given the answers to those. Also restore a save whose
-    /// unanswered effects may have been rejected too long ago for the original to remember. They are called again
+    /// unanswered effects may have been rejected since, where that cannot be found out. They are called again
     #[arg(long)]
     accept_doubtful_effects: bool,
     /// The engine that replays the save here
@@ -79,7 +81,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     };
     let lineage: Vec<_> = original.ancestors.iter().map(|it| it.session).chain([original.id()]).collect();
     ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
-    let search = Search { survey: &survey, lineage, is_vouched_for: args.original_will_never_run };
+    let search = Search {
+        survey: &survey,
+        lineage,
+        is_vouched_for: args.original_will_never_run,
+        accepts_doubtful_effects: args.accept_doubtful_effects,
+    };
     operator.check_owner(&search).map_err(|error| explain_refusal(error, FLAG))?;
     ensure!(
         state.doubtful_effects == 0 || args.accept_doubtful_effects,
@@ -88,16 +95,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
          more of its hosts answer; or compare with the service's records, and give --accept-doubtful-effects",
         count(state.doubtful_effects, "unanswered effect")
     );
-    if let Some(Progress { rejections, .. }) = &reached {
-        let forgotten = rejections.forgotten_of(&state.ledger);
-        ensure!(
-            forgotten == 0 || args.accept_doubtful_effects,
-            "this save has {} that may have been rejected since, and the original has had too many rejections to \
-             remember. The service could apply such an effect after later ones. Restore a later save; or compare with \
-             the service's records, and give --accept-doubtful-effects",
-            count(forgotten, "unanswered effect")
-        );
-        state.inherit_rejections(rejections);
+    // This is checked again once the last owner has stopped calling, but a refusal then would leave the state with nobody.
+    let awaited = Awaited::in_save_of(original.id(), &original.ancestors, &state.effects_to_call());
+    if !args.accept_doubtful_effects {
+        operator.callers(&survey, search.lineage[0]).check_complete(&awaited).map_err(explain_doubt)?;
     }
     let is_earlier_attempt = |it: &SessionSurvey| {
         let status = it.status();
@@ -121,6 +122,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         attempts.iter().for_each(|attempt| delete_if_unstarted(operator, attempt.id()));
     }
 
+    let rejected = operator.callers(&survey, search.lineage[0]).rejections(&awaited).len();
+    let repeated = (state.effects_to_call().len() - rejected) as u64;
     let saved = Progress::of(&state.ledger);
     let missing = reached.map(|reached| Missing::between(&saved, &reached));
     let mut text = match durable {
@@ -130,12 +133,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             args.name
         ),
     };
-    text += &explain(&state, &saved, missing.as_ref());
+    text += &explain(&state, &saved, missing.as_ref(), repeated);
     let json = json!({
         "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
         "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
-        "unanswered_effects": state.unanswered_effects(), "after_the_save": missing,
+        "unanswered_effects": repeated, "rejected_effects": state.unanswered_effects() - repeated, "after_the_save": missing,
         "short_of": state.saved.short_of.map(|end| end.index),
     });
     out.print(json, &text);
@@ -157,6 +160,7 @@ fn take_over(operator: &mut Operator, search: &Search, id: SessionId) -> Result<
     match operator.take_ownership(search, id) {
         Ok(()) => Ok(true),
         Err(OwnerError::Undecided(_)) => Ok(false),
+        Err(OwnerError::Effects(error)) if !error.is_doubt() => Ok(false),
         Err(error) => {
             delete_if_unstarted(operator, id);
             Err(explain_refusal(error, FLAG))
@@ -179,7 +183,11 @@ fn delete_if_unstarted(operator: &mut Operator, session: SessionId) {
 
 /// `flag` is the option by which the operator asserts that the other session will never run.
 pub fn explain_refusal(error: OwnerError, flag: &str) -> Report {
-    let OwnerError::CouldRun { session, silent } = error else { return miette!("{error}") };
+    let (session, silent) = match error {
+        OwnerError::CouldRun { session, silent } => (session, silent),
+        OwnerError::Effects(error) => return explain_doubt(error),
+        error => return miette!("{error}"),
+    };
     let doubt = if silent.is_empty() {
         "no host here can serve it or saw it closed, so it may be in another cluster, or on disks that are not attached"
             .into()
@@ -191,6 +199,17 @@ pub fn explain_refusal(error: OwnerError, flag: &str) -> Report {
     miette!(
         "a session with this state, {session}, could still run: {doubt}. Two sessions would then act on the same \
          state. Reach it and close it; or make sure that it can never start again, and give {flag}"
+    )
+}
+
+pub fn explain_doubt(error: CallError) -> Report {
+    if !error.is_doubt() {
+        return miette!("{error}; try again");
+    }
+    miette!(
+        "it has unanswered effects that may have been rejected since: {error}. The service could apply such an effect \
+         after later ones. Try again when more hosts answer; or compare with the service's records, and give \
+         --accept-doubtful-effects"
     )
 }
 
@@ -238,7 +257,7 @@ impl Missing {
     }
 }
 
-fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>) -> String {
+fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>, repeated: u64) -> String {
     let mut lines = vec![match missing {
         None => "What the original acknowledged after the save cannot be known.".into(),
         Some(Missing { inputs: 0, effects: 0, .. }) => {
@@ -255,11 +274,14 @@ fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>) -> S
     }
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
-    if let unanswered @ 1.. = state.unanswered_effects() {
+    if repeated > 0 {
         lines.push(format!(
             "It sends {} again, under the original's keys.",
-            count(unanswered, "unanswered effect")
+            count(repeated, "unanswered effect")
         ));
+    }
+    if let rejected @ 1.. = state.unanswered_effects() - repeated {
+        lines.push(format!("It gives the app {}, without calling again.", count(rejected, "rejection")));
     }
     lines.push(format!(
         "It has taken {} from {}; --json lists each one's last. Clients need new tokens, and join afresh.",

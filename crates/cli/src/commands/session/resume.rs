@@ -49,6 +49,12 @@ pub struct Args {
     /// will serve clients and call the outside service
     #[arg(long)]
     copy_will_never_run: bool,
+    // It resumes although a restored session's rejections cannot be read. There is no gain to measure. It is off
+    // because the service could apply an effect after later ones. Use it after comparing the service's record by
+    // hand. See journal/bugs/r43-restore-repeats-a-rejected-effect.md.
+    /// Call its unanswered effects although another session with its state may have had them rejected
+    #[arg(long)]
+    accept_doubtful_effects: bool,
     /// How long to wait for it to serve
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
@@ -90,7 +96,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     if needs.is_none() {
         if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
-            take_over(operator, &survey, &session, args.copy_will_never_run)?;
+            take_over(operator, &survey, &session, &args)?;
         }
         session = ask_until_changed(operator, session, &resume, args.wait)?;
     }
@@ -122,14 +128,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(is_running))
 }
 
-fn take_over(
-    operator: &mut Operator,
-    survey: &Survey,
-    session: &SessionSurvey,
-    is_vouched_for: bool,
-) -> Result<()> {
+fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, args: &Args) -> Result<()> {
     ensure_no_other_copy_runs(survey, session.id(), session.origin())?;
-    let search = Search { survey, lineage: session.lineage(), is_vouched_for };
+    let search = Search {
+        survey,
+        lineage: session.lineage(),
+        is_vouched_for: args.copy_will_never_run,
+        accepts_doubtful_effects: args.accept_doubtful_effects,
+    };
     operator
         .take_ownership(&search, session.id())
         .map_err(|error| explain_refusal(error, "--copy-will-never-run"))

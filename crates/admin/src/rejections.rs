@@ -1,0 +1,198 @@
+//! Passing rejections on between the sessions that share a state.
+//!
+//! Several of them can await the answer to one effect. If one has had it rejected and has gone on to later effects, no
+//! other may call it, or the service could apply it after those. So only one of them calls at a time, and it first logs
+//! the rejections that the others have had.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use statite_protocol::wire::{Caller, Request, Response};
+use statite_protocol::{Ancestor, EffectKey, Rejected, Seq, SessionId, Tenure};
+
+use super::{Call, Operator, Reply, Survey};
+
+/// Why a session may not call its unanswered effects.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error(
+        "no host that answers has a confirmed log or tombstone of session {0}, which may have called them"
+    )]
+    Unrecorded(SessionId),
+    #[error("not every session that has had this state is known, and some hosts do not answer")]
+    Unlisted,
+    #[error("session {0} has had rejections, and no longer knows of which effects")]
+    Forgotten(SessionId),
+    #[error("session {0}, which has the same state, is still calling some of its effects")]
+    StillCalled(SessionId),
+    #[error("its source has not logged the rejections that other sessions with its state have had")]
+    Unlogged,
+}
+
+impl CallError {
+    /// Whether waiting will not settle it, unless hosts return.
+    pub fn is_doubt(&self) -> bool {
+        !matches!(self, Self::StillCalled(_) | Self::Unlogged)
+    }
+}
+
+/// The effects that a session is to call, or would if it were restored.
+pub struct Awaited {
+    /// `None` if it has not been founded.
+    session: Option<SessionId>,
+    origin: SessionId,
+    /// Each effect's number, and the session that made it.
+    effects: Vec<(Seq, SessionId)>,
+    /// The sessions that had the state before any of them was made.
+    earlier: Vec<SessionId>,
+    /// The session itself or the saved one, and the other ancestors.
+    later: Vec<SessionId>,
+}
+
+impl Awaited {
+    pub fn in_save_of(saved: SessionId, ancestors: &[Ancestor], numbers: &[Seq]) -> Self {
+        let maker = |&number: &Seq| (number, EffectKey::of(number, saved, ancestors).session);
+        let effects: Vec<_> = numbers.iter().map(maker).collect();
+        let mut earlier: Vec<_> = ancestors.iter().map(|it| it.session).chain([saved]).collect();
+        let origin = earlier[0];
+        let first = earlier.iter().position(|&it| effects.first().is_some_and(|&(_, maker)| maker == it));
+        let later = earlier.split_off(first.unwrap_or(earlier.len()));
+        Self { session: None, origin, effects, earlier, later }
+    }
+
+    fn is_other(&self, session: SessionId) -> bool {
+        Some(session) != self.session && !self.earlier.contains(&session)
+    }
+}
+
+/// What the hosts that answer have of the sessions with one state.
+pub struct Callers {
+    all: Vec<Caller>,
+    have_all_answered: bool,
+}
+
+impl Callers {
+    pub fn rejections(&self, awaited: &Awaited) -> Vec<(Seq, Rejected)> {
+        let rejection = |&(number, maker): &(Seq, SessionId)| {
+            Some((number, self.all.iter().find_map(|it| it.rejections.of(it.session, number, maker))?))
+        };
+        awaited.effects.iter().filter_map(rejection).collect()
+    }
+
+    /// Fails if there could be more than [`rejections`](Self::rejections) finds.
+    pub fn check_complete(&self, awaited: &Awaited) -> Result<(), CallError> {
+        let unrejected = self.unrejected(awaited);
+        if unrejected.is_empty() {
+            return Ok(());
+        }
+        let owners = self.all.iter().filter_map(|it| it.owner);
+        let epochs: BTreeSet<_> = owners.clone().map(|owner| owner.epoch).collect();
+        // A record is overwritten when the state returns to its session, and is lost with its disks.
+        let are_all_named = epochs.last().is_none_or(|&last| last == epochs.len() as u64);
+        if !are_all_named && !self.have_all_answered {
+            return Err(CallError::Unlisted);
+        }
+        let unnamed = self.all.iter().filter(|_| !are_all_named).map(|it| it.session);
+        let mut since: BTreeMap<_, _> = unnamed.chain(awaited.later.clone()).map(|it| (it, 0)).collect();
+        for owner in owners {
+            let epoch = since.entry(owner.session).or_default();
+            *epoch = owner.epoch.max(*epoch);
+        }
+        for (session, epoch) in since.into_iter().filter(|&(session, _)| awaited.is_other(session)) {
+            // A follower that lags may not have heard that the state had returned.
+            let is_recent = |it: &Caller| {
+                it.open.as_ref().is_none_or(|open| open.tenure == Tenure::Never)
+                    || it.owner.map_or(0, |owner| owner.epoch) >= epoch
+            };
+            if !self.of(session).any(|it| it.is_confirmed && is_recent(it)) {
+                return Err(CallError::Unrecorded(session));
+            }
+            let may_have = |it: &Caller| {
+                unrejected
+                    .iter()
+                    .any(|&(number, _)| it.rejections.is_unsure_of(number, session != awaited.origin))
+            };
+            if self.of(session).any(may_have) {
+                return Err(CallError::Forgotten(session));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if another session may yet call one of the effects, and have it rejected.
+    fn check_alone(&self, awaited: &Awaited) -> Result<(), CallError> {
+        let unrejected = self.unrejected(awaited);
+        let sessions: BTreeSet<_> = self.all.iter().map(|it| it.session).collect();
+        for session in sessions.into_iter().filter(|&it| awaited.is_other(it)) {
+            let newest = self.of(session).map(|it| it.owner.map(|owner| owner.epoch)).max().flatten();
+            let recent = || self.of(session).filter(|it| it.owner.map(|owner| owner.epoch) == newest);
+            let awaits = |it: &Caller| {
+                let Some(open) = &it.open else { return false };
+                unrejected.iter().any(|&(number, maker)| {
+                    number > open.answered && EffectKey::of(number, session, &open.ancestors).session == maker
+                })
+            };
+            if recent().any(|it| it.open.as_ref().is_some_and(|open| open.may_call)) && recent().all(awaits) {
+                return Err(CallError::StillCalled(session));
+            }
+        }
+        Ok(())
+    }
+
+    fn unrejected(&self, awaited: &Awaited) -> Vec<(Seq, SessionId)> {
+        let rejected: BTreeMap<_, _> = self.rejections(awaited).into_iter().collect();
+        awaited.effects.iter().copied().filter(|(number, _)| !rejected.contains_key(number)).collect()
+    }
+
+    fn of(&self, session: SessionId) -> impl Iterator<Item = &Caller> {
+        self.all.iter().filter(move |it| it.session == session)
+    }
+}
+
+impl Operator {
+    pub fn callers(&mut self, survey: &Survey, origin: SessionId) -> Callers {
+        let (hosts, mut silent) = (survey.answering_in(None), self.unrevoked_processes());
+        let mut all = Vec::new();
+        for (host, reply) in hosts.iter().zip(self.call_each(&hosts, &Call::Node(Request::Callers(origin)))) {
+            if let Ok(Reply::Node(Response::Callers(callers))) = reply {
+                silent.retain(|it| it != host);
+                all.extend(callers);
+            }
+        }
+        Callers { all, have_all_answered: silent.is_empty() }
+    }
+
+    /// Prepares a session that does not own its state to call its effects, which it does once it is made the owner or
+    /// is closing. With `accepts_doubt`, it is given the rejections that can be found, although there may be more.
+    /// Repeat it until it succeeds or is in doubt.
+    pub fn pass_rejections_to(
+        &mut self,
+        session: SessionId,
+        origin: SessionId,
+        survey: &Survey,
+        accepts_doubt: bool,
+    ) -> Result<(), CallError> {
+        let (source, _) = self.source_of(session).map_err(|_| CallError::Unlogged)?;
+        let Ok(Reply::Node(Response::Callers(held))) =
+            self.call(source, &Call::Node(Request::Callers(origin)))
+        else {
+            return Err(CallError::Unlogged);
+        };
+        let own = held.into_iter().find(|it| it.session == session).ok_or(CallError::Unlogged)?;
+        let Some(own) = own.open.filter(|it| !it.may_call && !it.to_call.is_empty()) else { return Ok(()) };
+        let awaited =
+            Awaited { session: Some(session), ..Awaited::in_save_of(session, &own.ancestors, &own.to_call) };
+        let callers = self.callers(survey, origin);
+        if !accepts_doubt {
+            callers.check_complete(&awaited)?;
+            callers.check_alone(&awaited)?;
+        }
+        let rejections = callers.rejections(&awaited);
+        if rejections.is_empty() {
+            return Ok(());
+        }
+        match self.call(source, &Call::Node(Request::LogRejections { session, rejections })) {
+            Ok(Reply::Node(Response::Done)) => Ok(()),
+            _ => Err(CallError::Unlogged),
+        }
+    }
+}
