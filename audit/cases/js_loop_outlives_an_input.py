@@ -1,6 +1,6 @@
 """An app that hands its inputs to one long-lived loop must survive an input that makes the loop throw."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, need, wait
 
 MAIN = """const queue = [];
 let wake;
@@ -61,7 +61,6 @@ def fail_a_loop_that_calls_itself(rounds):
 
 
 @case("O19", seconds=55, online=True)
-@expected_to_fail("the loop has ended")
 def after_it_has_called_itself_often():
     fail_a_loop_that_calls_itself(300)
 
@@ -69,3 +68,19 @@ def after_it_has_called_itself_often():
 @case("O19", seconds=40, online=True)
 def control():
     fail_a_loop_that_calls_itself(3)
+
+
+@case("O19", seconds=70, online=True)
+def or_later_inputs_are_reported():
+    """This loop throws in a timer's turn, so it cannot be undone with the input."""
+    cluster, app = Cluster(engines=["winch"]), apps.javascript()
+    pause = "await new Promise((done) => setTimeout(done, 5));\n    done(JSON"
+    (app / "src/main.js").write_text(MAIN.replace("done(JSON", pause))
+    session, client = cluster.serve("job", app)
+    client.must_be_answered(b"1")
+    client.must_be_served(b"slow", b"{")
+    need(wait(lambda: cluster.state(session) == "suspended", 30, every=0.2), "the session was not suspended")
+    cluster.operate("session", "resume", session)
+    client.must_be_served(b"7", b"8")
+    wait(lambda: client.failed >= {3, 4, 5}, 40)
+    demand(client.failed == {3, 4, 5}, f"{client}, and it was told that {sorted(client.failed)} failed")

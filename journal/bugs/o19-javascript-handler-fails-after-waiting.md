@@ -1,4 +1,4 @@
-Open. **O19: a JavaScript handler that fails after an `await` could take other inputs with it.** They were acknowledged, and neither handled nor reported as failed. What is left needs a loop that calls itself, or that is reached through an `import()`.
+Fixed. **O19: a JavaScript handler that fails after an `await` could take other inputs with it.** They were acknowledged, and neither handled nor reported as failed.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -27,6 +27,12 @@ Delaying the acknowledgement was rejected, since a handler may wait for a later 
 - **Only 64 failures of a client were kept.** Each is now kept until no process can lack it, which the bound on repeated inputs limits. Only the latest 64 keep their reasons, and the others are sent as runs of numbers.
   The same limit applied to inputs that fail in their own turn.
 - **Inputs beyond 16,384 unfinished ones were not tracked.** Such an input now fails in its own turn.
+- **A loop could die of any failure that was not undone**, as in a timer's turn, and later inputs waited in its queue for ever. No search can find those: a queue that nobody will empty looks like one that a later input will.
+  So the prelude notes only that such a failure has happened. From then on a watchdog fails each input whose handler [makes no progress for 10 s](../../docs/javascript.md#after-a-failure), whatever it waits for,
+  and that handler's `await` throws if it ever wakes. The searches now decide only whether a loop survives and how soon an input is reported, and no longer whether it is.
+  Refusing all inputs after such a failure was rejected, since one bad input would then stop a sound app until an upgrade.
+- **A loop that died behind a woken handler** did not suspend the session. It does now. One that died while `main.js` was loading is noticed by a new host call, `inputs_held`.
+- **With memory full**, the retry could not even take its event, which was then dropped in silence. 128 KiB are now kept for the retry, and an answer that has no room rejects its promise.
 
 If an input's handler fails while the app still holds a `resolve`, that promise is left alone, since the next input may call it. What awaits it is still being handled, as in any app that waits for a later input.
 
@@ -35,6 +41,8 @@ What a handler did before it failed in a later turn is not undone. While inputs 
 Two host calls and a handler are new, and ledgers and images' headers have more fields. `Emit` has one more. `jobs.c` depends on the insides of the version of QuickJS that the build pins. An app must be built again to get the fix.
 A promise that failed code could reach is rejected even if other code would have resolved it later. So is one that can never be resolved on purpose. A resumed session runs a few more turns, and two collections.
 An input or a joining that wakes others takes two turns and a third host call. If it throws only after they have run, it fails late and is not undone.
+After a failure that was not undone, and until an upgrade, a sound input that waits 10 s for another client, or for a timer that it did not set, is failed too. Work that it had handed to a live loop may still be done after that report.
+While an input is unfinished, each wake of a loop that calls itself takes time in proportion to its rounds so far. An app that is built now needs hosts that have `inputs_held`.
 
 ## Tests
 `audit/cases/js_handler_fails_after_waiting.py` throws, and runs out of memory, stack and time, on real hosts. Before any fix it had 5 inputs acknowledged, 1 answered and none failed.
@@ -45,7 +53,9 @@ In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_rep
 `wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept` has nine such promises, each with an exception and with a lack of memory, and with the input before and after the failure.
 `wasm_toolchain_an_input_fails_if_too_many_are_unfinished_to_keep_track_of_it` found the input "taken and not tracked".
 `wasm_toolchain_an_input_that_a_client_wakes_fails_alone` and `audit/cases/js_waits_for_a_joining.py` cover the waking input and joining.
-Expected to fail: `after_it_has_called_itself_often` in `audit/cases/js_loop_outlives_an_input.py`.
+In `audit/cases/js_loop_outlives_an_input.py`, `after_it_has_called_itself_often` and `or_later_inputs_are_reported` left acknowledged inputs with no answer and no report before the watchdog and the whole search.
+`cli/tests/authoring/javascript/loops.rs` runs 16 shapes of loop with 3 pauses, 3 failures and 3 other inputs, and demands that each input is answered or reported, and never both. It also has full memory, a failure during loading,
+and slow inputs that the watchdog must spare.
 
 ## Attacks
 The first fix caught only exceptions, and did not tell the client which input had failed. The late report and the retry in steps came of attacking it.
@@ -68,8 +78,10 @@ and every later input waited for ever. A turn now ends only before a job that so
 `wasm_toolchain_work_that_a_client_wakes_fails_alone_however_its_handler_awaits_it` checks what still counts as awaited. If such a loop fails on an earlier input's work, the event that woke it is the one that is reported and undone.
 
 That missed a loop that `start` returns, one in a `Promise.all` and one with a `finally`. Each counted as awaited, and with real hosts each left later inputs waiting for ever. The search now follows those promises to their ends.
-`wasm_toolchain_a_loop_is_undone_with_the_input_that_fails_it_however_it_was_started` failed without that. A loop that is reached through another of the engine's functions, such as an `import()`, still counts as awaited.
+`wasm_toolchain_a_loop_is_undone_with_the_input_that_fails_it_however_it_was_started` failed without that.
 
-**Still open:** a second tester wrote the loop as a function that ends with `return loop()`. Each round adds a promise to a chain, and the search gives up after 256 and counts the loop as awaited. After 300 inputs, one that made it throw
-ended it for good. That input and the next were acknowledged, and neither answered nor reported. After 3 inputs the loop survived. No fix has been tried, for lack of time.
-Left to try: follow a chain to its end however long it is, and guard against cycles by marking promises and not by counting them.
+A second tester wrote the loop as a function that ends with `return loop()`. Each round adds a promise to a chain, and the search gave up after 256 and counted the loop as awaited. It now marks promises and has no limit,
+follows generators and the engine's own handlers, and counts a job as awaited only if it finds the handler.
+
+These are left to the app, since they look the same as a sound one: a loop that catches its own exception and ends, a handler that returns before its work is done, a handler that polls for ever,
+and one that waits for a later input when each such input fails and is undone.

@@ -91,6 +91,9 @@ STATITE_CALL(export_data) int32_t statite_export_data(const void *bytes, size_t 
  * can handle any, and has no effect while neither is pending. A failed turn clears it. */
 STATITE_CALL(hold_inputs) void statite_hold_inputs(uint32_t holds);
 
+/* Whether it is still set. If the app has not cleared it, a turn has failed and its event has been dropped. */
+STATITE_CALL(inputs_held) uint32_t statite_inputs_held(void);
+
 /* In statite_input: the app will finish with this input in a later turn, and calls it `ticket`. Returns 0, or why not. */
 STATITE_CALL(input_continues) int32_t statite_input_continues(uint32_t client, uint64_t ticket);
 /* The app has finished with it. Unless `len` is 0, the client is told that the input failed, and why. */

@@ -18,7 +18,11 @@ static JSAsyncFunctionData *awaiting(JSValueConst handler) {
 void reject_next_job(JSContext *js, JSValue error) {
     JSJobEntry *job = next_job(js);
     if (job->job_func != promise_reaction_job) return JS_FreeValue(js, error);
-    if (awaiting(job->argv[HANDLER])) {
+    JSCFunctionDataRecord *builtin = JS_GetOpaque(job->argv[HANDLER], JS_CLASS_C_FUNCTION_DATA);
+    if (builtin && builtin->func == js_async_generator_resolve_function) {
+        /* This bit makes a generator's `await` throw. */
+        builtin->magic |= 1;
+    } else if (awaiting(job->argv[HANDLER])) {
         /* The two differ only in their class, and each serves one `await`. */
         JS_VALUE_GET_OBJ(job->argv[HANDLER])->class_id = JS_CLASS_ASYNC_FUNCTION_REJECT;
     } else {
@@ -56,12 +60,24 @@ static void push_callback(JSContext *js, JSValueConst callbacks, JSValueConst ha
     push(js, callbacks, call && call->is_active ? call->func_state.frame.cur_func : handler);
 }
 
-/* The promise that the job settles, or leads towards settling. NULL if there is none. */
-static JSPromiseData *result_of(JSJobEntry *job) {
+/* The promise that a reaction settles, or leads towards settling. Undefined if there is none. */
+static JSValueConst result_of(JSValueConst handler, JSValueConst resolve) {
+    JSAsyncFunctionData *call = awaiting(handler);
+    JSCFunctionDataRecord *builtin = JS_GetOpaque(handler, JS_CLASS_C_FUNCTION_DATA);
+    if (builtin && builtin->func == js_async_generator_resolve_function) {
+        JSAsyncGeneratorData *generator = JS_GetOpaque(builtin->data[0], JS_CLASS_ASYNC_GENERATOR);
+        if (list_empty(&generator->queue)) return JS_UNDEFINED;
+        return list_entry(generator->queue.next, JSAsyncGeneratorRequest, link)->promise;
+    }
+    JSPromiseFunctionData *resolver = unused_resolver(call ? call->resolving_funcs[RESOLVE] : resolve);
+    return resolver ? resolver->promise : JS_UNDEFINED;
+}
+
+/* NULL if the next job has none. */
+static JSPromiseData *next_result(JSContext *js) {
+    JSJobEntry *job = next_job(js);
     if (job->job_func != promise_reaction_job) return NULL;
-    JSAsyncFunctionData *call = awaiting(job->argv[HANDLER]);
-    JSPromiseFunctionData *resolver = unused_resolver(call ? call->resolving_funcs[RESOLVE] : job->argv[RESOLVE]);
-    return resolver ? JS_GetOpaque(resolver->promise, JS_CLASS_PROMISE) : NULL;
+    return JS_GetOpaque(result_of(job->argv[HANDLER], job->argv[RESOLVE]), JS_CLASS_PROMISE);
 }
 
 /* A pending promise has no result yet, so that field has room for the turn in which it was made. */
@@ -70,47 +86,10 @@ void date_promise(JSContext *js, JSPromiseHookType type, JSValueConst promise, J
     ((JSPromiseData *)JS_GetOpaque(promise, JS_CLASS_PROMISE))->promise_result = js_int32(*(uint32_t *)turn);
 }
 
-/* Whether the next job goes on with something that an earlier turn began. */
-bool is_next_job_older(JSContext *js, uint32_t turn) {
-    JSPromiseData *result = result_of(next_job(js));
-    return result && (uint32_t)JS_VALUE_GET_INT(result->promise_result) != turn;
-}
-
-static bool may_lead_to(JSValueConst function, JSValueConst handler, JSValueConst resolve, int *steps);
-
-/* Whether a call of `function` may wait for the promise that `resolve` settles. */
-static bool may_await(JSValueConst function, JSValueConst resolve, int *steps) {
-    JSPromiseFunctionData *resolver = unused_resolver(resolve);
-    if (!resolver) return false;
-    JSPromiseData *promise = JS_GetOpaque(resolver->promise, JS_CLASS_PROMISE);
-    struct list_head *link;
-    list_for_each(link, &promise->promise_reactions[RESOLVE]) {
-        JSPromiseReactionData *next = list_entry(link, JSPromiseReactionData, link);
-        if (may_lead_to(function, next->handler, next->resolving_funcs[RESOLVE], steps)) return true;
-    }
-    return false;
-}
-
-/* Whether a call of `function` waits for the reaction with this `handler` and `resolve`. It may, if that leads through
- * more than `steps` promises, or through one of the engine's functions other than those of `Promise.all` and `finally`. */
-static bool may_lead_to(JSValueConst function, JSValueConst handler, JSValueConst resolve, int *steps) {
-    enum { RESOLVE_OF_ALL = 3 };
-    JSAsyncFunctionData *call = awaiting(handler);
-    if (call && call->is_active && JS_VALUE_GET_OBJ(call->func_state.frame.cur_func) == JS_VALUE_GET_OBJ(function)) return true;
-    if (--*steps < 0) return true;
-    JSCFunctionDataRecord *builtin = JS_GetOpaque(handler, JS_CLASS_C_FUNCTION_DATA);
-    if (builtin && builtin->func == js_promise_all_resolve_element) {
-        handler = builtin->data[RESOLVE_OF_ALL];
-    } else if (builtin && builtin->func != js_promise_then_finally_func) {
-        return true;
-    }
-    return may_await(function, handler, steps) || may_await(function, call ? call->resolving_funcs[RESOLVE] : resolve, steps);
-}
-
-/* The next job must be a promise's. */
-bool may_next_job_lead_to(JSContext *js, JSValueConst function) {
-    int steps = 256;
-    return may_lead_to(function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE], &steps);
+/* The turn that began what the next job goes on with, or 0 if that is not known. */
+uint32_t date_of_next_job(JSContext *js) {
+    JSPromiseData *result = next_result(js);
+    return result ? JS_VALUE_GET_INT(result->promise_result) : 0;
 }
 
 /* Adds the next job's function to `callbacks`, and those that will be skipped if it fails. */
@@ -118,7 +97,7 @@ void note_next_job(JSContext *js, JSValueConst callbacks) {
     JSJobEntry *job = next_job(js);
     if (job->job_func != promise_reaction_job) return;
     push_callback(js, callbacks, job->argv[HANDLER]);
-    JSPromiseData *promise = result_of(job);
+    JSPromiseData *promise = next_result(js);
     if (!promise) return;
     struct list_head *link;
     list_for_each(link, &promise->promise_reactions[RESOLVE]) {
@@ -151,6 +130,43 @@ static void end_search(JSRuntime *rt) {
 static JSValueConst as_object(struct list_head *link) {
     JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
     return JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT ? JS_MKPTR(JS_TAG_OBJECT, header) : JS_UNDEFINED;
+}
+
+static void reach_promise_of(JSRuntime *rt, JSValueConst resolve) {
+    JSPromiseFunctionData *resolver = unused_resolver(resolve);
+    if (resolver) JS_MarkValue(rt, resolver->promise, reach);
+}
+
+/* Returns the first argument of the call of `function` that a reaction continues. If there is none, it reaches the
+ * promises that wait for the reaction. The engine's own handlers, as of `Promise.all`, hold theirs as data. */
+static JSValueConst follow(JSRuntime *rt, JSValueConst function, JSValueConst handler, JSValueConst resolve) {
+    JSAsyncFunctionData *call = awaiting(handler);
+    if (call && call->is_active && JS_VALUE_GET_OBJ(call->func_state.frame.cur_func) == JS_VALUE_GET_OBJ(function)) {
+        return call->func_state.frame.arg_buf[0];
+    }
+    JS_MarkValue(rt, result_of(handler, resolve), reach);
+    reach_promise_of(rt, handler);
+    JSCFunctionDataRecord *builtin = JS_GetOpaque(handler, JS_CLASS_C_FUNCTION_DATA);
+    for (int i = 0; builtin && i < builtin->data_len; i++) reach_promise_of(rt, builtin->data[i]);
+    return JS_UNDEFINED;
+}
+
+/* The first argument of the nearest call of `function` that waits for the next job, which must be a promise's.
+ * Undefined if none does. */
+JSValue find_waiting_call(JSContext *js, JSValueConst function) {
+    init_list_head(&reached);
+    JSValueConst found = follow(js->rt, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE]);
+    for (struct list_head *link = reached.next; link != &reached && JS_IsUndefined(found); link = link->next) {
+        JSPromiseData *promise = JS_GetOpaque(as_object(link), JS_CLASS_PROMISE);
+        struct list_head *each;
+        list_for_each(each, &promise->promise_reactions[RESOLVE]) {
+            JSPromiseReactionData *next = list_entry(each, JSPromiseReactionData, link);
+            found = follow(js->rt, function, next->handler, next->resolving_funcs[RESOLVE]);
+            if (!JS_IsUndefined(found)) break;
+        }
+    }
+    end_search(js->rt);
+    return js_dup(found);
 }
 
 static void reject_each(JSContext *js, JSValue promises, JSValueConst error) {

@@ -12,6 +12,11 @@
   const LONGEST_DELAY_MS = 2 ** 31 - 1;
   // A timer that repeats would otherwise keep inputs waiting for ever, on a load that never ends.
   const LONGEST_LOAD_MS = 30e3;
+  // After a failure, an input may wait for this many ticks of the watchdog with no sign of progress.
+  const MOST_IDLE_TICKS = 10;
+  const TICK_MS = 1e3;
+  // The app's timers count from 1.
+  const WATCHDOG = 0;
 
   const timers = new Map();
   const effects = new Map();
@@ -22,6 +27,20 @@
   const exhausted = new RangeError("what followed an `await` ran out of memory, time or stack");
   // And this from one that waits for a promise which failed code would have resolved.
   const stranded = new Error("what it was waiting for has failed");
+  // A handler gets this if it wakes after the watchdog has failed its input.
+  const abandoned = new Error("the app had failed earlier, and this input's handler then made no progress");
+  // The unfinished inputs whose handlers have run in this turn, and when the last timer that it has set is due.
+  const resumed = new Set();
+  let lastDue = 0;
+  // A failure has ended some of the app's work half way. Nothing can tell which inputs, now or later, depend on that.
+  let isDamaged = false;
+  let nextTick;
+  let hasAbandoned = false;
+  // The oldest unanswered effect at the last tick, and the oldest input that has finished since.
+  let slowEffect;
+  let oldestFinished = Infinity;
+  // The retry is of work that a client's event woke, whose failure does not suspend the session by itself.
+  let hasYielded = false;
   let lastTimer = 0;
   let lastTicket = 0;
   // The input whose turn this is, until its handler has finished.
@@ -30,6 +49,9 @@
   let returned;
   let isClientsTurn = false;
   let app;
+  let isHolding = false;
+  // Effects up to this one may have had their answers dropped.
+  let lastDoubtfulEffect = 0;
   // The exports of main.js, once it has loaded.
   let loaded;
   // An upgrade is over when its turn is, so it must not be left waiting for a timer or an answer.
@@ -62,7 +84,9 @@
 
   function schedule(id, delay, fire) {
     const wait = Math.min(Math.max(Number(delay) || 0, 0), LONGEST_DELAY_MS) * NANOSECONDS_PER_MS;
-    checked(granted(host.timer_set, "timers")(id, host.clock() + wait));
+    const due = host.clock() + wait;
+    checked(granted(host.timer_set, "timers")(id, due));
+    lastDue = Math.max(lastDue, due);
     timers.set(id, fire);
     return id;
   }
@@ -115,34 +139,56 @@
   // A top-level `await` makes loading last for several turns. An input is acknowledged with its own turn, and cannot be
   // reported as failed after that, so inputs must wait in the host and not here.
   function load() {
+    isHolding = true;
     host.hold_inputs(1);
     app = import("main.js").then((main) => {
       required(main, "input");
-      host.hold_inputs(0);
+      endHold();
       return (loaded = main);
     });
     return app;
   }
 
-  async function input(client, payload) {
+  // An event that fails during the hold is dropped with no retry, so this is the only sign of it.
+  function endHold() {
+    if (isHolding && !host.inputs_held()) [isDamaged, lastDoubtfulEffect] = [true, Math.max(0, ...effects.keys())];
+    isHolding = false;
+    host.hold_inputs(0);
+  }
+
+  const oldestUnanswered = () => effects.keys().find((effect) => effect > lastDoubtfulEffect);
+
+  // Failing this turn would hold up other inputs that wait for its event. So a timer fails in its place.
+  function suspend(reason) {
+    if (isUpgrading || host.timer_set?.(++lastTimer, host.clock()) !== 0) return;
+    timers.set(lastTimer, () => {
+      throw reason;
+    });
+  }
+
+  function end(ticket, failure) {
+    host.input_ended(take(unfinished, ticket).client, ticket, bytes(failure));
+  }
+
+  // runtime.c finds the input that waits for a job by this function and its first argument.
+  async function handle(handling, payload) {
     if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
-    const handling = (current = { client, ticket: ++lastTicket });
+    const { client, ticket } = (current = handling);
     let failure = "";
     isClientsTurn = true;
     try {
       await (returned = loaded.input(client, payload));
     } catch (error) {
       if (current === handling) throw error;
+      if (!unfinished.has(ticket)) return;
       failure = `an input from client ${client} failed after waiting: ${show(error)}`;
-      // Failing this turn would hold up other inputs that wait for its event. So a timer fails in its place.
-      if (error !== exhausted && error !== stranded && !isUpgrading && host.timer_set) {
-        schedule(++lastTimer, 0, () => {
-          throw failure;
-        });
-      }
+      isDamaged = true;
+      if (![exhausted, stranded, abandoned].includes(error)) suspend(failure);
     }
     if (current === handling) current = undefined;
-    if (unfinished.delete(handling.ticket)) host.input_ended(client, handling.ticket, bytes(failure));
+    if (!unfinished.has(ticket)) return;
+    oldestFinished = Math.min(oldestFinished, ticket);
+    end(ticket, failure);
   }
 
   function joined(client) {
@@ -159,16 +205,59 @@
       // Nobody could be told if it failed later.
       if (host.input_continues(client, ticket) !== 0) throw "too many inputs are waiting for their handlers to finish";
     }
-    unfinished.set(ticket, { client, handling: new WeakRef(handling) });
+    unfinished.set(ticket, { client, handling: new WeakRef(handling), idleTicks: 0, busyUntil: lastDue });
   }
 
   // A handler that has become garbage was waiting for something that failed.
   function collected() {
-    for (const [ticket, { client, handling }] of unfinished) {
-      if (handling.deref()) continue;
-      unfinished.delete(ticket);
-      host.input_ended(client, ticket, bytes("what its handler was waiting for has failed"));
+    for (const [ticket, { handling }] of unfinished) {
+      if (!handling.deref()) end(ticket, "what its handler was waiting for has failed");
     }
+  }
+
+  // The next job goes on with something that began in the turn `date`, and `handling` waits for it.
+  function resuming(handling, date) {
+    if (unfinished.has(handling.ticket)) resumed.add(handling.ticket);
+    // Its client has been told that it failed. What is older than the input is not its own work.
+    else if (handling !== current && date >= handling.date) host.reject_next_job(abandoned);
+  }
+
+  function abandon(ticket) {
+    hasAbandoned = true;
+    end(ticket, abandoned.message);
+  }
+
+  // Ticks are counted, and not time, so that a suspension does not use up the wait.
+  function tick() {
+    const [now, oldestEffect] = [host.clock(), oldestUnanswered()];
+    const awaitsService = oldestEffect !== undefined && oldestEffect === slowEffect;
+    for (const [ticket, input] of unfinished) {
+      // It may be in a queue behind the one that has finished.
+      if (ticket > oldestFinished || now < input.busyUntil) input.idleTicks = 0;
+      else if (!awaitsService && ++input.idleTicks >= MOST_IDLE_TICKS) abandon(ticket);
+    }
+    [slowEffect, oldestFinished] = [oldestEffect, Infinity];
+  }
+
+  // Called as each event ends.
+  function watch() {
+    for (const ticket of resumed) {
+      const input = unfinished.get(ticket);
+      if (input) [input.idleTicks, input.busyUntil] = [0, Math.max(input.busyUntil, lastDue)];
+    }
+    resumed.clear();
+    lastDue = 0;
+    if (!isDamaged || unfinished.size === 0) return;
+    if (host.timer_set) host.timer_set(WATCHDOG, (nextTick ??= host.clock() + TICK_MS * NANOSECONDS_PER_MS));
+    // Without timers, no event is sure to come after the last answer.
+    else if (!oldestUnanswered()) for (const ticket of unfinished.keys()) abandon(ticket);
+  }
+
+  // Nothing waits for a timer that an earlier version set.
+  function timer(id) {
+    if (id !== WATCHDOG) return Promise.resolve().then(take(timers, id));
+    nextTick = undefined;
+    if (isDamaged) tick();
   }
 
   async function upgrade(step) {
@@ -183,16 +272,21 @@
     import: (data) => upgrade(async () => required(await load(), "importData")(data)),
     export: () => upgrade(async () => host.export_data(bytes(await required(await app, "exportData")()))),
     joined,
-    input,
-    // Nothing waits for a timer or an answer that an earlier version asked for.
-    timer: (id) => Promise.resolve().then(take(timers, id)),
-    answer: (effect, status, body) => take(effects, effect)?.({ status, body }),
-    rejected: (promise, reason) => unhandled.set(promise, reason),
+    input: (client, payload) => handle({ client, ticket: ++lastTicket, date: host.turns() }, payload),
+    handle,
+    resuming,
+    timer,
+    // Nothing waits for an answer that an earlier version asked for.
+    answer: (effect, status, body) => take(effects, effect)?.(body ? { status, body } : Promise.reject(exhausted)),
+    rejected: (promise, reason) => reason !== abandoned && unhandled.set(promise, reason),
     handled: (promise) => unhandled.delete(promise),
     exhausted,
     stranded,
     get hasUnfinished() {
       return unfinished.size > 0;
+    },
+    get hasWaiting() {
+      return unfinished.size > 0 || hasAbandoned;
     },
     get hasUnhandled() {
       return unhandled.size > 0;
@@ -205,18 +299,21 @@
     get private() {
       return [timers, effects, loaded];
     },
-    // The failure has suspended the session once already.
     retried() {
+      const [failure] = unhandled.values();
+      if (hasYielded && unhandled.size > 0) suspend(show(failure));
       unhandled.clear();
-      [returned, isClientsTurn] = [undefined, false];
+      [returned, isClientsTurn, hasYielded, isDamaged] = [undefined, false, false, true];
+      watch();
     },
     collected,
-    finish(hasYielded) {
+    finish(yields) {
       if (current) track(current);
       current = returned = undefined;
-      isClientsTurn = false;
-      if (hasYielded) return;
-      if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) host.hold_inputs(0);
+      [isClientsTurn, hasYielded] = [false, yields];
+      if (yields) return;
+      watch();
+      if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) endHold();
       if (unhandled.size > 0) throw show(unhandled.values().next().value);
       if (isUpgrading) throw "`exportData` and `importData` cannot wait for a later turn";
     },

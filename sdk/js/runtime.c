@@ -16,13 +16,19 @@ enum { STACK_BYTES = 224 << 10 };
 /* A retry that takes more steps than this is taken for a loop, which would keep inputs waiting for ever. */
 enum { MOST_STEPS = 1 << 16 };
 
+/* The reserve is in small blocks, so that most of it can be had again after it has been used. */
+enum { RESERVE_BLOCKS = 128, RESERVE_BLOCK_BYTES = 1 << 10 };
+
+/* More than taking an answer needs, besides its body. */
+enum { ANSWER_OVERHEAD_BYTES = 16 << 10 };
+
 /* In jobs.c. */
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
 uint32_t count_jobs(JSContext *js);
 JSPromiseHook date_promise;
-bool is_next_job_older(JSContext *js, uint32_t turn);
-bool may_next_job_lead_to(JSContext *js, JSValueConst function);
+uint32_t date_of_next_job(JSContext *js);
+JSValue find_waiting_call(JSContext *js, JSValueConst function);
 void note_next_job(JSContext *js, JSValueConst callbacks);
 void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst error);
 void reject_orphans(JSContext *js, JSValueConst error);
@@ -40,6 +46,18 @@ static uint32_t dropped_jobs;
 static JSValue callbacks;
 /* What the prelude returned: one function for each event. */
 static JSValue handlers;
+
+/* Memory that is kept from the app, so that its inputs can be failed when it has used up the rest. */
+static void *reserve[RESERVE_BLOCKS];
+static uint32_t reserved;
+
+static void fill_reserve(void) {
+    while (reserved < RESERVE_BLOCKS && (reserve[reserved] = malloc(RESERVE_BLOCK_BYTES))) reserved++;
+}
+
+static void free_reserve(void) {
+    while (reserved) free(reserve[--reserved]);
+}
 
 /* An exception that nothing caught fails the turn. */
 static JSValue checked(JSValue value) {
@@ -143,6 +161,8 @@ HOST_CALL(export_data) {
 
 HOST_CALL(hold_inputs) { return statite_hold_inputs(number(argv[0])), JS_UNDEFINED; }
 
+HOST_CALL(inputs_held) { return JS_NewBool(js, statite_inputs_held()); }
+
 HOST_CALL(input_continues) { return JS_NewInt32(js, statite_input_continues(number(argv[0]), number(argv[1]))); }
 
 HOST_CALL(input_ended) {
@@ -152,6 +172,11 @@ HOST_CALL(input_ended) {
 
 /* Takes any value. */
 HOST_CALL(is_rejected) { return JS_NewBool(js, JS_PromiseState(js, argv[0]) == JS_PROMISE_REJECTED); }
+
+/* Takes any value. */
+HOST_CALL(reject_next_job) { return reject_next_job(js, JS_DupValue(js, argv[0])), JS_UNDEFINED; }
+
+HOST_CALL(turns) { return JS_NewUint32(js, turns); }
 
 HOST_CALL(clock) { return JS_NewFloat64(js, statite_clock()); }
 
@@ -196,8 +221,8 @@ HOST_CALL(effect) {
 
 static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
-    ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
-    ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected),
+    ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs), ENTRY(inputs_held),
+    ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(reject_next_job), ENTRY(turns),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif
@@ -233,21 +258,24 @@ static bool run_job(void) {
     return ran;
 }
 
-/* Work that no handler awaits, such as a loop over a queue, is part of the event that wakes it. If it fails it is then
- * undone with that event, where a later turn would end it for good. */
-static bool is_next_job_another_inputs(void) {
-    if (!is_next_job_older(js, turns)) return false;
-    JSValue input = get("input");
-    bool is_awaited = may_next_job_lead_to(js, input);
-    JS_FreeValue(js, input);
-    return is_awaited;
+/* Whether an input's handler waits for the next job, and an earlier turn began that. The prelude is told if so. */
+static bool resume_handler(void) {
+    uint32_t date = date_of_next_job(js);
+    if (!date || date == turns || !JS_ToBool(js, get("hasWaiting"))) return false;
+    JSValue handle = get("handle"), handling = find_waiting_call(js, handle);
+    JS_FreeValue(js, handle);
+    if (JS_IsUndefined(handling)) return false;
+    call("resuming", 2, (JSValue[]){handling, JS_NewUint32(js, date)});
+    return true;
 }
 
 /* A turn lasts until no promise can make progress, or until a client's event has woken other inputs' handlers. If one
- * of those ran out of something in this turn, the event would be dropped, and they would all wait for ever. */
+ * of those ran out of something in this turn, the event would be dropped, and they would all wait for ever.
+ * Work that no handler awaits, such as a loop over a queue, stays in the turn that wakes it. If it fails it is then undone
+ * with that event, where a later turn would end it for good. */
 static void run_jobs(void) {
     while (JS_IsJobPending(JS_GetRuntime(js))) {
-        has_yielded = is_next_job_another_inputs() && JS_ToBool(js, get("mayYield"));
+        has_yielded = resume_handler() && JS_ToBool(js, get("mayYield"));
         if (has_yielded) break;
         run_job();
     }
@@ -258,6 +286,7 @@ static void run_jobs(void) {
 static void turn(const char *name, int argc, JSValue *argv) {
     turns++;
     has_yielded = false;
+    if (!is_retrying) fill_reserve();
     call(name, argc, argv);
     if (is_retrying) {
         dropped_jobs = JS_ToBool(js, get("hasUnfinished")) ? 0 : count_jobs(js);
@@ -338,6 +367,8 @@ int32_t statite_retry(int32_t failures) {
     bool begins = failures < 0 || has_yielded;
     if (has_yielded && !failures) return has_yielded = false, run_jobs(), false;
     has_yielded = false;
+    bool runs_app = !begins && !failures && JS_IsJobPending(JS_GetRuntime(js));
+    runs_app ? fill_reserve() : free_reserve();
     if (begins) return steps = 0, callbacks = checked(JS_NewArray(js)), is_retrying = true;
     if (!JS_IsJobPending(JS_GetRuntime(js))) {
         if (!JS_IsUndefined(callbacks)) return reject_stranded(!failures), true;
@@ -346,10 +377,12 @@ int32_t statite_retry(int32_t failures) {
             JS_RunGC(JS_GetRuntime(js));
             call("collected", 0, NULL);
         }
+        fill_reserve();
         return is_retrying = false;
     }
     uint32_t strikes = failures + ++steps / MOST_STEPS + (dropped_jobs > 0);
     if (failures < 2 && !JS_IsUndefined(callbacks)) note_next_job(js, callbacks);
+    if (!strikes) resume_handler();
     if (strikes == 1) reject_next_job(js, get(dropped_jobs ? "stranded" : "exhausted"));
     if (strikes > 1) cancel_next_job(js);
     if (dropped_jobs) dropped_jobs--;
@@ -364,6 +397,16 @@ void statite_input(uint32_t client, size_t len) {
 
 void statite_timer(uint64_t id) { turn("timer", 1, (JSValue[]){JS_NewInt64(js, id)}); }
 
+static bool has_room(size_t size) {
+    /* Otherwise the compiler takes an unused allocation to succeed. */
+    void *volatile bytes = malloc(size);
+    bool found = bytes;
+    free(bytes);
+    return found;
+}
+
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
-    turn("answer", 3, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), payload(len)});
+    /* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
+    JSValue body = is_retrying && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
+    turn("answer", 3, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), body});
 }

@@ -59,6 +59,7 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
     function("export_data", &[I32, I32], &[I32], None),
     function("hold_inputs", &[I32], &[], None),
+    function("inputs_held", &[], &[I32], None),
     function("input_continues", &[I32, I64], &[I32], None),
     function("input_ended", &[I32, I64, I32, I32], &[], None),
     function("turn_continues", &[], &[], None),

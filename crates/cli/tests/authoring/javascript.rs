@@ -14,6 +14,8 @@ use statite_protocol::{
     Position, Seq,
 };
 
+mod loops;
+
 /// Each input is the body of an async function, whose result is the reply.
 const EVALUATOR: &str = r#"
     import { double } from "./lib/double.js";

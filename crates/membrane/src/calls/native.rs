@@ -32,6 +32,7 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "effect", effect)?
         .func_wrap(MODULE, "export_data", export_data)?
         .func_wrap(MODULE, "hold_inputs", hold_inputs)?
+        .func_wrap(MODULE, "inputs_held", inputs_held)?
         .func_wrap(MODULE, "input_continues", input_continues)?
         .func_wrap(MODULE, "input_ended", input_ended)?
         .func_wrap(MODULE, "turn_continues", turn_continues)?;
@@ -117,6 +118,10 @@ fn export_data(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
 
 fn hold_inputs(mut caller: Caller, holds: u32) {
     caller.data_mut().state.holds_inputs = holds != 0;
+}
+
+fn inputs_held(caller: Caller) -> u32 {
+    caller.data().state.holds_inputs.into()
 }
 
 fn turn_continues(mut caller: Caller) {
