@@ -6,7 +6,7 @@ right, and later the power is cut.
 
 import time
 
-from harness import Cluster, apps, case, demand, wait, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 @case("R26", seconds=30)
@@ -20,8 +20,6 @@ def and_then_a_power_cut():
         cluster.start(host)
         wait_for(lambda: cluster.attempt("status") and "time was wrong" in cluster.log(host), f"host {host} to learn the time", every=0.2)
         cluster.step_clock(host, 0)
-    first_used = lambda host: int(next((cluster.data(host) / "log").glob("*.owner")).stem.split("-")[-1])
-    wait(lambda: all(first_used(host) < cluster.epoch + 1800 for host in spares), 10)
     # The crew's last service must come after the spares' start.
     client.stream(20, b"hello")
     time.sleep(3)

@@ -6,7 +6,7 @@ The session moves from hosts 0 to 2 to hosts 3 to 5. Those lose their segments, 
 import shutil
 import time
 
-from harness import FormerCrew, case, demand, expected_to_fail
+from harness import FormerCrew, case, demand
 
 
 def check(delete):
@@ -38,7 +38,6 @@ def check(delete):
 
 
 @case("R56", seconds=45)
-@expected_to_fail("the former crew serves")
 def without_its_segments():
     check(lambda data: [path.unlink() for path in (data / "log").glob("*.log")])
 

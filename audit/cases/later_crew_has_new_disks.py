@@ -6,22 +6,33 @@ The session moves from hosts 0 to 2 to hosts 3 to 5, which then start from bare 
 import shutil
 import time
 
-from harness import FormerCrew, case, demand, expected_to_fail, need, wait, wait_for
+from harness import FormerCrew, case, demand, need, wait, wait_for
 
 
-def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False):
-    """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came."""
+def is_logged(cluster, host):
+    """Whether host 1's log names this host's disk."""
+    *_, pair, since = next((cluster.data(host) / "log").glob("*.owner")).stem.split("-")
+    disk = int(pair, 16) ^ int(since)
+    varint = bytes(disk >> shift & 127 | 128 * (disk >> shift > 127) for shift in range(0, disk.bit_length(), 7))
+    return any(varint in segment.read_bytes() for segment in (cluster.data(1) / "log").glob("*.log"))
+
+
+def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_known=True, loses=()):
+    """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came. With `loses`, they
+    keep their own, but for the files of the log that match those patterns."""
     load = FormerCrew(keeps_position=False, steppable_clocks=bool(slow_by))
     cluster, (stayed, returned) = load.cluster, load.clients
     aside = lambda name, host: cluster.directory / f"{name}-{host}"
-    cluster.start(3, 4, 5)
-    cluster.kill(3, 4, 5)
+    if is_known:
+        cluster.start(3, 4, 5)
+        wait_for(lambda: all(is_logged(cluster, host) for host in (3, 4, 5)), "their disks to be logged", every=0.2)
+        cluster.kill(3, 4, 5)
     load.send_all_away()
     for host in (1, 2):
         cluster.freeze(host)
         shutil.copytree(cluster.data(host), aside("old", host))
         cluster.thaw(host)
-    for host in (3, 4, 5):
+    for host in (3, 4, 5) if has_old_disks else ():
         shutil.copytree(cluster.data(host), aside("old", host))
     cluster.kill(0)
     stayed.stream(50)
@@ -29,10 +40,12 @@ def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False):
     load.move_on()
     stayed.must_be_served()
     load.send_away(stayed)
-    # A disk counts as new only if it is some seconds newer than the crew's last service.
     time.sleep(6)
     cluster.kill(1, 2, 3, 4, 5)
-    for host in (1, 2, 3, 4, 5):
+    for pattern in loses:
+        for path in (path for host in (3, 4, 5) for path in (cluster.data(host) / "log").glob(pattern)):
+            path.unlink()
+    for host in (1, 2) if loses else (1, 2, 3, 4, 5):
         cluster.data(host).rename(aside("real", host))
         if host < 3 or has_old_disks:
             aside("old", host).rename(cluster.data(host))
@@ -65,10 +78,27 @@ def whose_clocks_are_slow():
 
 
 @case("R26", seconds=45)
-@expected_to_fail("the former crew serves")
 def whose_slow_clocks_are_put_right_at_a_restart():
     _, _, client = revive_the_former_crew(has_old_disks=False, slow_by=600, is_put_right=True)
     demand(not client.is_served(30), "the former crew serves")
+
+
+@case("R26", seconds=45)
+def of_hosts_that_the_former_crew_never_heard_of():
+    _, _, client = revive_the_former_crew(has_old_disks=False, slow_by=600, is_put_right=True, is_known=False)
+    demand(not client.is_served(30), "the former crew serves")
+
+
+@case("R26", seconds=45)
+def that_have_lost_their_segments():
+    _, _, client = revive_the_former_crew(has_old_disks=False, loses=["*.log"])
+    demand(not client.is_served(25), "the former crew serves")
+
+
+@case("R26", seconds=45)
+def that_have_lost_all_but_their_marks():
+    _, _, client = revive_the_former_crew(has_old_disks=False, loses=["*.log", "*.bounds"])
+    demand(not client.is_served(25), "the former crew serves")
 
 
 @case("R26", seconds=45)

@@ -4,8 +4,9 @@ Every host's clock runs an hour fast until the hosts agree on that time. The clo
 """
 
 import time
+from datetime import datetime
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, say, wait
 
 
 def cut_the_power_after_fast_clocks(has_restarted):
@@ -16,9 +17,9 @@ def cut_the_power_after_fast_clocks(has_restarted):
     client.stream(20, b"hello")
     for host in cluster.hosts:
         cluster.step_clock(host, 3600)
-    first_used = lambda host: max((int(it.stem.split("-")[-1]) for it in (cluster.data(host) / "log").glob("*.owner")), default=0)
-    is_redated = lambda: all(first_used(host) > cluster.epoch + 1800 for host in cluster.hosts)
-    wait(lambda: cluster.attempt("status") and is_redated(), 15 if has_restarted else 60, every=0.5)
+    stored = lambda host: [datetime.fromisoformat(it.read_text()) for it in (cluster.data(host) / "bases").glob("agreed-time")]
+    is_agreed = lambda: all(any(it.timestamp() > cluster.epoch + 1800 for it in stored(host)) for host in cluster.hosts)
+    say("agreed:", wait(lambda: cluster.attempt("status") and is_agreed(), 15 if has_restarted else 60, every=0.5))
 
     # Until it has served again, the crew's last service may bear the fast time too.
     for _ in range(2):
@@ -31,7 +32,6 @@ def cut_the_power_after_fast_clocks(has_restarted):
 
 
 @case("R45", seconds=40)
-@expected_to_fail("have new disks")
 def of_hosts_that_have_never_restarted():
     cut_the_power_after_fast_clocks(has_restarted=False)
 

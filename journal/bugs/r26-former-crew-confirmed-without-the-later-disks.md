@@ -1,4 +1,4 @@
-Open. **R26: a former crew serves if every disk of the later one is put back too,** or is replaced by one that a slow clock has dated. It carries on without acknowledged inputs. It used to serve on the word of empty disks as well, and to go on when the later crew's disks returned.
+Open. **R26: a former crew serves if every disk of the later one is put back too.** It carries on without acknowledged inputs. It used to serve on the word of empty disks as well, then of those that a slow clock had dated or that had lost their logs, and to go on when the later crew's disks returned.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -13,8 +13,10 @@ A host with an empty disk answered a census as one that never held the session. 
 A host that knows of a commit which a confirmed crew lacks tells that crew's hosts (`node/contradictions.rs`). One log or one tombstone is enough. They give up their identities, and the recovery that follows is held by its census,
 which names the host. So no new state was needed, the wait outlasts restarts, and `session resume --accept-loss` ends it. To keep the later history instead, stop the former crew's hosts and empty their disks.
 
-A host also says when its log directory was first used. If two that are asked are over 5 s newer than the crew's last service, they may have been a later crew's majority, and the session waits for an operator.
-One alone does not count, or every replaced disk would need an operator after a power cut.
+Each log directory also has a random identity. Hosts pass those on (`host/disk_gossip.rs`), and a confirmed source logs them while its lease holds (`protocol/known_disks.rs`). Whatever followed the end of a log
+followed the making of the disks that it names, so they can speak for it. If two that are asked are others, they may have been a later crew's majority, and the session waits for an operator.
+One alone does not count, or every replaced disk would need an operator after a power cut. No clock is read. The record is in the ledger, so it goes wherever a crew moves before it is confirmed,
+and a rollback takes it back with the log. A log that has [lost records](r56-emptied-log-passes-for-old.md) gets a new identity.
 
 The first attempt counted a recovery's own first entry as a commit. A host whose damaged log had been passed over then held up a sound crew, as `one_unreadable_entry_that_was_never_committed_does_not_stall_a_recovery_for_ever` showed.
 
@@ -22,20 +24,22 @@ One case that is left has no fix. If the later crew's disks are put back to befo
 That is [R19](r19-unseen-rollback.md), and refusing would mean an operator after every power cut.
 
 ## Cost
-A new message between hosts, and a time in each directory's mark. Two hosts near the site that get new disks, or are started for the first time, while a session is without a majority make it wait for an operator. A session that is serving stops if such a disk turns up. After more than eight recoveries, a disk from before the second that the crew remembers stops nothing, since the oldest are merged.
+New messages between hosts and a new note in the log, so connections speak version 4, and all hosts must be upgraded together. Earlier logs, bases and saves are read, but earlier builds cannot read the new ones.
+An earlier build's log names no disks, so its first recovery still goes by dates. A base has about 11 bytes more for each host, and each session logs an entry when a host gets a new disk.
+Two hosts that a recovery asks make it wait for an operator if they got new disks, lost records or were first started since the crew last served, or had been out of touch until then. One holds it up for 10 s.
+The dates allowed 5 s of grace for that, and identities allow none. A session that is serving stops if such a disk turns up. After more than eight recoveries, a disk from before the second that the crew remembers stops nothing, since the oldest are merged.
 
 ## Tests
 `a_former_crew_stops_when_the_later_ones_disks_return` failed with "the former crew goes on serving". `a_former_crew_that_one_returning_disk_has_stopped_waits_for_an_operator_even_after_a_power_cut` has one log, and one tombstone.
 `a_former_crew_does_not_take_the_word_of_new_disks_that_the_session_was_never_there`, and both cases of `audit/cases/later_crew_has_new_disks.py`, failed too.
 The model finds the bug in `a_disk_that_returns_must_stop_a_crew_that_was_confirmed_without_it`.
-Expected to fail: `a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back`, and the case `whose_slow_clocks_are_put_right_at_a_restart`.
+The stories in `new_disks.rs` have the identities. The cases `whose_slow_clocks_are_put_right_at_a_restart`, `of_hosts_that_the_former_crew_never_heard_of`, `that_have_lost_their_segments` and
+`that_have_lost_all_but_their_marks` failed with "the former crew serves". The model has no new disks, and does not check that rule.
+Expected to fail: `a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back`.
 
 ## Attacks
 Fresh simulator seeds, plain and harsh, found no sound crew that was stopped.
 
-A disk's age came from its host's wall clock. Hosts that had lost the time with their disks passed for old ones, and the former crew served (`whose_clocks_are_slow`). Two that were first started with fast clocks made every
-later power cut wait for an operator (`audit/cases/disk_first_used_by_a_wrong_clock.py`). Now the process that marks a directory dates the mark again whenever its clock is corrected (`host/first_use.rs`), and an answer carries its host's time,
-so that the asker can allow for a slow one. A mark stays wrong if that process ends before any peer has corrected it.
-
-A second tester showed that this still loses inputs. The later crew's hosts started on empty disks with clocks ten minutes slow, were stopped, and started again with right ones. The former crew then served, and with right clocks throughout it did not.
-No fix has been tried. One would be a mark that counts as new until some process has dated it by a time that older disks' hosts agree on. Dating marks again also brought in [R45](r45-wrong-clocks-redate-old-disks.md).
+Two earlier fixes dated each disk by its host's clock, and compared that with the crew's last service. Hosts that had lost the time with their disks passed for old ones (`whose_clocks_are_slow`), and two that were first started with
+fast clocks made every later power cut wait for an operator (`audit/cases/disk_first_used_by_a_wrong_clock.py`). Dating a mark again at each correction brought in [R45](r45-wrong-clocks-redate-old-disks.md), and missed a clock that
+only a restart put right. Another tester deleted the later crew's segments and left their marks. Those are why identities have replaced the dates.

@@ -1,4 +1,4 @@
-Open. **R45: clocks that are fast together for a while make old disks count as new,** and later power cuts then wait for an operator.
+Fixed. **R45: clocks that were fast together for a while made old disks count as new,** and later power cuts then waited for an operator.
 
 ## How it showed
 Found by a tester of the fix of [R26](r26-former-crew-confirmed-without-the-later-disks.md), which brought it in.
@@ -7,20 +7,18 @@ The hosts were first started with right clocks. All were then stepped an hour fo
 Hosts that had restarted once before the step reopened it.
 
 ## Cause
-The process that marked a log directory dates the mark again whenever the agreed time changes (`host/first_use.rs`). It takes every change for a correction, and a wrong time is agreed once it has stood for as long as the right one had, or for ten minutes.
-No later process changes the date. So the disks are newer than any crew's last service until the wrong date has passed.
+The process that marked a log directory dated the mark again whenever the agreed time changed. It took every change for a correction, and a wrong time is agreed once it has stood for as long as the right one had, or for ten minutes.
+No later process changed the date. So the disks were newer than any crew's last service until the wrong date had passed.
 
 ## Fix
-None has been tried, for lack of time. `session resume --accept-loss` is the way out of each wait.
-
-Left to try: date a mark again only until hosts first agree on a time. A date that is later than its own host's agreed time is certainly wrong, and could be brought back to that time.
-Undoing the change would bring back a loss of acknowledged inputs, which is worse.
+A recovery now asks whether its log knows a disk's identity, and reads no date ([R26](r26-former-crew-confirmed-without-the-later-disks.md)). Marks are no longer dated again.
 
 ## Cost
-None.
+See R26.
 
 ## Tests
-Expected to fail: `of_hosts_that_have_never_restarted` in `audit/cases/wrong_clocks_redate_old_disks.py`. Its `control` passes.
+`of_hosts_that_have_never_restarted` in `audit/cases/wrong_clocks_redate_old_disks.py` failed with "have new disks". It used to wait for the marks to change, and now waits for the hosts to store the wrong time.
+`disks_that_were_replaced_while_it_served_hold_up_no_recovery_whatever_their_dates` has the rule.
 
 ## Attacks
-There is no fix to attack.
+The cases with slow and fast clocks that broke the earlier fixes were run again.

@@ -1,4 +1,4 @@
-Open. **R56: a log whose segments were deleted passes for an old disk that never held the session.** If that happens to every host of the later crew, old disks bring back a former one, which serves without acknowledged inputs.
+Fixed. **R56: a log whose segments were deleted passed for an old disk that never held the session.** If that happened to every host of the later crew, old disks brought back a former one, which served without acknowledged inputs.
 This is [R26](r26-former-crew-confirmed-without-the-later-disks.md) by another route.
 
 ## How it showed
@@ -8,16 +8,19 @@ A session moved from hosts 0 to 2 to hosts 3 to 5. Those were stopped and lost `
 It stayed `unconfirmed` if the later hosts lost both directories, or all of `log/*`, with which they do not start.
 
 ## Cause
-A census takes a disk's age from its directory's mark (`host/src/first_use.rs`), which outlives the segments. These hosts could have known better: their bounds showed that the log's end was missing, and they had bases of that session.
+A census took a disk's age from its directory's mark, which outlives the segments. These hosts could have known better: their bounds showed that the log's end was missing, and they had bases of that session.
 
 ## Fix
-None has been tried. A start that finds a gap which may have held any session's records could date the mark anew.
+A host that finds records missing at its start renames the mark before it opens the log, so its disk has an identity that no session's log knows. Until its next restart it also gives the old identity for the sessions
+that it has kept, whose own records say what they may lack. Otherwise damage to a crew's logs would need an operator where it did not before.
+
+A log now has its bounds file from the first start. So one with neither bounds nor segments has been deleted, and is not merely unused.
 
 ## Cost
-None yet.
+A host whose log lost records during an outage holds up the recoveries of sessions that it does not hold, as one with a new disk does: for 10 s, or with a second such host until an operator resumes them.
 
 ## Tests
-`without_its_segments` in `audit/cases/emptied_log_passes_for_old.py` is expected to fail.
+`without_its_segments` in `audit/cases/emptied_log_passes_for_old.py`. `that_have_lost_their_segments` and `that_have_lost_all_but_their_marks` in `later_crew_has_new_disks.py` first make sure that the former crew knew those disks.
 
 ## Attacks
-None yet.
+The cases in which damaged logs are recovered were run again.

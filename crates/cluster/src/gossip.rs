@@ -3,7 +3,7 @@
 //! A host states what it has when a connection opens, and again when that changes. Whoever lacks something asks for it.
 
 use serde::{Deserialize, Serialize};
-use statite_net::Lane;
+use statite_net::{HostId, Lane};
 
 use crate::{Signed, Stamp};
 
@@ -19,6 +19,18 @@ pub enum Message {
     Have(Stamp),
     Want,
     Offer(Vec<Signed>),
+    /// Between the hosts of a cell: a hash of the disks that the sender has heard of. One that has heard otherwise
+    /// answers with all of its own.
+    HaveDisks(u64),
+    Disks(Vec<(HostId, DiskVersion)>),
+}
+
+/// Which disk a host runs on. The greater of two is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskVersion {
+    /// Only the host itself raises this, when it hears that it is said to have another disk.
+    pub generation: u64,
+    pub disk: u64,
 }
 
 impl Message {

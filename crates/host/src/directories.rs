@@ -1,12 +1,12 @@
 //! Locks a process's data directories, and ties them permanently to it and to each other.
 
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fmt, fs, io};
 
 use statite_cluster::ClusterFile;
 use statite_net::Fingerprint;
-use statite_protocol::{Position, Stored};
+use statite_protocol::{DiskId, Position, Stored};
 use statite_sky::{CellId, HostId, ProcessId};
 use statite_store::{Disk, RealDisk, Store, StoreError, with_retries};
 
@@ -24,7 +24,7 @@ struct Mark {
     authority: Fingerprint,
     /// Drawn at random, and the same in a log directory and the base directory that goes with it.
     pair: u64,
-    /// When the directory was first used, in seconds of Unix time.
+    /// When the directory was first used, in seconds of Unix time. Each loss of records adds one.
     since: u64,
 }
 
@@ -34,7 +34,7 @@ pub(crate) struct Directories {
     process: ProcessId,
     /// As they were found.
     marks: [Option<Mark>; 2],
-    new_log_mark: Option<(Mark, Instant)>,
+    new_log_mark: Option<Mark>,
     /// Two processes writing one log would destroy it. The locks end with the process, however it ends.
     _locks: Vec<fs::File>,
 }
@@ -80,10 +80,20 @@ impl Directories {
         }
     }
 
-    /// Call it once the log directory has been marked.
-    pub fn log_mark(&self) -> LogMark {
-        let mark = self.marks[0].or(self.new_log_mark.map(|(mark, _)| mark)).expect("it has been marked");
-        LogMark { directory: self.paths[0].clone(), mark, made_at: self.new_log_mark.map(|(_, at)| at) }
+    /// Which log directory this is, and the Unix time of its first use. Call it once that has been marked.
+    pub fn log_disk(&self) -> (DiskId, Duration) {
+        let mark = self.marks[0].or(self.new_log_mark).expect("it has been marked");
+        (mark.disk(), Duration::from_secs(mark.since))
+    }
+
+    /// Makes the log directory count as a new disk. Returns which it was, unless it is new anyway.
+    pub fn renew_log_mark(&mut self) -> Result<Option<DiskId>, HostError> {
+        let (path, Some(old)) = (&self.paths[0], self.marks[0]) else { return Ok(None) };
+        let new = Mark { since: old.since.wrapping_add(1), ..old };
+        on_disk(path, || RealDisk.rename(&path.join(old.to_string()), &path.join(new.to_string())))?;
+        on_disk(path, || RealDisk.sync_directory(path))?;
+        self.marks[0] = Some(new);
+        Ok(Some(old.disk()))
     }
 
     /// The file of the log's mark, if the base directory has none.
@@ -118,47 +128,15 @@ impl Directories {
     /// directory, any earlier log would be accepted.
     pub fn mark(&mut self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
-        let (since, now) = (unix_seconds(), Instant::now());
+        let since = unix_seconds();
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random(), since };
         let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
         for (n, path) in self.paths.iter().enumerate().rev().filter(|&(n, _)| self.marks[n].is_none()) {
             let name = Mark { used_for: USES[n], since, ..model }.to_string();
             on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;
         }
-        self.new_log_mark =
-            self.marks[0].is_none().then_some((Mark { used_for: USES[0], since, ..model }, now));
+        self.new_log_mark = self.marks[0].is_none().then_some(Mark { used_for: USES[0], since, ..model });
         Ok(())
-    }
-}
-
-pub(crate) struct LogMark {
-    directory: PathBuf,
-    mark: Mark,
-    /// If this process made it.
-    pub made_at: Option<Instant>,
-}
-
-impl LogMark {
-    /// In seconds of Unix time.
-    pub fn since(&self) -> u64 {
-        self.mark.since
-    }
-
-    /// Returns the job that stores the new date.
-    pub fn redate(&mut self, since: u64) -> impl FnOnce() + use<> {
-        self.mark.since = since;
-        let (directory, name) = (self.directory.clone(), self.mark.to_string());
-        let rename = move || {
-            let old = marks_in(&directory)?.into_iter().filter(|it| it.used_for == USES[0]);
-            for from in old.map(|it| directory.join(it.to_string())) {
-                on_disk(&directory, || RealDisk.rename(&from, &directory.join(&name)))?;
-            }
-            on_disk(&directory, || RealDisk.sync_directory(&directory))
-        };
-        move || {
-            rename()
-                .unwrap_or_else(|error| tracing::warn!(%error, "cannot correct the date of the log's mark"))
-        }
     }
 }
 
@@ -205,6 +183,12 @@ fn on_disk<T>(path: &Path, step: impl Fn() -> io::Result<T>) -> Result<T, StoreE
 }
 
 impl Mark {
+    /// The number alone would not do. A log directory keeps it when it is renewed, and a new one takes that of a base
+    /// directory which holds only its mark.
+    fn disk(self) -> DiskId {
+        DiskId(self.pair ^ self.since)
+    }
+
     fn parse(name: &str) -> Option<Self> {
         let fields: Vec<_> = name.strip_suffix(".owner")?.split('-').collect();
         let [used_for, host, cell, authority, pair, since] = fields[..] else { return None };

@@ -19,7 +19,7 @@ pub struct Versions {
 impl Versions {
     /// What this build speaks. A release that changes any message raises `newest`, and goes on speaking the version
     /// before to peers that need it, so that hosts can be upgraded one at a time.
-    pub const SPOKEN: Self = Self { oldest: 3, newest: 3 };
+    pub const SPOKEN: Self = Self { oldest: 4, newest: 4 };
 
     /// In order of preference.
     pub(crate) fn alpn(self) -> Vec<Vec<u8>> {

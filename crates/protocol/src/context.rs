@@ -8,8 +8,8 @@ use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
 use crate::{
-    Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, MemberId, Needs, Notice, Order, Position,
-    SessionId, Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
+    Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, KnownDisks, MemberId, Needs, Notice,
+    Order, Position, SessionId, Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
 };
 
 /// A route through a site closes this long after it was last requested. That keeps it open after a fence for the
@@ -57,6 +57,8 @@ pub(crate) struct Host {
     pub lacks_a_disk: bool,
     /// See [`CensusAnswer::disk_since`](crate::wire::CensusAnswer::disk_since).
     pub disk_since: statite_sky::SkyTime,
+    /// The disks that it has heard of, and its own.
+    pub disks: KnownDisks,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
@@ -92,6 +94,7 @@ impl Host {
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
             disk_since: Duration::ZERO,
+            disks: KnownDisks::default(),
             replicas: 0,
             sync_times: SyncTimes::default(),
             speed: None,

@@ -9,8 +9,9 @@ use crate::wire::{self, Tombstone};
 use crate::{Ancestor, BaseMetadata, Crew, Entry, Ledger, Note, Recording};
 
 /// The version, and the fingerprint of the types as that version has them. One variant has been added since its release,
-/// at the end of a stored rejection, and `past_rejections.rs` tests that the earlier ones are read as before.
-const KNOWN: (u8, &str) = (3, "6bf574b530dd87a5");
+/// at the end of a stored rejection, and `past_rejections.rs` tests that the earlier ones are read as before. So has the
+/// last note, with the disks at the very end of a base's metadata, and the stories in `new_disks.rs` read one without.
+const KNOWN: (u8, &str) = (3, "fe3aa0c670119feb");
 
 /// Notes how far the type reads into each of many fixed strings of bytes. That depends on every field and variant
 /// within it, and on no name. Most bytes are 0 or 1, which any tag or length accepts.

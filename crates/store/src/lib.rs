@@ -69,6 +69,11 @@ impl Store {
 }
 
 impl Unopened {
+    /// Whether the log may have held a session of which nothing is left. Opening it removes the traces of that.
+    pub fn has_lost_records(&self) -> bool {
+        self.log.has_lost_records
+    }
+
     pub fn open(
         self,
         base_directory: &Path,

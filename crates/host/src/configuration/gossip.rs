@@ -333,7 +333,7 @@ impl Gossip {
 /// The processes that this one compares stamps with, from its start and after each change: the previous host, the
 /// next two hosts, and this host's next cell. Updates thus reach hosts that have no session, and so no other
 /// connection.
-fn neighbours(file: &ClusterFile, own: ProcessId) -> Vec<ProcessId> {
+pub(crate) fn neighbours(file: &ClusterFile, own: ProcessId) -> Vec<ProcessId> {
     let mut ring = file.book.host_ids();
     let after_own = ring.partition_point(|&host| host <= own.host);
     ring.rotate_left(after_own);

@@ -17,7 +17,7 @@ use statite_admin::HostInfo;
 use statite_cluster::{Cluster, Configuration, Signed, Unusable, read_secret};
 use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
 
-pub(crate) use self::gossip::Gossip;
+pub(crate) use self::gossip::{Gossip, neighbours};
 pub(crate) use self::stored::Stored;
 use crate::mail::{Mail, Mailbox};
 use crate::{HostConfig, HostError};

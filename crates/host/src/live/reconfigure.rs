@@ -53,6 +53,7 @@ impl Live {
 
     pub(super) fn reconfigure(&mut self, now: Time) {
         self.gossip.on_reconfigured(&mut self.endpoint);
+        self.disk_gossip.on_reconfigured(&mut self.endpoint);
         let cluster = self.gossip.cluster.clone();
         self.planner.reconfigure(&cluster);
         self.siblings.set_cells(cluster.file.book.cells());

@@ -15,6 +15,8 @@ impl Node {
         CensusAnswer {
             evidence: self.evidence(session),
             copy_epoch: self.copy_epoch(session),
+            disk: self.host.disks.of(self.host.id),
+            former_disk: self.former_disks.get(&session).copied(),
             disk_since: self.host.disk_since,
             sky_time: self.host.sky_time,
             has_just_started: now.since(self.started_at) < CONFIGURED_WITHIN,

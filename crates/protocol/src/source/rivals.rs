@@ -1,5 +1,6 @@
 //! Whether a recovered crew is the session's newest, as far as the other hosts show.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use statite_sky::SkyTime;
@@ -8,7 +9,7 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::CensusAnswer;
-use crate::{ClientId, Crew, Evidence, HostId, Tenure};
+use crate::{ClientId, Crew, Evidence, HostId, KnownDisks, Tenure};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
@@ -58,7 +59,9 @@ impl Rivals {
         Self {
             running: running.map(|(host, _)| host),
             ahead: answers().filter(is_ahead).map(|(host, _)| host).collect(),
-            emptied: doubtful_new_disks(answers(), crew.stopped_at),
+            emptied: member
+                .ledger()
+                .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), &it.disks, crew.stopped_at)),
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
             silent,
         }
@@ -84,10 +87,19 @@ fn is_contradicted(crew: &Crew, evidence: &Evidence, census: &Census, me: HostId
 /// cannot hide that, unless the configuration that lists the others was lost with it.
 fn doubtful_new_disks<'a>(
     answers: impl Iterator<Item = (HostId, &'a CensusAnswer)>,
+    logged: &KnownDisks,
     stopped_at: SkyTime,
 ) -> Vec<HostId> {
-    let new: Vec<_> = answers.filter(|(_, it)| it.disk_since > stopped_at + STOPPED_WITHIN).collect();
-    new.iter().filter(|(_, it)| new.len() > 1 || it.has_just_started).map(|&(host, _)| host).collect()
+    let is_new = |&(host, it): &(HostId, &CensusAnswer)| {
+        // An earlier build logged no disks.
+        if logged.is_empty() {
+            it.disk_since > stopped_at + STOPPED_WITHIN
+        } else {
+            logged.of(host).is_none_or(|known| ![it.disk, it.former_disk].contains(&Some(known)))
+        }
+    };
+    let new: BTreeMap<_, _> = answers.filter(is_new).collect();
+    new.iter().filter(|(_, it)| new.len() > 1 || it.has_just_started).map(|(&host, _)| host).collect()
 }
 
 /// The time by each client that could confirm the log. A stranger's word must not hold a recovery up.

@@ -7,20 +7,23 @@ use statite_protocol::{Ending, HostId, Notice, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
-const REAL: [usize; 3] = [3, 4, 5];
+pub const REAL: [usize; 3] = [3, 4, 5];
 
-struct Story {
-    stage: Stage,
+pub struct Story {
+    pub stage: Stage,
     /// Has been cut off since before the session moved.
-    away: Pid,
+    pub away: Pid,
     /// Joined after that.
-    present: Pid,
-    old: [Disk; 3],
+    pub present: Pid,
+    pub old: [Disk; 3],
 }
 
 /// Host 0 is down with its own disk, and the session has moved from hosts 0, 1 and 2 to the others.
 fn moved_on() -> Story {
-    let mut stage = Stage::without_clients();
+    moved_on_from(Stage::without_clients())
+}
+
+pub fn moved_on_from(mut stage: Stage) -> Story {
     let away = stage.join(1);
     stage.send_many(away, "input", 5);
     stage.run(600);
@@ -37,13 +40,13 @@ fn moved_on() -> Story {
 }
 
 impl Story {
-    fn bring_back_the_founders(&mut self, last: Disk) {
+    pub fn bring_back_the_founders(&mut self, last: Disk) {
         self.stage.restart_with(2, last);
         self.stage.restart_with(1, self.old[1].clone());
         self.stage.start(0);
     }
 
-    fn return_and_send(&mut self) {
+    pub fn return_and_send(&mut self) {
         self.stage.processes[self.away].cut_off = false;
         self.stage.send(self.away, "after");
     }
@@ -57,7 +60,7 @@ impl Story {
         self.stage.settle(self.away);
     }
 
-    fn founders_state(&mut self) -> Option<State> {
+    pub fn founders_state(&mut self) -> Option<State> {
         let source = self.stage.source().filter(|&host| host < 3)?;
         self.stage.status(source)?.state
     }
@@ -70,7 +73,7 @@ impl Story {
     }
 }
 
-fn hosts(numbers: &[usize]) -> Vec<HostId> {
+pub fn hosts(numbers: &[usize]) -> Vec<HostId> {
     numbers.iter().map(|&host| HostId(host as u32)).collect()
 }
 

@@ -21,6 +21,7 @@ mod late_reports;
 mod lease;
 mod log_paths;
 mod machine;
+mod new_disks;
 mod outages;
 mod owners;
 mod recovery;

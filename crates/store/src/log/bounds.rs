@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::segment::{Header, SegmentNumber};
 use super::{Shared, damage, spares};
-use crate::disk::{Aligned, Disk};
+use crate::disk::{Aligned, Disk, File};
 
 pub(super) const NAME: &str = "statite.bounds";
 /// How often the log's end is noted. No acknowledgement waits for that.
@@ -36,6 +36,7 @@ impl Bounds {
         let mut sector = [0; 512];
         let read = match disk.open(&directory.join(NAME)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Ok(file) if file.size().is_ok_and(|size| size == 0) => return Ok(Some(Self::default())),
             file => damage::read_block(&*file?, 0, &mut sector),
         };
         if let Err(error) = read {
@@ -51,6 +52,11 @@ impl Bounds {
         Ok(COPIES.into_iter().find_map(decode))
     }
 
+    /// The file is empty until the log has a segment.
+    pub fn create(disk: &dyn Disk, directory: &Path) -> io::Result<Box<dyn File>> {
+        disk.create(&directory.join(NAME)).and_then(|file| disk.sync_directory(directory).map(|()| file))
+    }
+
     fn encode(self) -> Vec<u8> {
         let mut bytes = [self.oldest, self.end.0, self.end.1].map(u64::to_le_bytes).concat();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
@@ -59,11 +65,8 @@ impl Bounds {
 
     /// It is one sector, overwritten in place, so neither a power cut nor a full disk can spoil it.
     fn write(self, disk: &dyn Disk, directory: &Path) -> io::Result<()> {
-        let path = directory.join(NAME);
-        let file = match disk.open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                disk.create(&path).and_then(|file| disk.sync_directory(directory).map(|()| file))?
-            }
+        let file = match disk.open(&directory.join(NAME)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Self::create(disk, directory)?,
             file => file?,
         };
         let mut sector = Aligned::zeroed(file.sector());
@@ -87,7 +90,7 @@ impl BoundsFile {
         Self { written, earlier_end: written.end }
     }
 
-    /// Makes the file as soon as the log has a segment, while there is still room for it.
+    /// Fills the file as soon as the log has a segment, while there is still room for it.
     pub fn create_if_missing(&mut self, shared: &Shared) {
         if self.written == Bounds::default() {
             self.follow(shared);

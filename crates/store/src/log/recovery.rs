@@ -31,6 +31,10 @@ pub(crate) struct Recovered {
     pub(super) bounds: Bounds,
     /// Whether anything was corrupt or missing, beyond what an ordinary crash leaves.
     pub(super) damaged: bool,
+    /// Whether records may be gone, and not only corrected.
+    pub has_lost_records: bool,
+    /// Nothing shows whether it has ever been used.
+    is_blank: bool,
     /// Whether frames may be missing after the last that was read.
     lacks_end: bool,
     files: Files,
@@ -54,10 +58,12 @@ struct Contents {
 
 impl Recovered {
     pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
-        let bounds = Bounds::read(disk, directory).at(directory)?.unwrap_or_default();
+        let found = Bounds::read(disk, directory).at(directory)?;
+        let bounds = found.unwrap_or_default();
         let mut files = Files::list(disk, directory, bounds)?;
         let segments = std::mem::take(&mut files.segments);
-        let mut log = Self { bounds, files, ..Self::default() };
+        let is_blank = found.is_none() && segments.is_empty();
+        let mut log = Self { bounds, files, is_blank, has_lost_records: is_blank, ..Self::default() };
 
         if segments.first().is_some_and(|first| (1..first.header.number).contains(&log.bounds.oldest)) {
             log.lose(directory, "its oldest segment is missing");
@@ -149,7 +155,7 @@ impl Recovered {
                 if *segment == from.0 && *offset <= from.1 =>
             {
                 tracing::error!(path = %path.display(), ?from, "frames of the log cannot be read; all else is kept");
-                self.damaged = true;
+                (self.damaged, self.has_lost_records) = (true, true);
                 self.catalog.pass_gap_of(sessions, from.1);
             }
             _ => self.lose(path, "frames in or just before it cannot be read"),
@@ -172,7 +178,7 @@ impl Recovered {
 
     fn lose(&mut self, path: &Path, what: &str) {
         tracing::error!(path = %path.display(), "the log is damaged: {what}; all that can be read is kept");
-        self.damaged = true;
+        (self.damaged, self.has_lost_records) = (true, true);
         self.catalog.pass_gap();
     }
 
@@ -191,6 +197,10 @@ impl Recovered {
         // Once the log has moved on, a duplicate would pass for its oldest segment.
         for path in &self.files.duplicates {
             unless_done(disk.rename(path, &path.with_extension("duplicate"))).at(path)?;
+        }
+        // A log that is never written must not pass for one that has been deleted. A full disk need not stop the host.
+        if self.is_blank {
+            Bounds::create(disk, directory).ok();
         }
         let mut reserve = Vec::new();
         for path in &self.files.blank {

@@ -1,0 +1,50 @@
+//! Which disk each host runs on.
+//!
+//! An empty disk answers a census as one that never held the session. So a serving source logs the disks that it has
+//! heard of. Whatever came after the end of a log came after those disks were made, and they can speak for it. No
+//! other disk can, whatever any clock says of its age.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::HostId;
+
+/// Drawn at random when a log directory is first used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// Cheap to clone, and to compare with a clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownDisks(Arc<BTreeMap<HostId, DiskId>>);
+
+impl KnownDisks {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn of(&self, host: HostId) -> Option<DiskId> {
+        self.0.get(&host).copied()
+    }
+
+    /// Those that `other` lacks.
+    pub(crate) fn beyond(&self, other: &Self) -> Self {
+        self.iter().filter(|&(host, disk)| other.of(host) != Some(disk)).collect()
+    }
+
+    /// Each replaces its host's earlier disk, which has missed whatever the host has done since.
+    pub(crate) fn add(&mut self, newer: &Self) {
+        Arc::make_mut(&mut self.0).extend(newer.iter());
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (HostId, DiskId)> {
+        self.0.iter().map(|(&host, &disk)| (host, disk))
+    }
+}
+
+impl FromIterator<(HostId, DiskId)> for KnownDisks {
+    fn from_iter<T: IntoIterator<Item = (HostId, DiskId)>>(disks: T) -> Self {
+        Self(Arc::new(disks.into_iter().collect()))
+    }
+}

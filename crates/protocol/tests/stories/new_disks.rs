@@ -1,0 +1,101 @@
+//! Disks that a recovered log has never heard of. Their dates count for nothing.
+
+use std::time::Duration;
+
+use statite_protocol::wire::{self, State};
+use statite_protocol::{BaseMetadata, DiskId, HostId, KnownDisks};
+
+use crate::former_crews::{REAL, Story, hosts, moved_on_from};
+use crate::stage::{Disk, Stage};
+
+const FIRST: [u64; 6] = [0, 1, 2, 3, 4, 5];
+const REPLACED: [u64; 6] = [0, 1, 2, 13, 14, 15];
+
+/// The founders' old disks have logged `known`. The later crew's hosts get empty disks, whose dates are as old as any.
+fn former_crew_beside_new_disks(known: &[u64]) -> Story {
+    let mut stage = Stage::without_clients();
+    stage.announce_disks(known);
+    let mut story = moved_on_from(stage);
+    story.stage.quit(story.present);
+    REAL.into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
+    story.stage.announce_disks(&REPLACED);
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story
+}
+
+#[track_caller]
+fn expect_a_wait_for_an_operator(mut story: Story) {
+    story.return_and_send();
+    story.stage.run(15_000);
+    assert!(!story.stage.processes[story.away].is_saved(), "the former crew serves");
+    assert_eq!(story.stage.state(), Some(State::NewDisks(hosts(&REAL))));
+}
+
+#[test]
+fn a_former_crew_does_not_take_the_word_of_disks_that_its_log_does_not_know() {
+    expect_a_wait_for_an_operator(former_crew_beside_new_disks(&FIRST));
+}
+
+#[test]
+fn nor_that_of_hosts_which_were_first_started_after_its_log_ended() {
+    expect_a_wait_for_an_operator(former_crew_beside_new_disks(&FIRST[..3]));
+}
+
+#[test]
+fn a_former_crew_does_not_come_to_know_new_disks_by_moving_to_them_or_being_recovered_again() {
+    let mut story = former_crew_beside_new_disks(&FIRST);
+    story.stage.run_until("it is re-formed", |stage| stage.source().is_some());
+    story.stage.wanted = REAL.into();
+    story.stage.move_to(3);
+    story.stage.run(3000);
+    (0..6).for_each(|host| story.stage.restart_with(host, story.stage.hosts[host].disk.clone()));
+    expect_a_wait_for_an_operator(story);
+}
+
+/// Its log may be the most advanced that a later recovery finds.
+#[test]
+fn a_source_that_wakes_from_a_pause_logs_no_disks() {
+    let mut stage = Stage::without_clients();
+    stage.announce_disks(&FIRST);
+    stage.run(1000);
+    stage.hosts[0].frozen = true;
+    stage.isolate(0);
+    stage.run(3000);
+    let before = stage.hosts[0].disk.entries.clone();
+    stage.announce_disks(&REPLACED);
+    stage.hosts[0].frozen = false;
+    stage.run(1000);
+    assert_eq!(stage.hosts[0].disk.entries, before);
+}
+
+#[test]
+fn disks_that_were_replaced_while_it_served_hold_up_no_recovery_whatever_their_dates() {
+    let mut stage = Stage::serving();
+    for disks in [FIRST, REPLACED] {
+        stage.announce_disks(&disks);
+        stage.run(100);
+    }
+    let logged = stage.disks()[0].entries.last().unwrap().position;
+    stage.run_until("only bases have them", |stage| stage.disks().iter().all(|disk| disk.start > logged));
+    stage.cut_power();
+    for node in stage.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
+        node.set_disk_since(Duration::from_secs(3600));
+    }
+    stage.worst_wait = 0;
+    stage.expect_service();
+    assert!(stage.worst_wait < 2000, "{} ms", stage.worst_wait);
+}
+
+#[test]
+fn a_base_keeps_its_disks_and_one_from_an_earlier_build_has_none() {
+    let mut metadata = BaseMetadata::default();
+    let encoded = wire::encode(&metadata);
+    let without_a_count = encoded.strip_suffix(&[0]).unwrap();
+    assert_eq!(wire::decode::<BaseMetadata>(without_a_count).unwrap(), metadata);
+
+    metadata.ledger.disks = KnownDisks::from_iter([(HostId(7), DiskId(u64::MAX))]);
+    assert!(wire::encode(&metadata).starts_with(without_a_count));
+    assert_eq!(wire::decode::<BaseMetadata>(&wire::encode(&metadata)).unwrap(), metadata);
+}
