@@ -18,4 +18,4 @@ None.
 ## Attacks
 `eighteen` failed by chance, when a host had been released after the first recovery. Its tombstone was from a merged gap, so it seemed to show work that the crew lacked, and the host declined every invitation for good.
 A tombstone now keeps its host out only if it would stop that crew. `after_many_recoveries_a_host_with_an_early_tombstone_can_join_again` failed with "host 3 declines for ever".
-A host that still has a log from a merged gap keeps it, and stays out, until an operator accepts a loss.
+A host that still has a log from a merged gap kept it, and stayed out. That was [R58](r58-old-log-after-many-recoveries.md), and gaps are no longer merged.

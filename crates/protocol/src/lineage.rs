@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Tombstone;
 use crate::{Crew, MemberId, Position, Term};
 
-const MOST_GAPS: usize = 16;
-
 /// What one host can show of a session, from its log or its tombstone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -83,18 +81,12 @@ impl Crew {
 
     /// Whether the evidence is of a commit that this crew's log lacks, and that no operator has given up.
     fn has_lost(&self, Evidence { crew: other, least_end, .. }: &Evidence) -> bool {
-        least_end.term >= self.exact_from().max(self.loss_accepted) && self.lacks_work_of(other, *least_end)
+        least_end.term >= self.loss_accepted && self.lacks_work_of(other, *least_end)
     }
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.
     pub(crate) fn has_left_out(&self, other: &Self, position: Position) -> bool {
-        position.term >= self.exact_from()
-            && Self { loss_accepted: Term(0), ..self.clone() }.lacks(other, position)
-    }
-
-    /// Earlier gaps may have been merged, and then cover work that is in the log. The list is long if any have.
-    fn exact_from(&self) -> Term {
-        self.gaps.get(1).filter(|_| self.gaps.len() > MOST_GAPS / 2).map_or(Term(0), |&(_, term)| term)
+        Self { loss_accepted: Term(0), ..self.clone() }.lacks(other, position)
     }
 
     /// Whether `writer`'s host has become a voter of this crew under an identity that its disk, on which `stored` is
@@ -138,18 +130,13 @@ impl Crew {
     }
 
     /// The gaps of a crew that is recovered now. Earlier gaps are kept, because recovering a crew from old disks a
-    /// second time does not make it current. The oldest gaps are merged, which at worst makes a host keep data that
-    /// it could delete.
+    /// second time does not make it current. None is ever dropped or merged: a disk of any age may return, and only the
+    /// exact list tells whether this log holds what that one does.
     pub(crate) fn gaps_after_recovery(&self, end: Position, term: Term) -> Vec<(Position, Term)> {
         let mut gaps = self.gaps.clone();
         // An earlier recovery whose term the log has not reached has left nothing in it, and has cut nothing off.
         gaps.retain(|&(_, earlier)| earlier <= end.term);
         gaps.push((end, term));
-        if gaps.len() > MOST_GAPS {
-            // The last confirmed recovery must stay apart from the next, since work was acknowledged between them.
-            let first = usize::from(gaps[0].1 == self.confirmed);
-            gaps[first].1 = gaps.remove(first + 1).1;
-        }
         gaps
     }
 }
@@ -180,18 +167,6 @@ mod tests {
 
     fn contradicts(other: &Crew, committed: Position, crew: &Crew) -> bool {
         crew.is_contradicted_by(&evidence(other, committed))
-    }
-
-    #[test]
-    fn the_oldest_gaps_are_merged_and_none_is_forgotten() {
-        for (confirmed, oldest) in [(0, [(5, 20), (25, 30), (35, 40)]), (10, [(5, 10), (15, 30), (35, 40)])] {
-            let mut crew = Crew { confirmed: Term(confirmed), ..unrecovered() };
-            for term in (10..).step_by(10).take(MOST_GAPS + 1) {
-                crew.gaps = crew.gaps_after_recovery(at(term - 5, 1), Term(term));
-            }
-            let gaps: Vec<_> = crew.gaps.iter().map(|(end, term)| (end.term.0, term.0)).collect();
-            assert_eq!((gaps.len(), &gaps[..3]), (MOST_GAPS, &oldest[..]));
-        }
     }
 
     /// Simulator seed 21015796, in which such recoveries pushed an earlier one out of the list, and its members
@@ -255,15 +230,18 @@ mod tests {
     }
 
     #[test]
-    fn work_in_a_gap_that_has_been_merged_stops_no_crew() {
+    fn after_any_number_of_recoveries_only_work_that_was_left_out_stops_a_crew() {
         let (mut crew, mut earlier) = (unrecovered(), Vec::new());
-        for term in (10..).step_by(10).take(3 * MOST_GAPS) {
+        for term in (10..).step_by(10).take(48) {
             earlier.push(evidence(&crew, at(term - 5, term)));
             (crew.gaps, crew.reformed) =
                 (crew.gaps_after_recovery(at(term - 5, term), Term(term)), Term(term));
             crew = confirmed(crew);
             assert!(!earlier.iter().any(|it| crew.serves_without(it)), "after {} recoveries", earlier.len());
-            assert!(crew.serves_without(&evidence(&earlier.last().unwrap().crew, at(term - 5, term + 1))));
+            for Evidence { crew: other, committed: end, .. } in &earlier {
+                assert!(!crew.lacks_work_of(other, *end), "{end} is not in the log");
+                assert!(crew.serves_without(&evidence(other, Position { index: end.index.next(), ..*end })));
+            }
         }
     }
 

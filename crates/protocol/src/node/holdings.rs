@@ -61,7 +61,7 @@ impl Node {
         let Some(evidence) = self.evidence(session) else { return false };
         let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
         let end = joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end));
-        // A tombstone is worth keeping only as proof, and one from a gap that has been merged proves nothing.
+        // A tombstone is worth keeping only as proof.
         (end.is_some() || crew.is_contradicted_by(&evidence))
             && end.into_iter().chain([evidence.committed]).any(|it| crew.lacks_work_of(&evidence.crew, it))
     }

@@ -214,7 +214,6 @@ fn a_host_whose_log_starts_in_a_lost_history_catches_up_before_it_votes() {
     assert!(stage.processes[present].is_saved(), "host 3 votes and has never caught up");
 }
 
-/// The gaps that are merged then cover the first base.
 #[test]
 fn after_many_recoveries_a_host_with_an_early_base_is_still_released() {
     let mut stage = Stage::serving();
@@ -236,7 +235,6 @@ fn after_many_recoveries_a_host_with_an_early_base_is_still_released() {
     assert!(stage.disks().iter().all(Disk::is_retired), "a former member is never released");
 }
 
-/// The gaps that are merged then cover the crew that its tombstone names.
 #[test]
 fn after_many_recoveries_a_host_with_an_early_tombstone_can_join_again() {
     let mut stage = Stage::serving();
