@@ -12,6 +12,8 @@ from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wa
 
 def recover_from_backups(client_stays):
     cluster = Cluster(6, keys="protocol.least_log_mib = 1")
+    # An operator is answered only once hosts have met their neighbours, and so have heard of their disks.
+    cluster.operate("status")
     cluster.kill(3, 4, 5)
     aside = lambda host: cluster.directory / f"aside-{host}"
     session, client = cluster.serve("job", apps.probe())

@@ -13,6 +13,7 @@ def check(delete):
     load = FormerCrew(keeps_position=False)
     cluster, (stayed, returned) = load.cluster, load.clients
     cluster.start(3, 4, 5)
+    cluster.operate("status")
     cluster.kill(3, 4, 5)
     load.send_all_away()
     for host in (1, 2):

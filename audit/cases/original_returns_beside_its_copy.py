@@ -11,6 +11,7 @@ def check(puts_back):
     cluster.start(0, 1, 2, "t0")
     # Their disks must not be new, which would hold the original up by itself.
     cluster.start(3, 4, 5)
+    cluster.operate("status")
     cluster.kill(3, 4, 5)
     saved, backup = cluster.directory / "saved", lambda host: cluster.directory / f"backup-{host}"
     _, old = cluster.serve("job", apps.probe())
