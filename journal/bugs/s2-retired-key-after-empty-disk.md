@@ -17,20 +17,26 @@ Only the stored configuration knew of the new key. And a version signed by the o
 - `authority add` works although the holder of a leaked key has added one first.
 - A host that missed every step has only the old key. Once two hosts have answered with a key that it lacks, or have said that its own is retired, it serves nobody on either port, and says what it needs in its log and in `/health`.
 
+- Nor can the holder keep that host from asking by calling in its neighbours' names. A neighbour that is connected only from somewhere other than its address in the book is checked there every 5 s, by a handshake
+  that offers no version, and so replaces no connection (`Endpoint::check_address`). Dialling it in the usual way would make two hosts behind address translation replace each other's connections for ever.
+- `retire` signed again whatever the holder had changed, and a revocation among that was permanent. It now lists what the hosts have and the operator's file lacks, and needs `--other-changes keep` or `undo`.
+  From `authority add` on, commands leave those changes out of that file, and the new key signs no revocation among them (`Change::amend`). Undoing them by default would silently drop another operator's revocations.
+
 These remain:
 
 1. **A host that missed the retirement accepts the old key until others have told it:** one if it has the new key, and otherwise two. No fix is possible while it reaches nobody. Its disk, its clock and the holder's packets are exactly those of a cluster
    whose key was never replaced, and in which the operator calls. To refuse in both, it would have to serve nobody whenever it is alone, and the holder could still pose as its peers. Only the expiry of that key itself would end this, and keys do not expire.
-2. **The holder can keep such a host from asking,** by calling in its neighbours' names or by moving their addresses before it has dialled them. This was found by reading, and has no test. Dialling a neighbour that is connected already would close the first way, and is left to try.
-3. **`retire` signs again what the holder has changed until then,** and a revocation among that is permanent.
-4. **A revocation that only the old key has signed is lost** if no host that has it answers `retire --force`. One that the new key has signed is kept.
-
-The last two pull against each other. The holder's revocation and an operator's can be the same bytes, so any rule that drops the one drops the other. Only a person can tell them apart, and `retire` has no way yet to be told which to leave out.
+2. **A holder who reaches it in that time can make that last,** by moving or revoking its peers. The same signed bytes come from an operator who revokes two hosts with foreign keys, and that must not shut the host out.
+   Also, a host that has a credential of the new key learns of the retirement only from a peer's offer, and a holder who keeps reconnecting in every peer's name may take the requests for it. Both were found by reading, and have no test of their own.
+3. **Another operator's revocation that only the old key has signed is lost** if no host that has it answers `retire --force`. One that the new key has signed, or that is in the retiring operator's file, is kept.
+   The host that returns has the same bytes whether that operator or the holder signed them. If it kept them in both cases, the holder could revoke every host for good through any that missed the retirement,
+   which `nothing_that_a_leaked_key_has_signed_outlasts_its_retirement` forbids. The host logs what it drops, so that a person can decide.
 
 ## Cost
 
 While two keys are trusted, a renewed host that starts refuses the older for up to 1 s. A host's bulk port opens only once it has compared versions, which takes 1 s if a neighbour is down.
 A host keeps a connection open to each of its three or four neighbours. One that is shut out and has also missed a change of hosts needs the cluster file and SIGHUP.
+An operator whose file is out of date must choose at `retire`, even if nothing has leaked. A neighbour behind address translation costs a handshake every 5 s.
 
 ## Tests
 
@@ -42,8 +48,10 @@ In `cli/tests/operator/leak.rs`:
 
 `cluster/tests/files.rs` has the rules, and `a_bulk_port_that_is_held_admits_nobody_and_closes_its_connections` the port. In the first case, host 2 now rejoins by itself and the retired key reads nothing.
 
-Expected to fail, for 1, 3 and 4: `a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key`, `retiring_a_key_undoes_what_its_holder_had_changed` and
-`a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it`.
+`the_old_key_cannot_keep_a_host_from_asking_by_calling_in_its_neighbours_names` printed "gave up waiting until it says what it needs" without its fix.
+`retiring_a_key_undoes_what_its_holder_had_changed` was expected to fail with "the holder's revocation stands". It now has the holder move a host too, and demands the list and then the undoing. `retiring_a_key_can_keep_what_another_operator_had_changed` is the other choice.
+
+Expected to fail, for 1 and 3: `a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key` and `a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it`.
 
 ## Attacks
 

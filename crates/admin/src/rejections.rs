@@ -171,7 +171,10 @@ impl Operator {
         survey: &Survey,
         accepts_doubt: bool,
     ) -> Result<(), CallError> {
-        let (source, _) = self.source_of(session).map_err(|_| CallError::Unlogged)?;
+        let (source, status) = self.source_of(session).map_err(|_| CallError::Unlogged)?;
+        if status.state.is_some() && status.unanswered_effects == 0 {
+            return Ok(());
+        }
         let Ok(Reply::Node(Response::Callers(held))) =
             self.call(source, &Call::Node(Request::Callers(origin)))
         else {

@@ -47,6 +47,11 @@ pub(crate) enum Stage {
         host: ProcessId,
         heard: bool,
     },
+    /// We are finding out who is at a host's address. It is never opened. `is_known` is set once the handshake is over.
+    Checking {
+        host: ProcessId,
+        is_known: bool,
+    },
     /// An incoming connection that has not been admitted yet.
     Accepting,
     Open(Peer),

@@ -21,6 +21,8 @@ impl Versions {
     /// before to peers that need it, so that hosts can be upgraded one at a time.
     pub const SPOKEN: Self = Self { oldest: 4, newest: 4 };
 
+    pub(crate) const NONE: Self = Self { oldest: 1, newest: 0 };
+
     /// In order of preference.
     pub(crate) fn alpn(self) -> Vec<Vec<u8>> {
         let names =

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
@@ -223,7 +225,7 @@ fn a_host_that_missed_every_step_serves_nobody_and_says_what_it_needs() {
     fleet.await_need_of_credential(3);
     assert!(fleet.metrics(3).contains("statite_healthy 0"));
     let mut thief = fleet.thief();
-    thief.timeout = std::time::Duration::from_secs(4);
+    thief.timeout = Duration::from_secs(4);
     assert!(thief.status_of(&[statite_net::HostId(3)])[0].is_err());
     assert!((0..3).all(|host| fleet.metrics(host).contains("statite_healthy 1")));
 
@@ -351,16 +353,98 @@ fn a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key() {
     });
 }
 
-/// Known issue S2: no signature tells the key's holder from the operator.
-#[test]
-#[should_panic(expected = "the holder's revocation stands")]
-fn retiring_a_key_undoes_what_its_holder_had_changed() {
+/// Somebody else with the old key revokes host 3 and moves it. The operator then takes every step but the last, and
+/// revokes a credential of their own with each command that can.
+fn changed_by_another_holder() -> (Fleet, ClusterFile) {
     let fleet = Fleet::start();
     fleet.copy_keys("leaked");
+    let first = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
     fleet.json("cluster revoke host 3 --cluster leaked/cluster.toml");
-    fleet.replace_key_without_host_3();
+    fleet.edit_cluster("leaked/cluster.toml", |file| {
+        file.version = 2;
+        file.book.hosts[3].live.set_port(7500);
+    });
+    fleet.json("cluster apply --cluster leaked/cluster.toml");
+    fleet.json("cluster authority add new.key");
+    fleet.renew_under_new_key(0..3);
+    fleet.json(&format!("cluster revoke credential {:032} --key new.key", 1));
+    (fleet, first)
+}
+
+#[test]
+fn retiring_a_key_undoes_what_its_holder_had_changed() {
+    let (fleet, first) = changed_by_another_holder();
+    let retire = "cluster authority retire --force --key new.key";
+    let (status, said) = fleet.output(retire);
+    assert!(status == Some(2), "the holder's revocation stands: {said}");
+    assert!(said.contains("+ revoked.hosts: 3") && said.contains("7500"), "{said}");
+
+    fleet.output(&format!("{retire} --other-changes undo"));
     let file = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
-    assert!(file.revoked.hosts.is_empty(), "the holder's revocation stands");
+    assert!(file.revoked.hosts.is_empty() && file.book == first.book && file.authority != first.authority);
+    let in_force = fleet.json("cluster show")["revoked"].clone();
+    assert!(
+        in_force["hosts"] == serde_json::json!([]) && in_force["credentials"][0].is_string(),
+        "{in_force}"
+    );
+}
+
+#[test]
+fn retiring_a_key_can_keep_what_another_operator_had_changed() {
+    let (fleet, first) = changed_by_another_holder();
+    fleet.json("cluster authority retire --force --key new.key --other-changes keep");
+    let file = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
+    assert_eq!((file.revoked.hosts.len(), file.revoked.credentials.len()), (1, 1));
+    assert!(file.book != first.book && file.authority != first.authority);
+}
+
+/// Connects to host 3 in the name of each other host, and stays connected until it is dropped.
+struct Impostors(std::sync::mpsc::Sender<()>);
+
+impl Impostors {
+    fn start(fleet: &Fleet) -> Self {
+        let file = ClusterFile::load(&fleet.path("leaked/cluster.toml")).unwrap();
+        let bind = |host| {
+            let credential = read_secret(&fleet.path(&format!("leaked/host-{host}.credential"))).unwrap();
+            Endpoint::bind(file.endpoint(([127, 0, 0, 1], 0).into(), Plane::Live, credential)).unwrap()
+        };
+        let mut endpoints = [0, 1, 2].map(bind);
+        let mut call = move || {
+            let is_connected = |endpoint: &mut Endpoint| {
+                let _ = endpoint.send_datagram(statite_net::HostId(3), &[]);
+                endpoint.flush();
+                endpoint.receive(&mut Vec::new());
+                endpoint.is_connected(statite_net::HostId(3))
+            };
+            endpoints.each_mut().map(is_connected) == [true; 3]
+        };
+        eventually("the key's holder is connected", &mut call);
+        let (stop, stopped) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            while stopped.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout) {
+                call();
+            }
+        });
+        Self(stop)
+    }
+}
+
+#[test]
+fn the_old_key_cannot_keep_a_host_from_asking_by_calling_in_its_neighbours_names() {
+    for has_the_new_key in [false, true] {
+        let mut fleet = Fleet::start();
+        fleet.copy_keys("leaked");
+        if has_the_new_key {
+            fleet.json("cluster authority add new.key");
+        }
+        fleet.kill(3);
+        fleet.replace_key_without_host_3();
+        (0..3).for_each(|host| fleet.kill(host));
+        fleet.restart(3);
+        let Impostors(_connected) = Impostors::start(&fleet);
+        (0..3).for_each(|host| fleet.restart(host));
+        fleet.await_need_of_credential(3);
+    }
 }
 
 #[test]

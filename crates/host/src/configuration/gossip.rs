@@ -273,6 +273,7 @@ impl Gossip {
                 self.call_neighbours_at = now + CALL_NEIGHBOURS_EVERY;
                 for neighbour in neighbours(&self.cluster.file, self.own) {
                     let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
+                    endpoint.check_address(neighbour);
                 }
             }
         }

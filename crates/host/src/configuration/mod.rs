@@ -84,8 +84,15 @@ impl Configurator {
         change: impl FnOnce(&Configuration) -> Result<Configuration, Unusable>,
     ) -> Result<(), HostError> {
         let mut stored = self.stored.lock();
+        let before = self.cluster().file;
         let has_changed = self.cluster.update(change)?;
         let Cluster { file, configuration, .. } = self.cluster();
+        if file.revoked.clone().extend(&before.revoked) {
+            tracing::warn!(
+                before = ?before.revoked, now = ?file.revoked,
+                "revocations that only a retired key had signed no longer count; make again those that are wanted"
+            );
+        }
         if has_changed {
             self.set_trust();
             self.mailbox.post(Mail::Reconfigured);

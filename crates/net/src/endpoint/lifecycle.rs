@@ -8,6 +8,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Instant;
 
+use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, VarInt};
 use statite_sky::ProcessId;
 
@@ -23,6 +24,8 @@ use crate::identity::Identity;
 use crate::lanes::Malformed;
 use crate::link::{Link, Stage};
 use crate::rejection::Rejection;
+use crate::tls;
+use crate::version::Versions;
 
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
 
@@ -56,7 +59,9 @@ impl From<Malformed> for CloseReason {
 pub(super) fn handshake_deadline(link: &Link) -> Option<Instant> {
     match link.stage {
         Stage::Dialling { heard: false, .. } => Some(link.since + ANSWER_TIMEOUT),
-        Stage::Dialling { heard: true, .. } | Stage::Accepting => Some(link.since + HANDSHAKE_TIMEOUT),
+        Stage::Dialling { heard: true, .. } | Stage::Checking { .. } | Stage::Accepting => {
+            Some(link.since + HANDSHAKE_TIMEOUT)
+        }
         Stage::Open(_) => None,
     }
 }
@@ -112,18 +117,45 @@ impl Endpoint {
     }
 
     fn dial(&mut self, host: ProcessId, now: Instant) {
-        let Some(address) = self.config.book.address(host, self.config.plane) else { return };
-        let ack_state = Arc::new(AckState::default());
-        let mut config = ClientConfig::new(self.dialling.clone());
-        config.transport_config(self.config.quic_transport(ack_state.clone()));
-        match self.quic.connect(now, config, address, &Identity::Host(host).dns_name()) {
-            Ok((handle, quic)) => {
-                self.links
-                    .insert(handle, Link::new(quic, ack_state, Stage::Dialling { host, heard: false }, now));
-                self.routes.entry(self.peer_for(host)).and_modify(|route| route.attempts.push(handle));
-            }
-            Err(error) => tracing::warn!(%host, %address, %error, "cannot dial"),
+        let stage = Stage::Dialling { host, heard: false };
+        if let Some(handle) = self.begin_handshake(host, self.dialling.clone(), stage, now) {
+            self.routes.entry(self.peer_for(host)).and_modify(|route| route.attempts.push(handle));
         }
+    }
+
+    /// Whoever has a host's credential can connect in its name, and it is then not dialled. So if it is connected only
+    /// from elsewhere, this makes a handshake with its address in the book, and reports any rejection.
+    ///
+    /// No version is offered, so neither end opens that connection or gives up another for it.
+    pub fn check_address(&mut self, host: ProcessId) {
+        let Some(route) = self.routes.get(&self.peer_for(host)).filter(|it| it.current().is_some()) else {
+            return;
+        };
+        let address = self.config.book.address(host, self.config.plane);
+        if route.open.iter().any(|&handle| Some(self.links.get(handle).quic.remote_address()) == address) {
+            return;
+        }
+        if let Ok(tls) = tls::dialling(&self.config.credential, &self.config.trust, Versions::NONE) {
+            self.begin_handshake(host, tls, Stage::Checking { host, is_known: false }, Instant::now());
+        }
+    }
+
+    fn begin_handshake(
+        &mut self,
+        host: ProcessId,
+        tls: Arc<QuicClientConfig>,
+        stage: Stage,
+        now: Instant,
+    ) -> Option<ConnectionHandle> {
+        let address = self.config.book.address(host, self.config.plane)?;
+        let ack_state = Arc::new(AckState::default());
+        let mut config = ClientConfig::new(tls);
+        config.transport_config(self.config.quic_transport(ack_state.clone()));
+        let connected = self.quic.connect(now, config, address, &Identity::Host(host).dns_name());
+        let (handle, quic) =
+            connected.inspect_err(|error| tracing::warn!(%host, %address, %error, "cannot dial")).ok()?;
+        self.links.insert(handle, Link::new(quic, ack_state, stage, now));
+        Some(handle)
     }
 
     /// Takes a connection into use once its peer has been accepted.
@@ -197,7 +229,10 @@ impl Endpoint {
         self.discard(handle, now);
         let peer = match stage {
             Stage::Accepting => return,
-            Stage::Dialling { host, .. } => self.peer_for(host),
+            Stage::Checking { .. } if matches!(why, CloseReason::Rejected(Rejection::Version { .. })) => {
+                return;
+            }
+            Stage::Dialling { host, .. } | Stage::Checking { host, .. } => self.peer_for(host),
             Stage::Open(peer) => peer,
         };
         let process = self.process_of(peer);

@@ -29,6 +29,9 @@ impl Endpoint {
     pub(super) fn on_handshake(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), CloseReason> {
         let link = self.links.get_mut(handle);
         let certificate = tls::peer_certificate(&link.quic).ok_or(CloseReason::Lost)?;
+        if let Stage::Checking { is_known, .. } = &mut link.stage {
+            *is_known = true;
+        }
         let Some(version) = tls::agreed_version(&link.quic) else {
             let mismatch = Rejection::Version { theirs: String::new(), ours: self.config.versions };
             // The accepting end closes the connection and names its versions. The dialling end waits for that.

@@ -40,7 +40,7 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
 
 pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force: bool) -> Result<ExitCode> {
     let (mut change, path) = (Change::begin(out, key)?, path.unwrap_or(out.cluster_path()));
-    let Review { file, changes, mistakes, stranded } = review(&mut change.operator, path)?;
+    let Review { mut file, changes, mistakes, stranded } = review(&mut change.operator, path)?;
     if !mistakes.is_empty() {
         bail!("nothing was changed:\n{}", mistakes.join("\n"));
     }
@@ -48,6 +48,11 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force:
         bail!("nothing was changed, because it would strand sessions:\n{}", stranded.join("\n"));
     }
     change.updates_cluster_file |= path == out.cluster_path();
+    // The other revocations stay in force, and `authority retire` asks whether they are wanted.
+    if file.next_authority.is_some() {
+        file.revoked = ClusterFile::load(path).into_diagnostic()?.revoked;
+        file.revoked.extend(&change.own().revoked);
+    }
     // What rival versions have added is signed into one, so that a single file has it all.
     let known = &change.operator.cluster().configuration;
     let is_signed = !known.stamp.is_unsigned && known.is_in_one_version();

@@ -8,6 +8,7 @@ use statite_cluster::{ClusterFile, write_secret};
 use statite_net::{Certificate, ClusterKey, Identity, Trust};
 
 use super::change::{Change, Outcome};
+use super::difference::differences;
 use crate::cluster_files::read_key;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -31,14 +32,26 @@ pub enum Step {
         /// Retire it even if that disconnects hosts or clients. Use this if the key has leaked
         #[arg(long)]
         force: bool,
+        /// What to do with changes that the hosts have and the cluster file lacks. Without this they are only listed
+        #[arg(long, value_name = "CHOICE")]
+        other_changes: Option<OtherChanges>,
     },
+}
+
+/// No signature tells another operator's change from that of somebody who has stolen the key.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum OtherChanges {
+    /// Sign them with the new key
+    Keep,
+    /// Sign the cluster file without them. A revocation that the new key has signed stays
+    Undo,
 }
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, step: Step) -> Result<ExitCode> {
     let mut change = Change::begin_with_layout_kept(out, key)?;
     let outcome = match step {
         Step::Add { new_key } => add(&mut change, &new_key)?,
-        Step::Retire { force } => retire(&mut change, force, out)?,
+        Step::Retire { force, other_changes } => retire(&mut change, force, other_changes, out)?,
     };
     out.print(outcome.json(), &outcome.text());
     Ok(exit::verdict(outcome.is_success()))
@@ -57,13 +70,18 @@ fn add(change: &mut Change, path: &Path) -> Result<Outcome> {
         trusted if trusted.contains(&new) => Ok(change.repeat()),
         // Another key may have been added already, by whoever else holds this one. That must not stop the operator.
         [first, ..] if *first == change.key.authority() => {
-            change.commit(ClusterFile { next_authority: Some(new), ..file })
+            change.amend(|file| file.next_authority = Some(new.clone()))
         }
         _ => bail!("the cluster trusts two keys already; run `statite cluster authority retire` first"),
     }
 }
 
-fn retire(change: &mut Change, force: bool, out: &OperatorArgs) -> Result<Outcome> {
+fn retire(
+    change: &mut Change,
+    force: bool,
+    other_changes: Option<OtherChanges>,
+    out: &OperatorArgs,
+) -> Result<Outcome> {
     let (mut file, new) = (change.current(), change.key.authority());
     // An earlier run may have changed only the cluster file.
     let has_retired = file.next_authority.is_none() && !file.revoked.authorities.is_empty();
@@ -78,7 +96,7 @@ fn retire(change: &mut Change, force: bool, out: &OperatorArgs) -> Result<Outcom
     ensure!(file.next_authority.as_ref() == Some(&new), "name the new key with --key");
     // What the old key alone has signed will no longer count, so every host's revocations are collected first.
     change.operator.catch_up_with(&file.book.processes());
-    file = change.current();
+    file = chosen_file(change, other_changes)?;
     let cut_off = if force { Vec::new() } else { cut_off(change, &file, &new.clone().into()) };
     ensure!(
         cut_off.is_empty(),
@@ -88,6 +106,25 @@ fn retire(change: &mut Change, force: bool, out: &OperatorArgs) -> Result<Outcom
     let others = file.trust().authorities.into_iter().filter(|it| *it != new);
     file.revoked.authorities.extend(others.map(|it| it.fingerprint()));
     change.commit(ClusterFile { authority: new, next_authority: None, rival_authorities: Vec::new(), ..file })
+}
+
+fn chosen_file(change: &Change, choice: Option<OtherChanges>) -> Result<ClusterFile> {
+    let (own, current) = (change.own(), change.current());
+    let changes = differences(&own, &current);
+    match choice {
+        _ if changes.is_empty() => Ok(current),
+        Some(OtherChanges::Keep) => Ok(current),
+        Some(OtherChanges::Undo) if change.updates_cluster_file => Ok(own),
+        Some(OtherChanges::Undo) => {
+            bail!("nothing was changed, because the cluster file has edits that are not applied")
+        }
+        None => bail!(
+            "nothing was changed. The hosts have these changes, which the cluster file lacks:\n{}\nIf the old key has \
+             leaked, its holder may have made them. Give `--other-changes keep` or `--other-changes undo`. To keep only \
+             some revocations, make those again with the new key, and undo the rest",
+            changes.join("\n")
+        ),
+    }
 }
 
 /// Describes each host, connected client and forwarder that might be rejected if only `trust` were accepted.

@@ -9,6 +9,7 @@ use statite_admin::{Operator, OperatorError};
 use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
 use statite_net::{ClusterKey, Plane, ProcessId};
 
+use super::difference::differences;
 use crate::cluster_files::{load_cluster, signing_key};
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
@@ -23,6 +24,8 @@ pub struct Change<'a> {
     pub operator: Operator,
     pub key: ClusterKey,
     out: &'a OperatorArgs,
+    /// What the operator's cluster file says.
+    local: ClusterFile,
     /// False if the cluster file has edits that are no part of this change.
     pub updates_cluster_file: bool,
     /// False if no host has said what is in force. One that answered a moment later would be given an unchecked file.
@@ -47,7 +50,8 @@ impl<'a> Change<'a> {
         catch_up(&mut operator)?;
         let (own, current) = (local.configuration.stamp, operator.cluster().configuration.stamp);
         let updates_cluster_file = !own.is_unsigned || !own.is_versioned() || own == current;
-        Ok(Self { operator, key, out, updates_cluster_file, may_publish: true })
+        let local = ClusterFile::clone(&local.file);
+        Ok(Self { operator, key, out, local, updates_cluster_file, may_publish: true })
     }
 
     /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
@@ -69,7 +73,7 @@ impl<'a> Change<'a> {
         let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
         if !own.configuration.stamp.is_unsigned && (sky != own.file.sky || book != own.file.book) {
             out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
-            change.commit(ClusterFile { sky, book, ..change.current() })?;
+            change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
         }
         Ok(change)
     }
@@ -78,13 +82,46 @@ impl<'a> Change<'a> {
         ClusterFile::clone(&self.operator.cluster().file)
     }
 
-    /// Signs `file` as the next version and sends it to the hosts. All earlier revocations are kept.
-    pub fn commit(&mut self, mut file: ClusterFile) -> Result<Outcome> {
+    /// The operator's own file, with the authorities in force.
+    pub fn own(&self) -> ClusterFile {
+        let ClusterFile { authority, next_authority, rival_authorities, revoked, .. } = self.current();
+        let mut own = ClusterFile { authority, next_authority, rival_authorities, ..self.local.clone() };
+        own.revoked.authorities = revoked.authorities;
+        own
+    }
+
+    /// Commits an edit of the version in force.
+    ///
+    /// While a key is being replaced, the changes that the operator's file lacks may have come from whoever else holds
+    /// the old key. They stay out of that file, so that `retire` can show them. And the new key signs no revocation among
+    /// them, which would make it permanent.
+    pub fn amend(&mut self, edit: impl Fn(&mut ClusterFile)) -> Result<Outcome> {
+        let (mut file, mut own) = (self.current(), self.own());
+        edit(&mut file);
+        edit(&mut own);
+        if file.next_authority.is_none() || differences(&own, &file).is_empty() {
+            return self.commit(file);
+        }
+        self.out.say("The hosts have changes that the cluster file lacks. They stay in force, and `retire` will list them");
+        if self.key.authority() != file.authority {
+            file.revoked.clone_from(&own.revoked);
+        }
+        own.version = own.version.max(1);
+        self.commit_and_keep(file, Some(own))
+    }
+
+    /// Signs `file` as the next version and sends it to the hosts. They keep the revocations of earlier versions, for as
+    /// long as they trust the key that signed those.
+    pub fn commit(&mut self, file: ClusterFile) -> Result<Outcome> {
+        self.commit_and_keep(file, None)
+    }
+
+    /// `kept` is saved as the cluster file in place of the new version.
+    fn commit_and_keep(&mut self, mut file: ClusterFile, kept: Option<ClusterFile>) -> Result<Outcome> {
         let old = self.operator.cluster().clone();
         // Versions under a retired key do not count, so its holder gains nothing by using up the numbers.
         let is_renumbered = file.authority != old.file.authority && old.file.version > u32::MAX.into();
         file.version = if is_renumbered { 1 << 32 } else { old.file.version.saturating_add(1) };
-        file.revoked.extend(&old.file.revoked);
         let is_trusted = |file: &ClusterFile| file.trust().authorities.contains(&self.key.authority());
         ensure!(
             is_trusted(&old.file) && is_trusted(&file),
@@ -93,7 +130,8 @@ impl<'a> Change<'a> {
         let signed = Signed::new(&file, &self.key);
         old.learn(std::slice::from_ref(&signed)).into_diagnostic()?;
         if self.updates_cluster_file {
-            signed.save(self.out.cluster_path(), &old.file).into_diagnostic()?;
+            self.local = kept.unwrap_or_else(|| file.clone());
+            Signed::new(&self.local, &self.key).save(self.out.cluster_path(), &old.file).into_diagnostic()?;
         }
 
         // Send it to the old addresses first, so that removed hosts get it too. A host that has moved may be at either

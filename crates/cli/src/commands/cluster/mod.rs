@@ -127,7 +127,7 @@ fn pull(out: &OperatorArgs, force: bool) -> Result<ExitCode> {
     ensure!(
         newest.is_in_one_version(),
         "rival versions are in force, and no one file has all of their keys and revocations; run `statite cluster \
-         apply` to sign one that does"
+         apply` to sign one that does, or finish replacing the key"
     );
     signed.save(path, &local.file).into_diagnostic()?;
     let version = newest.stamp.version;

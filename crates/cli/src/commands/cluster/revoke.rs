@@ -52,8 +52,11 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
         Target::Host { host } => _ = revoked.hosts.insert(host),
         Target::Credential { file_or_fingerprint: it } => _ = revoked.credentials.insert(fingerprint(&it)?),
     }
-    let mut file = change.current();
-    let outcome = if file.revoked.extend(&revoked) { change.commit(file)? } else { change.repeat() };
+    // While a key is being replaced, only what the operator's own file has is sure to outlast it.
+    let mut known = if change.current().next_authority.is_some() { change.own() } else { change.current() };
+    let is_new = known.revoked.extend(&revoked) | change.current().revoked.extend(&revoked);
+    let outcome =
+        if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
 
     let (mut json, mut text) = (outcome.json(), outcome.text());
     if let Some((session, client)) = barred {
