@@ -13,6 +13,9 @@ pub(crate) enum Kind {
     Random = 4,
 }
 
+/// An item of one byte. See [`Tape::has_inodes`].
+const INODES: u8 = 5;
+
 /// One item of a tape, for those who rebuild a tape from other evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reading<'a> {
@@ -40,6 +43,7 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
     }
     let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
     std::iter::from_fn(move || {
+        tape = tape.strip_prefix(&[INODES]).unwrap_or(tape);
         let [tag] = take(&mut tape)?;
         let reading = match kinds.into_iter().find(|&kind| kind as u8 == tag)? {
             Kind::Clock => Reading::Clock,
@@ -71,18 +75,19 @@ pub(crate) struct Tape {
     bytes: Vec<u8>,
     /// How far replay has read. `None` while recording.
     played: Option<usize>,
+    has_inodes: bool,
 }
 
 impl Tape {
     pub fn record(&mut self) {
         self.bytes.clear();
-        self.played = None;
+        (self.played, self.has_inodes) = (None, false);
     }
 
     pub fn replay(&mut self, recorded: &[u8]) {
         self.bytes.clear();
         self.bytes.extend_from_slice(recorded);
-        self.played = Some(0);
+        (self.played, self.has_inodes) = (Some(0), false);
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -124,6 +129,19 @@ impl Tape {
             append_bytes(&mut self.bytes, kind, target);
         }
         Ok(())
+    }
+
+    /// Whether assets have inodes in this turn. Logs still hold turns that saw only zeroes, and those lack this item.
+    pub fn has_inodes(&mut self) -> Result<bool, Failure> {
+        if !self.has_inodes && self.played.is_none_or(|played| self.bytes.get(played) == Some(&INODES)) {
+            self.make_room(1)?;
+            match &mut self.played {
+                Some(played) => *played += 1,
+                None => self.bytes.push(INODES),
+            }
+            self.has_inodes = true;
+        }
+        Ok(self.has_inodes)
     }
 
     pub fn finish(&self) -> Result<(), Failure> {

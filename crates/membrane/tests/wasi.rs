@@ -24,6 +24,8 @@ fn caller(manifest: &str, calls: &[&str]) -> Bundle {
         (import "wasi_snapshot_preview1" "fd_seek" (func $seek (param i32 i64 i32 i32) (result i32)))
         (import "wasi_snapshot_preview1" "sock_accept" (func $accept (param i32 i32 i32) (result i32)))
         (import "wasi_snapshot_preview1" "path_open" (func $path_open (param i32 i32 i32 i32 i32 i64 i64 i32 i32) (result i32)))
+        (import "wasi_snapshot_preview1" "path_filestat_get" (func $stat (param i32 i32 i32 i32 i32) (result i32)))
+        (import "wasi_snapshot_preview1" "fd_filestat_get" (func $fstat (param i32 i32) (result i32)))
         (memory 1)
         (data (i32.const 64) "notes/a.txt") (data (i32.const 80) "../secret") (data (i32.const 96) "one\ntwo\1b")
         (data (i32.const 128) "\00\02\00\00\04\00\00\00") (data (i32.const 136) "\60\00\00\00\08\00\00\00")
@@ -100,4 +102,27 @@ fn assets_cannot_be_written_or_left() {
     ];
     let mut wasm = started(&caller(EVERYTHING, &calls), Engine::Winch);
     assert_eq!([0, 1, 2].map(|call| said(&mut wasm, call)[0]), [NOTCAPABLE, 69, 44]);
+}
+
+#[test]
+fn assets_have_inodes_of_their_own_except_in_turns_that_were_recorded_without() {
+    let stat = |len| {
+        format!("(call $stat (i32.const 3) (i32.const 0) (i32.const 64) (i32.const {len}) (i32.const 504))")
+    };
+    let twice = format!("(i32.or {} (i32.or {} {}))", stat(5), NONDETERMINISTIC[0], stat(11));
+    let app = caller(
+        EVERYTHING,
+        &[&stat(11), &stat(5), OPEN, "(call $fstat (i32.const 4) (i32.const 504))", &twice],
+    );
+    let (mut source, mut projection) = (started(&app, Engine::Cranelift), started(&app, Engine::Winch));
+    let [file, directory, _, opened, again] = [0, 1, 2, 3, 4].map(|call| {
+        let turn = record(&mut source, &input(call)).unwrap();
+        assert_eq!(replay(&mut projection, &input(call), &turn.tape).unwrap(), turn.emitted);
+        turn.said()
+    });
+    assert_ne!(file, directory);
+    assert_eq!([&opened, &again], [&file; 2]);
+
+    let emitted = replay(&mut projection, &input(0), &[]).unwrap();
+    assert_eq!(Turn { tape: Vec::new(), emitted }.said(), [0, 0]);
 }

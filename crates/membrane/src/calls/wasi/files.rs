@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use wasmtime::{Linker, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{STDERR, STDIN, buffers, errno, streams, succeed};
 use crate::{
@@ -72,9 +73,10 @@ impl Node {
         }
     }
 
-    fn filestat(&self) -> [u8; 64] {
+    fn filestat(&self, inode: u64) -> [u8; 64] {
         let size = if let Self::File(bytes) = self { bytes.len() as u64 } else { 0 };
         let mut stat = [0; 64];
+        stat[8..16].copy_from_slice(&inode.to_le_bytes());
         stat[16] = self.file_type();
         stat[24] = 1; // The number of links.
         stat[32..40].copy_from_slice(&size.to_le_bytes());
@@ -145,7 +147,17 @@ fn fd_fdstat_get(mut caller: Caller, fd: u32, result: u32) -> Result<i32> {
 
 fn fd_filestat_get(mut caller: Caller, fd: u32, result: u32) -> Result<i32> {
     let Some(node) = Node::open_as(caller.data(), fd) else { return Ok(errno::BADF) };
-    succeed(&mut caller, result, &node.filestat())
+    let path = path_of(caller.data(), fd).map(str::to_owned);
+    report_filestat(&mut caller, path, &node, result)
+}
+
+/// A stream has no path.
+fn report_filestat(caller: &mut Caller, path: Option<String>, node: &Node, result: u32) -> Result<i32> {
+    let inode = match path {
+        Some(path) if caller.data_mut().tape.has_inodes()? => xxh3_64(path.as_bytes()),
+        _ => 0,
+    };
+    succeed(caller, result, &node.filestat(inode))
 }
 
 fn path_filestat_get(
@@ -157,7 +169,7 @@ fn path_filestat_get(
     result: u32,
 ) -> Result<i32> {
     match resolve(&mut caller, directory, at, len)? {
-        Ok((_, node)) => succeed(&mut caller, result, &node.filestat()),
+        Ok((path, node)) => report_filestat(&mut caller, Some(path), &node, result),
         Err(errno) => Ok(errno),
     }
 }
