@@ -151,35 +151,43 @@ static JSValueConst follow(JSRuntime *rt, JSValueConst function, JSValueConst ha
     return JS_UNDEFINED;
 }
 
-/* The first argument of the nearest call of `function` that waits for the next job, which must be a promise's.
- * Undefined if none does. */
-JSValue find_waiting_call(JSContext *js, JSValueConst function) {
+/* The first argument of the nearest call of `function` that waits for a reaction. Undefined if none does. */
+static JSValueConst find_call(JSRuntime *rt, JSValueConst function, JSValueConst handler, JSValueConst resolve) {
     init_list_head(&reached);
-    JSValueConst found = follow(js->rt, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE]);
+    JSValueConst found = follow(rt, function, handler, resolve);
     for (struct list_head *link = reached.next; link != &reached && JS_IsUndefined(found); link = link->next) {
         JSPromiseData *promise = JS_GetOpaque(as_object(link), JS_CLASS_PROMISE);
         struct list_head *each;
         list_for_each(each, &promise->promise_reactions[RESOLVE]) {
             JSPromiseReactionData *next = list_entry(each, JSPromiseReactionData, link);
-            found = follow(js->rt, function, next->handler, next->resolving_funcs[RESOLVE]);
+            found = follow(rt, function, next->handler, next->resolving_funcs[RESOLVE]);
             if (!JS_IsUndefined(found)) break;
         }
     }
-    end_search(js->rt);
-    return js_dup(found);
+    end_search(rt);
+    return found;
 }
 
-static void reject_each(JSContext *js, JSValue promises, JSValueConst error) {
-    JSObject *array = JS_VALUE_GET_OBJ(promises);
-    for (uint32_t i = 0; i < array->u.array.count; i++) {
-        fulfill_or_reject_promise(js, array->u.array.u.values[i], error, true);
+/* The same for the next job, which must be a promise's. */
+JSValue find_waiting_call(JSContext *js, JSValueConst function) {
+    return js_dup(find_call(js->rt, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE]));
+}
+
+/* Whether nothing but calls of `function` waits for `promise`. */
+static bool is_awaited_only_by(JSRuntime *rt, JSValueConst function, JSValueConst promise) {
+    struct list_head *link;
+    list_for_each(link, &((JSPromiseData *)JS_GetOpaque(promise, JS_CLASS_PROMISE))->promise_reactions[RESOLVE]) {
+        JSPromiseReactionData *next = list_entry(link, JSPromiseReactionData, link);
+        if (JS_IsUndefined(find_call(rt, function, next->handler, next->resolving_funcs[RESOLVE]))) return false;
     }
-    JS_FreeValue(js, promises);
+    return true;
 }
 
-/* Rejects each promise that `callbacks` could have resolved, other than by way of the objects in the array `private`. */
-void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst error) {
-    JSValue promises = JS_NewArray(js);
+/* Rejects each promise that `callbacks` could have resolved, other than by way of the objects in the array `private`.
+ * Other code may yet resolve it. So it is spared if anything but calls of `function` waits for it, such as a loop. */
+void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst function,
+                         JSValueConst error) {
+    JSValue resolvers = JS_NewArray(js);
     JSObject *ends = JS_VALUE_GET_OBJ(private);
     init_list_head(&reached);
     for (uint32_t i = 0; i < ends->u.array.count; i++) JS_MarkValue(js->rt, ends->u.array.u.values[i], reach);
@@ -187,11 +195,7 @@ void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst pri
     JS_MarkValue(js->rt, callbacks, reach);
     JS_MarkValue(js->rt, js->global_obj, reach);
     while ((link = link->next) != &reached) {
-        JSPromiseFunctionData *resolver = unused_resolver(as_object(link));
-        if (resolver) {
-            resolver->presolved->already_resolved = true;
-            push(js, promises, resolver->promise);
-        }
+        if (unused_resolver(as_object(link))) push(js, resolvers, as_object(link));
         /* What these two hold is the engine's, and no code can call it. */
         JSClassID class = JS_GetClassID(as_object(link));
         if (class != JS_CLASS_PROMISE && class != JS_CLASS_ASYNC_GENERATOR) {
@@ -199,7 +203,14 @@ void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst pri
         }
     }
     end_search(js->rt);
-    reject_each(js, promises, error);
+    JSObject *array = JS_VALUE_GET_OBJ(resolvers);
+    for (uint32_t i = 0; i < array->u.array.count; i++) {
+        JSPromiseFunctionData *resolver = unused_resolver(array->u.array.u.values[i]);
+        if (!resolver || !is_awaited_only_by(js->rt, function, resolver->promise)) continue;
+        resolver->presolved->already_resolved = true;
+        fulfill_or_reject_promise(js, resolver->promise, error, true);
+    }
+    JS_FreeValue(js, resolvers);
 }
 
 /* Rejects each promise that is pending, although its `resolve` and `reject` are gone. No job may be pending. */
@@ -217,5 +228,9 @@ void reject_orphans(JSContext *js, JSValueConst error) {
         if (!JS_GC_MARK(object) && promise->promise_state == JS_PROMISE_PENDING) push(js, promises, as_object(link));
         JS_GC_MARK(object) = 0;
     }
-    reject_each(js, promises, error);
+    JSObject *array = JS_VALUE_GET_OBJ(promises);
+    for (uint32_t i = 0; i < array->u.array.count; i++) {
+        fulfill_or_reject_promise(js, array->u.array.u.values[i], error, true);
+    }
+    JS_FreeValue(js, promises);
 }

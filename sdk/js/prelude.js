@@ -12,6 +12,8 @@
   const LONGEST_DELAY_MS = 2 ** 31 - 1;
   // A timer that repeats would otherwise keep inputs waiting for ever, on a load that never ends.
   const LONGEST_LOAD_MS = 30e3;
+  // An interval ends once it has failed this often in a row, or it would suspend the session at every resumption.
+  const MOST_FAILED_TICKS = 3;
   // After a failure, an input may wait for this many ticks of the watchdog with no sign of progress.
   const MOST_IDLE_TICKS = 10;
   const TICK_MS = 1e3;
@@ -21,6 +23,8 @@
   const timers = new Map();
   const effects = new Map();
   const unhandled = new Map();
+  // By timer, the reasons for which the session is to be suspended.
+  const suspensions = new Map();
   // The inputs that the host knows to be unfinished, by ticket.
   const unfinished = new Map();
   // runtime.c throws this from an `await` after which a turn has failed.
@@ -41,6 +45,10 @@
   let oldestFinished = Infinity;
   // The retry is of work that a client's event woke, whose failure does not suspend the session by itself.
   let hasYielded = false;
+  // The input that woke it. It is unfinished until that work is, which may include its own.
+  let waker;
+  // Why this turn is to fail, if it is that of one of `suspensions`.
+  let suspension;
   let lastTimer = 0;
   let lastTicket = 0;
   // The input whose turn this is, until its handler has finished.
@@ -122,10 +130,16 @@
   globalThis.setTimeout = (callback, delay, ...args) => schedule(++lastTimer, delay, () => callback(...args));
   globalThis.setInterval = (callback, delay, ...args) => {
     const id = ++lastTimer;
-    return schedule(id, delay, function fire() {
+    let spareFailures = MOST_FAILED_TICKS - 1;
+    function fire() {
       schedule(id, delay, fire);
-      return callback(...args);
-    });
+      const result = callback(...args);
+      spareFailures = MOST_FAILED_TICKS - 1;
+      return result;
+    }
+    // A retry calls this even if it drops the call of `fire`.
+    fire.prepare = () => spareFailures-- > 0 && schedule(id, delay, fire);
+    return schedule(id, delay, fire);
   };
   globalThis.clearTimeout = globalThis.clearInterval = (id) => {
     if (timers.delete(id)) host.timer_cancel(id);
@@ -160,10 +174,7 @@
 
   // Failing this turn would hold up other inputs that wait for its event. So a timer fails in its place.
   function suspend(reason) {
-    if (isUpgrading || host.timer_set?.(++lastTimer, host.clock()) !== 0) return;
-    timers.set(lastTimer, () => {
-      throw reason;
-    });
+    if (!isUpgrading && host.timer_set?.(++lastTimer, host.clock()) === 0) suspensions.set(lastTimer, reason);
   }
 
   function end(ticket, failure) {
@@ -173,7 +184,7 @@
   // runtime.c finds the input that waits for a job by this function and its first argument.
   async function handle(handling, payload) {
     if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
-    const { client, ticket } = (current = handling);
+    const { client, ticket } = (current = waker = handling);
     let failure = "";
     isClientsTurn = true;
     try {
@@ -186,7 +197,8 @@
       if (![exhausted, stranded, abandoned].includes(error)) suspend(failure);
     }
     if (current === handling) current = undefined;
-    if (!unfinished.has(ticket)) return;
+    handling.hasReturned = true;
+    if (!unfinished.has(ticket) || (handling === waker && !failure)) return;
     oldestFinished = Math.min(oldestFinished, ticket);
     end(ticket, failure);
   }
@@ -239,7 +251,12 @@
     [slowEffect, oldestFinished] = [oldestEffect, Infinity];
   }
 
-  // Called as each event ends.
+  function endEvent(failure = "") {
+    if (waker?.hasReturned && unfinished.has(waker.ticket)) end(waker.ticket, failure);
+    waker = suspension = undefined;
+    watch();
+  }
+
   function watch() {
     for (const ticket of resumed) {
       const input = unfinished.get(ticket);
@@ -255,7 +272,12 @@
 
   // Nothing waits for a timer that an earlier version set.
   function timer(id) {
-    if (id !== WATCHDOG) return Promise.resolve().then(take(timers, id));
+    suspension = take(suspensions, id);
+    if (id !== WATCHDOG) {
+      const fire = take(timers, id);
+      fire?.prepare?.();
+      return Promise.resolve().then(fire);
+    }
     nextTick = undefined;
     if (isDamaged) tick();
   }
@@ -300,19 +322,20 @@
       return [timers, effects, loaded];
     },
     retried() {
-      const [failure] = unhandled.values();
-      if (hasYielded && unhandled.size > 0) suspend(show(failure));
+      const failure = hasYielded && unhandled.size > 0 ? show(unhandled.values().next().value) || "no reason" : "";
+      if (failure) suspend(failure);
       unhandled.clear();
       [returned, isClientsTurn, hasYielded, isDamaged] = [undefined, false, false, true];
-      watch();
+      endEvent(failure);
     },
     collected,
     finish(yields) {
-      if (current) track(current);
+      if (suspension) throw suspension;
+      if (current || (yields && waker)) track(waker);
       current = returned = undefined;
       [isClientsTurn, hasYielded] = [false, yields];
       if (yields) return;
-      watch();
+      endEvent();
       if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) endHold();
       if (unhandled.size > 0) throw show(unhandled.values().next().value);
       if (isUpgrading) throw "`exportData` and `importData` cannot wait for a later turn";

@@ -30,7 +30,8 @@ JSPromiseHook date_promise;
 uint32_t date_of_next_job(JSContext *js);
 JSValue find_waiting_call(JSContext *js, JSValueConst function);
 void note_next_job(JSContext *js, JSValueConst callbacks);
-void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst error);
+void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst function,
+                         JSValueConst error);
 void reject_orphans(JSContext *js, JSValueConst error);
 
 static JSContext *js;
@@ -350,8 +351,8 @@ void statite_export(void) {
 
 /* Whatever awaits a promise that the failed code would have resolved must fail too, or it would wait for ever. */
 static void reject_stranded(bool may_search) {
-    JSValue error = get("stranded"), private = get("private");
-    if (may_search && JS_ToBool(js, get("hasUnhandled"))) reject_within_reach(js, callbacks, private, error);
+    JSValue error = get("stranded"), private = get("private"), handle = get("handle");
+    if (may_search && JS_ToBool(js, get("hasUnhandled"))) reject_within_reach(js, callbacks, private, handle, error);
     JS_FreeValue(js, callbacks);
     callbacks = JS_UNDEFINED;
     if (may_search) {
@@ -360,6 +361,7 @@ static void reject_stranded(bool may_search) {
     }
     JS_FreeValue(js, error);
     JS_FreeValue(js, private);
+    JS_FreeValue(js, handle);
 }
 
 /* A job that has failed once gets an exception in its place. If it fails on that too, it is dropped. */

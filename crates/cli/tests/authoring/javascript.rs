@@ -407,7 +407,7 @@ fn wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_whereve
 fn wasm_toolchain_a_failed_timer_is_undone_and_spares_the_inputs_that_wait_for_something_else() {
     let mut app = Moving::start_on(&Program::load(&BUILT, Engine::Winch).unwrap(), "args".into());
     app.run("setInterval(() => { kept.push('never'); null.x })").unwrap();
-    assert_eq!(app.fail_and_resume(Event::Timer { id: 1 }, "TypeError"), "");
+    (0..3).for_each(|_| assert_eq!(app.fail_and_resume(Event::Timer { id: 1 }, "TypeError"), ""));
     assert_eq!([app.fire(1), app.run("return kept").unwrap()], ["", "args"]);
 
     app.run("setTimeout(() => null.x)").unwrap();

@@ -115,7 +115,14 @@ impl Session {
         assert_eq!(earlier, Fate::Waiting, "input {input} was also {fate:?}");
     }
 
+    fn finish_retry(&mut self) {
+        while self.app.holds_inputs() {
+            self.fire();
+        }
+    }
+
     fn send(&mut self, code: &str) -> usize {
+        self.finish_retry();
         let number = self.inputs.len();
         self.inputs.push(Fate::Waiting);
         self.tickets.push(number);
@@ -123,9 +130,7 @@ impl Session {
             self.tickets.pop();
             self.settle(number, Fate::Failed);
         }
-        while self.app.holds_inputs() {
-            self.fire();
-        }
+        self.finish_retry();
         number
     }
 
@@ -285,4 +290,49 @@ fn wasm_toolchain_inputs_are_reported_if_their_loop_failed_while_the_app_was_loa
     let input = session.send("");
     assert_eq!(session.inputs[input], Fate::Waiting, "it has not loaded");
     assert_eq!(session.run_until_settled(input), Fate::Failed);
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_failure_elsewhere_spares_a_loop_that_it_could_have_woken() {
+    for shape in WOKEN {
+        let mut session = Session::start(&format!("setTimeout(() => submit(null.x)); {shape}"), "0");
+        session.fire();
+        assert_eq!([session.ask("1"), session.ask("2")], [Fate::Answered; 2], "{shape}");
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_the_suspension_for_a_late_failure_fails_no_other_input() {
+    let mut session = Session::start("globalThis.open = open; loop()", "0");
+    let waiting = session.send("gate");
+    session.fail_late();
+    session.fire();
+    assert_eq!((session.suspensions, session.ask("open")), (1, Fate::Answered));
+    assert_eq!(session.inputs[waiting], Fate::Answered);
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_input_that_wakes_another_fails_if_work_that_it_does_not_await_throws() {
+    let program = Program::load(&with_main(&BUILT, 16, WOKEN_BY_A_CLIENT), Engine::Winch).unwrap();
+    let mut app = Moving::start_on(&program, String::new());
+    app.run("1").unwrap();
+    app.run("open(); (async () => { await 0; await 0; await 0; null.x })()").unwrap();
+    assert_eq!(app.run_steps(), "1, 2 failed");
+    assert!(app.turn(Event::Timer { id: 1 }).is_err_and(|why| why.contains("TypeError")));
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_interval_goes_on_unless_it_fails_three_times_in_a_row() {
+    let mut app = Moving::start_on(&Program::load(&BUILT, Engine::Winch).unwrap(), "args".into());
+    app.run("setInterval(() => statite.broadcast(kept[0].toString()))").unwrap();
+    for (failures, tick) in [(2, "args"), (2, "args"), (3, "")] {
+        app.run("kept = []").unwrap();
+        (0..failures).for_each(|_| _ = app.fail_and_resume(Event::Timer { id: 1 }, "TypeError"));
+        app.run("kept = ['args']").unwrap();
+        assert_eq!(app.fire(1), tick, "after {failures} failures");
+    }
 }
