@@ -8,10 +8,11 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Result, WrapErr};
 use statite_admin::Operator;
 use statite_client::ClusterKey;
-use statite_cluster::{Cluster, ClusterFile, write_secret};
+use statite_cluster::{Cluster, ClusterFile, read_secret, write_secret};
 use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
 use statite_lab::{Lab, Options};
+use statite_net::{Authority, Credential};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE};
 use crate::console::{self, Console};
@@ -32,7 +33,7 @@ pub struct LocalCluster<'a> {
 impl<'a> LocalCluster<'a> {
     /// Returns once the hosts listen and `directory` has all that commands need to reach them.
     pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
-        ensure_ours(directory)?;
+        make_room(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
         let sky = scenario.sky.build().into_diagnostic()?;
         let gateways = [None].into_iter().chain(sky.sites().map(Some)).collect();
@@ -44,7 +45,9 @@ impl<'a> LocalCluster<'a> {
             .filter_map(|site| Some((sky.stable_name(site)?, lab.gateway(site.0 as usize + 1))))
             .collect();
         let file = ClusterFile { bind: Some(lab.gateway(0)), site_binds, ..(*inner.file).clone() };
-        fs::write(directory.join(MARK_FILE), MARK).into_diagnostic()?;
+        // Starting the hosts took a while.
+        make_room(directory)?;
+        fs::write(directory.join(MARK_FILE), mark(&key.authority())).into_diagnostic()?;
         write_secret(&directory.join(KEY_FILE), key).into_diagnostic()?;
         write_secret(&directory.join(CREDENTIAL_FILE), &key.operator()).into_diagnostic()?;
         file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
@@ -63,10 +66,7 @@ impl<'a> LocalCluster<'a> {
     /// only if a checker has seen a safety promise broken.
     pub fn run(self) -> Result<ExitCode> {
         let report = progress::run(self.lab, Detail::OpenEnded);
-        for file in [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE] {
-            // The cluster is gone, so a file that cannot be removed does no harm.
-            let _ = fs::remove_file(self.directory.join(file));
-        }
+        remove_files(self.directory, &mark(&self.key.authority()));
         let report = report?;
         console::write_report(self.directory, &[self.directory])?;
         Ok(exit::verdict(is_safe(&report)))
@@ -77,18 +77,41 @@ fn is_safe(report: &Report) -> bool {
     report.violations.iter().all(|violation| violation.promise == statite_check::Promise::CompleteRecord)
 }
 
+const FILES: [&str; 3] = [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE];
 const MARK_FILE: &str = ".gitignore";
-const MARK: &str = "# Made by statite for an emulated cluster, whose keys are here.\n*\n";
+const MARK_START: &str = "# Made by statite for an emulated cluster, whose keys are here.\n*\n";
 
-/// A real cluster's key cannot be recreated, so files are overwritten only in a directory that we marked.
-fn ensure_ours(directory: &Path) -> Result<()> {
-    let is_marked = fs::read_to_string(directory.join(MARK_FILE)).is_ok_and(|text| text == MARK);
-    let files = [CLUSTER_FILE, KEY_FILE, CREDENTIAL_FILE, MARK_FILE].map(|file| directory.join(file));
-    match files.iter().find(|file| file.exists() && !is_marked) {
+/// It names the key, since a real cluster's files can be put in the same directory later.
+fn mark(authority: &Authority) -> String {
+    format!("{MARK_START}# {}\n", authority.fingerprint())
+}
+
+/// Removes what an earlier emulated cluster has left, and fails if anything else is in the way.
+fn make_room(directory: &Path) -> Result<()> {
+    let mark = fs::read_to_string(directory.join(MARK_FILE)).unwrap_or_default();
+    remove_files(directory, &mark);
+    let foreign_mark = (!mark.starts_with(MARK_START)).then_some(MARK_FILE);
+    match FILES.into_iter().chain(foreign_mark).map(|file| directory.join(file)).find(|file| file.exists()) {
         Some(file) => {
             Err(miette::miette!(help = "name another directory with --dir", "{} exists", file.display()))
                 .wrap_err("cannot write the cluster's files")
         }
         None => Ok(()),
+    }
+}
+
+/// A real cluster's key cannot be recreated, so only files of the cluster with this mark are removed.
+fn remove_files(directory: &Path, own_mark: &str) {
+    let [cluster_file, key, credential] = FILES.map(|file| directory.join(file));
+    let authorities = [
+        ClusterFile::load(&cluster_file).ok().map(|file| file.authority),
+        read_secret::<ClusterKey>(&key).ok().map(|key| key.authority()),
+        read_secret::<Credential>(&credential).ok().and_then(|credential| credential.issuer().cloned()),
+    ];
+    for (path, authority) in [cluster_file, key, credential].iter().zip(authorities) {
+        if authority.is_some_and(|authority| mark(&authority) == own_mark) {
+            // The cluster is gone, so a file that cannot be removed does no harm.
+            let _ = fs::remove_file(path);
+        }
     }
 }

@@ -7,9 +7,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::str::FromStr;
 
+use statite_net::ClusterKey;
+
 use crate::file::{FileError, create_anew, read_text, wrong};
 
-/// Reads a [`Credential`](statite_net::Credential) or a [`ClusterKey`](statite_net::ClusterKey) from its one-line file, and makes
+/// Reads a [`Credential`](statite_net::Credential) or a [`ClusterKey`] from its one-line file, and makes
 /// that private if a copy or an editor has left it open to others.
 pub fn read_secret<T: FromStr<Err: Display>>(path: &Path) -> Result<T, FileError> {
     let secret = read_text(path)?.parse().map_err(|error| wrong(path, error))?;
@@ -24,8 +26,14 @@ pub fn read_secret<T: FromStr<Err: Display>>(path: &Path) -> Result<T, FileError
     Ok(secret)
 }
 
-/// Writes a secret to a file that only its owner can read, replacing any that was there.
+/// Writes a secret to a file that only its owner can read, replacing any that was there but a cluster's key.
 pub fn write_secret(path: &Path, secret: &impl Display) -> Result<(), FileError> {
+    if path.is_file() && read_text(path).is_ok_and(|text| text.parse::<ClusterKey>().is_ok()) {
+        return Err(wrong(
+            path,
+            "it holds a cluster's key, which could not be made again; name another file",
+        ));
+    }
     create_anew(path, 0o600)
         .and_then(|mut file| file.write_all(format!("{secret}\n").as_bytes()))
         .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
