@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ureq::Error;
@@ -48,7 +48,7 @@ impl Connector for GatedConnector {
     type Out = Gated;
 
     fn connect(&self, details: &ConnectionDetails, _: Option<()>) -> Result<Option<Gated>, Error> {
-        let spare = self.spare.lock().take().and_then(|mut spare| spare.is_open().then_some(spare));
+        let spare = self.spare.lock().take().and_then(|mut spare| is_idle(&mut *spare).then_some(spare));
         let inner = match spare {
             Some(spare) => spare,
             None => self.inner.connect(details, None)?.ok_or(Error::ConnectionFailed)?,
@@ -59,6 +59,13 @@ impl Connector for GatedConnector {
         }
         Ok(Some(Gated { gate: self.gate.clone(), inner: Trimmed::new(inner) }))
     }
+}
+
+/// Whether the service has neither closed the connection nor said anything on it. `is_open` looks beneath TLS, and
+/// would take the session tickets that follow a handshake for garbage.
+fn is_idle(connection: &mut dyn Transport) -> bool {
+    let briefly = NextTimeout { after: Duration::from_millis(1).into(), ..NextTimeout::default() };
+    matches!(connection.await_input(briefly), Err(Error::Timeout(_)))
 }
 
 #[derive(Debug)]
