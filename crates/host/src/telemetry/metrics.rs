@@ -164,7 +164,10 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
         let count = own().filter(|session| session.state.as_ref().map(State::name) == Some(name)).count();
         by_state.get_or_create(&[("state", name)]).set(count as i64);
     }
-    registry.register("session_states", "Sessions that this host leads, or holds after a restart", by_state);
+    let followed = sessions.iter().filter(|session| matches!(session.role, Role::Follower(_)));
+    let sourceless = followed.filter(|session| !session.hears_source && !session.is_closed());
+    by_state.get_or_create(&[("state", "sourceless")]).set(sourceless.count() as i64);
+    registry.register("session_states", "Sessions that this host leads, or holds with no source", by_state);
     let effects: u64 = own().map(|session| session.unanswered_effects).sum();
 
     let copies = sessions.iter().filter(|session| session.lag.is_some());
