@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-/// The largest unreliable message.
-pub const MAX_DATAGRAM: usize = 128 << 10;
+/// The largest unreliable message. It has room for the largest output, and all the failures that a client can be owed.
+pub const MAX_DATAGRAM: usize = 270 << 10;
 
 const FRAGMENT_HEADER: usize = 6;
 /// QUIC's least packet, less the overhead of one that holds a single datagram.
