@@ -12,7 +12,7 @@ R24 keeps the bases that a former log holds. One that the log had not reached be
 ## Fix
 It is kept until a newer base is held, as a former log is, unless the disk is full and a donor is there. The host's status lists it as a former log without entries, so a save starts from it if nothing better is left.
 
-A base is listed only if it is of the same term as the new log's start, since another may never have been committed. The others stay on the disk, and no save uses them.
+At first a base was listed only if it was of the same term as the new log's start, since another may never have been committed. That is [R57](r57-lone-base-of-an-earlier-term.md).
 
 ## Cost
 Until its new base has come, such a host needs disk for the old one as well.
@@ -22,3 +22,5 @@ Until its new base has come, such a host needs disk for the old one as well.
 
 ## Attacks
 Only its author's: a full disk, in that story, and fresh plain and harsh seeds.
+
+Then by someone else on real hosts: with and without a restart of that host, and with its log begun anew twice. Each time the base was saved, replayed and restored with its note. After a move it was kept but not saved, which is R57.

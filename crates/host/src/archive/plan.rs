@@ -115,7 +115,7 @@ pub(super) fn plans(surveyed: &SessionSurvey, end: End) -> Vec<Plan> {
                     base_host,
                     base,
                     stretches,
-                    end: End { through, ..end },
+                    end: End { through, committed: end.committed.max(base.index), ..end },
                     reformed,
                 });
             }

@@ -78,7 +78,9 @@ impl Archive {
             on_failure(&machine.app, turn)?;
         }
         let (mut log, mut turns) = (self.open(LOG)?, 0);
-        let mut committed_effects = machine.base_metadata.ledger.effects.last();
+        let is_base_committed = saved.base.index <= saved.committed;
+        let mut committed_effects =
+            if is_base_committed { machine.base_metadata.ledger.effects.last() } else { Seq(0) };
         while let Some(entries) = self.next_part(&mut log)? {
             for entry in &entries {
                 let outcome = match machine.replay(entry) {

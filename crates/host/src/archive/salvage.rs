@@ -20,8 +20,8 @@ pub(super) fn readable_plans(
     let mut plans = Vec::new();
     for (base_host, held) in &logs {
         let Some(base) = held.base.filter(|base| base.term <= end.through.term) else { continue };
-        let (mut stretches, mut last, mut committed) =
-            (vec![stretch(*base_host, held, base)], base, base.index);
+        let (mut stretches, mut last) = (vec![stretch(*base_host, held, base)], base);
+        let mut committed = if held.committed < held.log_start { held.committed } else { base.index };
         while let Some((next, held)) = next_stretch(operator, &logs, last, end.through)? {
             last = next.through;
             // A log that ends in an earlier term may have entries that were replaced.
@@ -35,7 +35,11 @@ pub(super) fn readable_plans(
             base_host: *base_host,
             base,
             stretches,
-            end: if last == end.through { end } else { short },
+            end: if last == end.through {
+                End { committed: committed.max(end.committed), ..end }
+            } else {
+                short
+            },
             reformed: session.status().crew.reformed,
         });
     }
@@ -43,10 +47,12 @@ pub(super) fn readable_plans(
     Ok(plans)
 }
 
-/// Each as if it were another holder. Only its start is known to be committed.
+/// Each as if it were another holder. Only its start is known to be committed, and not even that if it may be a base
+/// that no log reached, from before the term in which the present log starts.
 fn former_logs(host: HostId, held: &SessionStatus) -> impl Iterator<Item = (HostId, SessionStatus)> {
     held.former_logs.iter().map(move |&FormerLog { start, end, base }| {
-        let (log_start, log_start_term, committed) = (start.index, start.term, start.index);
+        let (log_start, log_start_term) = (start.index, start.term);
+        let committed = if start == end && start.term < held.log_start_term { Index(0) } else { start.index };
         (host, SessionStatus { log_start, log_start_term, log_end: end, committed, base, ..held.clone() })
     })
 }

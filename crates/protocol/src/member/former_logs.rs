@@ -34,15 +34,16 @@ impl FormerLogs {
     /// `bases` are those on the disk, oldest first, and `start` is where the present log starts.
     ///
     /// A base that no log reached is given as a log without entries, so that a save finds it. Only one of the same term
-    /// as `start` is sure to have been committed.
+    /// as `start` is sure to have been committed, but any holds all that was committed before it.
     pub fn describe(&self, bases: &[Position], start: Position) -> Vec<FormerLog> {
         let describe = |log: &StoredLog| {
             let mut newest_first = bases.iter().rev().copied().chain([Position::GENESIS]);
             let base = newest_first.find(|&base| log.judge(base) == Verdict::Holds);
             FormerLog { start: log.start, end: log.end(), base }
         };
-        let is_alone =
-            |&&base: &&Position| base.term == start.term && base < start && !self.continue_from(base);
+        let is_alone = |&&base: &&Position| {
+            base.term <= start.term && base.index < start.index && !self.continue_from(base)
+        };
         let alone = bases.iter().rfind(is_alone).map(|&base| StoredLog::after(base));
         self.0.iter().chain(&alone).map(describe).collect()
     }
