@@ -30,4 +30,4 @@ A sector that the disk kept refusing, at the start of a segment or of the bounds
 That test then failed by chance, and was right to: a segment whose only frame began in the refused block still stopped the start. [Receipts](r22-damage-to-the-last-frame.md) now show whether such a file is missing
 from the log, so a host stops only if it finds no segment at all. `nor_does_that_of_a_spare_or_of_a_newest_segment_with_one_frame` fails without that change.
 That change was then attacked on real hosts, in eight ways. The only disk with an acknowledged note refused the first block of the note's segment, or all of it, with or without the bounds.
-The session never carried on without the note, and the note stayed on the disk. Where the host had started, the session stayed `lost` even after the disk read again.
+The session never carried on without the note, and the note stayed on the disk. Where the host had started, the session stayed `lost` even after the disk read again, which is [R54](r54-passing-read-error.md).

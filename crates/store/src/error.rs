@@ -15,6 +15,12 @@ pub enum StoreError {
     Version { path: PathBuf, version: u64 },
     #[error("{} holds a record that this build cannot read; run the build that wrote it", path.display())]
     Record { path: PathBuf },
+    #[error(
+        "the disk refuses to read part of the log in {}, and has no room for a copy of the rest; start again once it \
+         reads, or make room, such as by deleting `refused-*` there",
+        path.display()
+    )]
+    NoRoomToKeep { path: PathBuf },
 }
 
 /// Repeats a step of starting while the disk fails it, a few times. One failed call does not make a disk useless.

@@ -22,8 +22,8 @@ pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, RealDisk, Urgency};
 use disk::{Draft, WritePacer};
 use error::At;
 pub use error::{StoreError, with_retries};
-use log::Recovered;
 pub use log::{Damage, LOG_VERSION, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};
+use log::{Recovered, set_aside};
 pub use settings::Settings;
 
 pub struct Store {
@@ -32,6 +32,8 @@ pub struct Store {
     pub bundles: Bundles,
     /// Describes what was found and belongs to no session that the log knows of. It is kept.
     pub unexplained: Vec<String>,
+    /// Directories with earlier logs that the disk refused to read in full. They may hold what this one lacks.
+    pub set_aside: Vec<PathBuf>,
 }
 
 /// A store whose log has been read. Nothing in its directories has been changed yet.
@@ -80,7 +82,7 @@ impl Unopened {
         settings: Settings,
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Store, Vec<Stored>), StoreError> {
-        let Self { disk, log_directory, log, mut stored } = self;
+        let Self { disk, log_directory, mut log, .. } = self;
         let pool_for = |home: &Path| {
             with_retries(|| {
                 disk.create_directory(home).and_then(|()| make_files_private(&*disk, home)).at(home)?;
@@ -90,12 +92,22 @@ impl Unopened {
         let base_pool = pool_for(base_directory)?;
         let log_pool =
             if base_directory == log_directory { base_pool.clone() } else { pool_for(&log_directory)? };
+        if log.was_refused() {
+            with_retries(|| set_aside::keep(&*disk, &log_directory, &log))?;
+        } else {
+            for place in with_retries(|| set_aside::list(&*disk, &log_directory))? {
+                log = set_aside::take_back(&disk, (&log_directory, log), &place, settings, &log_pool)?;
+            }
+        }
+        let (mut stored, set_aside) =
+            (log.stored(), with_retries(|| set_aside::list(&*disk, &log_directory))?);
         let pacer = WritePacer::new(settings.base_bytes_per_second);
         let open_bases = || Bases::open(disk.clone(), base_directory, pacer.clone(), base_pool.clone());
         let bases = with_retries(|| open_bases().at(base_directory))?;
         let mut bundles = Bundles::new(disk.clone(), base_directory, pacer);
 
         let mut unexplained = log.unexplained();
+        unexplained.extend(set_aside.iter().map(|place| place.display().to_string()));
         for (of, position) in with_retries(|| bases.list().at(base_directory))? {
             let path = bases.path(of, position);
             match stored.iter_mut().find(|stored| stored.session() == of) {
@@ -116,7 +128,7 @@ impl Unopened {
             unexplained.extend(kept.iter().filter(|_| stored.is_empty()).map(|it| it.display().to_string()));
         }
         let log = Log::open(disk, &log_directory, log, settings, log_pool, Box::new(report))?;
-        Ok((Store { log, bases, bundles, unexplained }, stored))
+        Ok((Store { log, bases, bundles, unexplained, set_aside }, stored))
     }
 }
 

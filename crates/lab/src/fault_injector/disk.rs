@@ -164,6 +164,10 @@ impl Disk for FaultyDisk {
         self.name(Some(from), to, || RealDisk.rename(from, to))
     }
 
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        RealDisk.link(from, to)
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         let _on = self.0.power.read();
         RealDisk.remove(path)

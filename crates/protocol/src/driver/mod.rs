@@ -212,7 +212,7 @@ impl Driver {
         self.node.set_sky_time(time);
     }
 
-    /// One of this host's directories is new, and the old one may still come back. No session is called lost for
+    /// One of this host's directories is new or cannot all be read, and what it held may still come back. No session is called lost for
     /// what the host lacks.
     pub fn note_lacking_disk(&mut self) {
         self.node.note_lacking_disk();

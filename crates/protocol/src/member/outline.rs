@@ -15,7 +15,7 @@ impl StoredLog {
         Self { start, term_starts: Vec::new(), last: start.index }
     }
 
-    pub(crate) fn end(&self) -> Position {
+    pub fn end(&self) -> Position {
         Position { term: self.term_starts.last().unwrap_or(&self.start).term, index: self.last }
     }
 

@@ -247,6 +247,13 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut state = self.change()?;
+        let number = *state.names.get(from).ok_or(ErrorKind::NotFound)?;
+        state.names.insert(to.to_owned(), number);
+        Ok(())
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         let mut state = self.change()?;
         state.names.remove(path).ok_or(ErrorKind::NotFound)?;

@@ -113,8 +113,8 @@ fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Resul
             break;
         }
         let oldest = shared.catalog.lock().segments[0].clone();
-        if pinned.contains_key(&number) {
-            carry_all(shared, &oldest, frame_bytes)?;
+        if pinned.contains_key(&number) && !carry_all(shared, &oldest, frame_bytes)? {
+            break;
         }
         if shared.queue.is_closed() {
             // Another process may have the directory by now.
@@ -133,9 +133,13 @@ fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Resul
     Ok(())
 }
 
-/// Has everything that lives in `segment` written again at the log's end.
-fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Result<()> {
+/// Has everything that lives in `segment` written again at the log's end. Returns false if the segment must stay.
+fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Result<bool> {
     let from = segment.header.number;
+    let must_stay = || damage::has_refused_entries(shared, from);
+    if must_stay() {
+        return Ok(false);
+    }
     // Entries that have been carried no longer show what a gap meant for them, so that is written down first.
     carry_facts(shared, from)?;
     if !carry_entries(shared, segment, frame_bytes, || Ok(read_whole(shared, segment)))?
@@ -144,8 +148,11 @@ fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Resu
         let what = format!("{} reads differently each time", segment.path.display());
         return Err(io::Error::new(ErrorKind::InvalidData, what));
     }
+    if must_stay() {
+        return Ok(false);
+    }
     // Entries that were found to be unreadable have become facts.
-    carry_facts(shared, from)
+    carry_facts(shared, from).map(|()| true)
 }
 
 fn carry_facts(shared: &Shared, from: SegmentNumber) -> io::Result<()> {

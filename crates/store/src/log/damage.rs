@@ -2,12 +2,15 @@
 //!
 //! The entries in them are marked as unreadable and reported, and everything else is kept. The cleaner then
 //! clears the segment out, because reopening could not tell whose entries the frames held. The marks are
-//! carried like any other fact, until their session trims or replaces those entries.
+//! carried like any other fact, until their session trims or replaces those entries. Entries that the disk only
+//! refuses may be read again after a restart, so their segment stays until no session needs them.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use parking_lot::Mutex;
 use statite_protocol::SessionId;
 
 use super::extents::Extent;
@@ -37,22 +40,39 @@ pub(super) struct Tracker {
     found: AtomicU64,
     /// The newest damaged segment, or zero.
     newest: AtomicU64,
+    /// Those of which the disk has refused a block.
+    refused: Mutex<BTreeSet<SegmentNumber>>,
 }
 
 impl Tracker {
     /// `found_until` is the newest segment, if reopening found damage. All of such a log is written again.
     pub fn new(found_until: Option<SegmentNumber>) -> Self {
-        Self { found: u64::from(found_until.is_some()).into(), newest: found_until.unwrap_or(0).into() }
+        Self {
+            found: u64::from(found_until.is_some()).into(),
+            newest: found_until.unwrap_or(0).into(),
+            refused: Mutex::default(),
+        }
     }
 
     pub fn is_in(&self, segment: SegmentNumber) -> bool {
         segment == self.newest.load(SeqCst)
     }
 
+    pub fn has_met_a_refusal(&self) -> bool {
+        !self.refused.lock().is_empty()
+    }
+
     /// Whether this segment is damaged, or has to be reclaimed before a damaged one can be.
     pub fn reaches(&self, segment: SegmentNumber) -> bool {
         segment <= self.newest.load(SeqCst)
     }
+}
+
+/// Whether a session still needs entries of this segment that the disk has refused.
+pub(super) fn has_refused_entries(shared: &Shared, segment: SegmentNumber) -> bool {
+    let is_there = |extent: &Extent| extent.unreadable && extent.span.segment == segment;
+    let was_refused = shared.damage.refused.lock().contains(&segment);
+    was_refused && shared.catalog.lock().sessions.values().any(|held| held.extents.iter().any(is_there))
 }
 
 pub(super) fn summary(shared: &Shared) -> Damage {
@@ -79,7 +99,10 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
     match shared.disk.open(&segment.path) {
         // A whole directory that is missing may only have been moved, and come back.
         Err(error) if error.kind() == ErrorKind::NotFound && shared.disk.list(&shared.directory).is_ok() => {}
-        file => _ = read_what_is_readable(&*file?, end, &mut contents)?,
+        file => {
+            let is_refused = read_what_is_readable(&*file?, end, &mut contents)? > 0;
+            shared.damage.refused.lock().extend(is_refused.then_some(header.number));
+        }
     }
     if (Segment { end, ..segment.clone() }).verifies_in(&contents) {
         return Ok(contents);

@@ -18,6 +18,8 @@ pub(super) struct Files {
     pub blank: Vec<PathBuf>,
     /// Named as segments are, but without a header. They may be damaged, or somebody else's.
     pub unknown: Vec<PathBuf>,
+    /// Those of them whose first block the disk refuses.
+    pub refused: Vec<PathBuf>,
 }
 
 impl Files {
@@ -50,6 +52,8 @@ impl Files {
                 files.find_frames_of(disk, header)?;
             }
         }
+        files.refused = refused.iter().map(|(path, _)| path.clone()).collect();
+        files.refused.retain(|path| files.unknown.contains(path));
         // The other segments show whether such a file is missing from the log. Without any, the log would pass for empty.
         if let Some((path, error)) = refused.pop().filter(|_| files.segments.is_empty()) {
             return Err(error).at(&path);

@@ -7,7 +7,7 @@
 //! Where io_uring is allowed, the [`submitter`] writes most frames in the place of the writer.
 //!
 //! On a full disk, the writes that free space ([`releases`]) go first, into the [`reserve`]. [`damage`] handles
-//! frames that become corrupt while the log is open.
+//! frames that become corrupt while the log is open, and [`set_aside`] keeps those that the disk refuses at a start.
 //!
 //! | Term | Meaning |
 //! |---|---|
@@ -41,6 +41,7 @@ mod reserve;
 mod room;
 mod scrub;
 mod segment;
+pub(crate) mod set_aside;
 mod spares;
 mod submitter;
 mod writer;
@@ -237,6 +238,11 @@ impl Log {
 
     pub fn damage(&self) -> Damage {
         damage::summary(&self.shared)
+    }
+
+    /// Whether some damage is only the disk's refusal to read, which a restart may find to have passed.
+    pub fn has_met_a_refusal(&self) -> bool {
+        self.shared.damage.has_met_a_refusal()
     }
 
     fn spawn(

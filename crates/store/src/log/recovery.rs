@@ -37,6 +37,7 @@ pub(crate) struct Recovered {
     is_blank: bool,
     /// Whether frames may be missing after the last that was read.
     lacks_end: bool,
+    has_refused_block: bool,
     files: Files,
     corrections: Vec<Correction>,
 }
@@ -73,6 +74,7 @@ impl Recovered {
             let next = later.next().map(|next| next.header);
             let stated_end = next.and_then(|next| next.end_of(&segment.header));
             let end = log.replay(segment, &mut contents.bytes, stated_end, gap.take())?;
+            log.has_refused_block |= contents.refused_until > 0;
             is_cut = (contents.bytes.len() as u64) < segment.header.allocated
                 || contents.refused_until > end
                 || receipt::find(&segment.header, &contents.bytes).is_none_or(|synced| synced > end);
@@ -98,6 +100,15 @@ impl Recovered {
     /// The sessions that it holds, with no bases filled in.
     pub fn stored(&self) -> Vec<Stored> {
         self.catalog.sessions.iter().filter_map(|(&session, state)| state.stored(session)).collect()
+    }
+
+    /// Whether the disk refused a read, and frames are missing that a later read may find.
+    pub fn was_refused(&self) -> bool {
+        self.has_lost_records && (self.has_refused_block || !self.files.refused.is_empty())
+    }
+
+    pub(super) fn headerless_refused(&self) -> &[PathBuf] {
+        &self.files.refused
     }
 
     /// Describes what it holds that belongs to no known session.
@@ -237,7 +248,7 @@ impl Recovered {
     }
 }
 
-fn unless_done(outcome: io::Result<()>) -> io::Result<()> {
+pub(super) fn unless_done(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 

@@ -335,6 +335,86 @@ fn nor_does_that_of_a_spare_or_of_a_newest_segment_with_one_frame() {
     }
 }
 
+/// Refuses the first block of the file with this entry. A file that is refused altogether would stop the start.
+fn refuse_block_before(disk: &MemoryDisk, index: u64) {
+    let (path, _) = find(disk, &marker(1, index));
+    change(disk, &path, |bytes| bytes.resize(SEGMENT.max(bytes.len()), 0));
+    disk.spoil_start(&path);
+}
+
+/// Returns once the damaged segments have gone.
+fn start_without_entry(disk: &MemoryDisk, index: u64) -> Host {
+    let disk = disk.after_power_loss(0);
+    refuse_block_before(&disk, index);
+    let host = Host::start(disk);
+    eventually("the damaged segments go", || !host.store.log.damage().segment_remains);
+    host
+}
+
+/// Session 0 has three entries, and the last is alone in the newest segment.
+fn disk_with_a_short_last_segment() -> MemoryDisk {
+    let mut host = host_with(2).lose_power(0);
+    append(&mut host, 0, notes(1, [3]));
+    after_a_quiet_moment(host)
+}
+
+#[test]
+fn frames_that_the_disk_refused_at_one_start_are_taken_back_at_the_next() {
+    for (disk, last) in [(disk_with_a_short_last_segment(), 3), (after_a_quiet_moment(host_with(40)), 40)] {
+        for index in [1, last] {
+            let host = start_without_entry(&disk, index).lose_power(0);
+            assert_eq!(state(&host, 0), (last, false), "without entry {index}");
+            assert_eq!(host.entries(session(0), 1), notes(1, 1..=last));
+            assert!(host.store.set_aside.is_empty(), "it is kept although nothing needs it");
+        }
+    }
+}
+
+#[test]
+fn they_outlast_a_power_cut_at_any_step_of_keeping_them_or_of_taking_them_back() {
+    let whole = disk_with_a_short_last_segment();
+    let kept = start_without_entry(&whole, 3).disk.after_power_loss(0);
+    for (changes, is_kept) in (0..40).flat_map(|changes| [(changes, false), (changes, true)]) {
+        let disk = if is_kept { &kept } else { &whole }.after_power_loss(0);
+        if !is_kept {
+            refuse_block_before(&disk, 3);
+        }
+        disk.fail_after(changes);
+        // A start that has met the failure goes on trying for a while, and changes nothing more.
+        let (starting, settings) =
+            (Arc::new(disk.clone()), Settings { segment_bytes: SEGMENT as u64, ..<_>::default() });
+        let start = std::thread::spawn(move || {
+            Store::open(starting, Path::new("log"), Path::new("bases"), settings, drop).is_ok()
+        });
+        eventually("the start ends", || disk.has_stopped() || start.is_finished());
+        let host = Host::start(disk.after_power_loss(changes));
+        assert_eq!(state(&host, 0), (3, false), "after {changes} changes");
+        assert_eq!(host.entries(session(0), 1), notes(1, 1..=3));
+    }
+}
+
+#[test]
+fn a_host_with_no_room_to_keep_them_does_not_start() {
+    let disk = disk_with_a_short_last_segment();
+    refuse_block_before(&disk, 3);
+    disk.claim_room(0);
+    let opened =
+        Store::open(Arc::new(disk.clone()), Path::new("log"), Path::new("bases"), <_>::default(), drop);
+    assert!(matches!(opened, Err(StoreError::NoRoomToKeep { .. })));
+    assert_eq!(state(&Host::start(disk.after_power_loss(0)), 0), (3, false));
+}
+
+#[test]
+fn they_undo_nothing_that_has_been_written_since() {
+    let mut host = start_without_entry(&disk_with_a_short_last_segment(), 3);
+    assert_eq!((state(&host, 0), host.store.set_aside.len()), ((2, true), 1));
+    host.write(session(0), Write::Metadata("rejoined".into()));
+    append(&mut host, 0, notes(2, [3]));
+    let host = host.lose_power(0);
+    assert_eq!(host.entries(session(0), 3), notes(2, [3]));
+    assert!(host.store.set_aside.is_empty());
+}
+
 /// The entries that follow lie before the start that is found, where a skip keeps those of a former log.
 #[test]
 fn a_lost_skip_to_an_earlier_start_is_noticed() {

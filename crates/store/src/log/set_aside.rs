@@ -1,0 +1,171 @@
+//! Logs that are kept because the disk refused to read some of their frames at a start.
+//!
+//! A refusal may pass, and these may be the last frames of their kind. So the files get second names in a directory of
+//! their own, and the log goes on in copies of what could be read. A later start that can read all of a kept log takes
+//! back whatever the present one still lacks.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use statite_protocol::{Entry, Position, SessionId, Stored, Ticket, Write};
+
+use super::catalog::SessionState;
+use super::extents::Extent;
+use super::extract::extract;
+use super::{Log, LogEvent, Recovered, bounds, damage, segment};
+use crate::disk::{Aligned, Disk, Draft, FilePool, wanted_room};
+use crate::error::At;
+use crate::{Settings, StoreError};
+
+/// How many logs can be kept at a time.
+const MOST: usize = 16;
+
+/// Every directory that can hold a kept log, and whether it does.
+fn places(disk: &dyn Disk, directory: &Path) -> Result<Vec<(PathBuf, bool)>, StoreError> {
+    let look = |place: PathBuf| match disk.list(&place) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok((place, false)),
+        files => files.at(&place).map(|files| (place, !files.is_empty())),
+    };
+    (0..MOST).map(|number| look(directory.join(format!("refused-{number}")))).collect()
+}
+
+pub(crate) fn list(disk: &dyn Disk, directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+    Ok(places(disk, directory)?.into_iter().filter_map(|(place, is_used)| is_used.then_some(place)).collect())
+}
+
+/// Keeps `log` as it was found.
+pub(crate) fn keep(disk: &dyn Disk, directory: &Path, log: &Recovered) -> Result<(), StoreError> {
+    let segments = || log.catalog.segments.iter().map(|segment| &segment.path);
+    let free = places(disk, directory)?.into_iter().find(|(_, is_used)| !is_used);
+    let free = free.filter(|_| has_room_for(disk, directory, log));
+    let (place, _) = free.ok_or_else(|| StoreError::NoRoomToKeep { path: directory.to_owned() })?;
+    let (bounds, unread) = (directory.join(bounds::NAME), log.headerless_refused());
+    disk.create_directory(&place).at(&place)?;
+    for path in [&bounds].into_iter().chain(segments()).chain(unread) {
+        match disk.link(path, &place.join(path.file_name().expect("it is a file"))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            linked => linked.at(path)?,
+        }
+    }
+    disk.sync_directory(&place).at(&place)?;
+    // Bounds that cannot be read are made anew, and the segments show whether a file without a header is missing.
+    let unread_bounds = replace_by_copy(disk, &bounds).is_err().then_some(&bounds);
+    for path in unread.iter().chain(unread_bounds) {
+        super::recovery::unless_done(disk.remove(path)).at(path)?;
+    }
+    segments().try_for_each(|path| replace_by_copy(disk, path).at(path))?;
+    disk.sync_directory(directory).at(directory)
+}
+
+fn has_room_for(disk: &dyn Disk, directory: &Path, log: &Recovered) -> bool {
+    let bytes: u64 = log.catalog.segments.iter().map(|it| it.header.allocated.max(it.end)).sum();
+    disk.room(directory).is_none_or(|room| room >= bytes + wanted_room(disk, directory, false))
+}
+
+/// The copy has zeros for the blocks that the disk refuses.
+fn replace_by_copy(disk: &dyn Disk, path: &Path) -> io::Result<()> {
+    let (original, mut bytes) = (disk.open(path)?, Aligned::default());
+    damage::read_what_is_readable(&*original, original.size()?.min(segment::MAX_BYTES), &mut bytes)?;
+    let draft = path.with_file_name(Draft::fresh_name());
+    let copy = disk.create(&draft)?;
+    bytes.resize(bytes.len().next_multiple_of(copy.sector()));
+    copy.write_at(0, &bytes).and_then(|()| copy.sync()).and_then(|()| disk.rename(&draft, path))
+}
+
+/// Takes what it can from the log that is kept in `place`, and deletes that once it holds nothing more than the present
+/// one. Returns the present one, as it is afterwards.
+pub(crate) fn take_back(
+    disk: &Arc<dyn Disk>,
+    (directory, mut present): (&Path, Recovered),
+    place: &Path,
+    settings: Settings,
+    file_pool: &FilePool,
+) -> Result<Recovered, StoreError> {
+    let Some(kept) = Recovered::read(&**disk, place).ok().filter(|kept| !kept.was_refused()) else {
+        return Ok(present);
+    };
+    let mut wanted = kept.stored();
+    wanted.retain(|it| !holds_all_of(&present, it) && may_replace(&present, &kept, it));
+    if !wanted.is_empty() && has_room_for(&**disk, directory, &kept) {
+        let (report, events) = crossbeam_channel::unbounded();
+        let report = Box::new(move |event| drop(report.send(event)));
+        let log = Log::open(disk.clone(), directory, present, settings, file_pool.clone(), report)?;
+        let mut ticket = Ticket(0);
+        let mut write = |writes| {
+            ticket.0 += 1;
+            log.submit(ticket, writes, Duration::ZERO).map_err(io::Error::other)?;
+            let outcome = events.iter().find_map(|event| match event {
+                LogEvent::Synced(synced) if synced == ticket => Some(Ok(())),
+                LogEvent::Stalled(error) => Some(Err(error)),
+                _ => None,
+            });
+            outcome.expect("the log is open")
+        };
+        wanted.into_iter().try_for_each(|it| copy_session(&**disk, &kept, it, &mut write)).at(directory)?;
+        drop(log);
+        present = crate::with_retries(|| Recovered::read(&**disk, directory))?;
+    }
+    if kept.unexplained().is_empty() && kept.stored().iter().all(|it| holds_all_of(&present, it)) {
+        disk.list(place).and_then(|files| files.iter().try_for_each(|file| disk.remove(file))).at(place)?;
+    }
+    Ok(present)
+}
+
+fn state_in(log: &Recovered, session: SessionId) -> Option<&SessionState> {
+    log.catalog.sessions.get(&session)
+}
+
+fn holds_all_of(present: &Recovered, kept: &Stored) -> bool {
+    let Some(state) = state_in(present, kept.session()) else { return false };
+    match (state.stored(kept.session()), kept) {
+        (None, _) => false,
+        (Some(_), Stored::Retired { .. }) => true,
+        (Some(ref found @ Stored::Member { ref log, .. }), Stored::Member { log: kept, .. }) => {
+            !state.is_damaged() && !found.is_short() && log.end() >= kept.end()
+        }
+        (Some(retired), Stored::Member { log, .. }) => retired.has_released(log.end()),
+    }
+}
+
+/// Only a whole log may, and only one that reaches as far. So nothing that was acknowledged since is undone.
+fn may_replace(present: &Recovered, kept: &Recovered, found: &Stored) -> bool {
+    let end = |log| state_in(log, found.session()).map_or(Position::GENESIS, |state| state.outline().end());
+    state_in(kept, found.session()).is_some_and(|state| !state.is_damaged()) && end(kept) >= end(present)
+}
+
+/// If this is cut short, the present log is the shorter, and the next start does it again.
+fn copy_session(
+    disk: &dyn Disk,
+    kept: &Recovered,
+    found: Stored,
+    mut write: impl FnMut(Vec<(SessionId, Write)>) -> io::Result<()>,
+) -> io::Result<()> {
+    let (session, metadata, log) = match found {
+        Stored::Retired { session, tombstone } => return write(vec![(session, Write::Retire(tombstone))]),
+        Stored::Member { session, metadata, log, .. } => (session, metadata, log),
+    };
+    tracing::info!(%session, "taking back a log that the disk had refused to read");
+    write(vec![(session, Write::Metadata(metadata)), (session, Write::Restart(log.start))])?;
+    let extents = kept.catalog.sessions[&session].extents.iter();
+    for extent in extents.filter(|extent| extent.last().index > log.start.index) {
+        let mut entries = read_extent(disk, kept, session, extent)?;
+        entries.retain(|entry| entry.position.index > log.start.index);
+        write(vec![(session, Write::Append(entries))])?;
+    }
+    Ok(())
+}
+
+fn read_extent(
+    disk: &dyn Disk,
+    log: &Recovered,
+    session: SessionId,
+    extent: &Extent,
+) -> io::Result<Vec<Entry>> {
+    let segment = log.catalog.segment(extent.span.segment).expect("an extent is in a segment");
+    let mut bytes = Aligned::default();
+    segment::read(&*disk.open(&segment.path)?, extent.span.bytes.clone(), &mut bytes)?;
+    let entries: Option<_> = extract(segment.header, session, extent, &bytes).into_iter().collect();
+    entries.ok_or_else(|| io::Error::other(format!("{} reads differently each time", segment.path.display())))
+}

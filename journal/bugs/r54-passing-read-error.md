@@ -1,0 +1,30 @@
+Fixed. **R54: a host deleted the frames that its disk refused to read, although the refusal might pass.** If the other copies were lost or refused too, so were acknowledged inputs, and clients were told `lost`.
+
+## How it showed
+Noticed in the attacks on [R9](r9-foreign-data-taken-for-an-empty-disk.md), and shown by a tester of earlier fixes.
+
+After a power cut, three disks failed reads of the first blocks of one segment for 8 s. Afterwards no file on any of them had the acknowledged note. With one such disk and one lost, the session stayed `lost` for good.
+Hosts that met the refusal while they waited for a recovery did the same.
+
+## Cause
+A block that was refused three times running counted as damaged. The marks of damage were written down, the rest was moved, and the segment was deleted at once.
+
+## Fix
+- A start keeps the log as it found it, under second names, and goes on in copies (`store/src/log/set_aside.rs`). A later start that can read the kept log takes back each session that the present one still lacks, and never undoes what was written since.
+- A running host leaves the segment alone until no session needs the refused entries, so a restart reads it again.
+- Either way, no session of which the host is a voter is called `lost`.
+
+Not starting would have been simpler, but one bad block would then hold every recovery on that host for an operator.
+The first attempt took nothing back after a `session save`, which rewrites the metadata and so seemed to have healed the log. Random runs on real hosts found that.
+
+## Cost
+A refusal that has passed is noticed only at a restart. A start that meets one copies the log, needs hard links, and fails if there is no room for the copy or 16 logs are kept already.
+After a block that is bad for good, the kept log stays until an operator deletes it, with whatever sessions it had, and a session that is really lost stays `recovering` meanwhile.
+A running host reclaims no log while a session that cannot be repaired needs refused entries, so its disk fills unless it is restarted.
+
+## Tests
+`audit/cases/run R54`. All but the control failed with "the acknowledged note is gone". The store's part is `frames_that_the_disk_refused_at_one_start_are_taken_back_at_the_next` and the three tests after it.
+
+## Attacks
+Only its author's. In 24 runs on real hosts, three sessions went through four power cuts, each with refusals of random length on two or three disks and often a save. Every note was served afterwards, and no kept log was left.
+A running member whose disk went on refusing a block was healthy again within 2 s of finding it.
