@@ -25,4 +25,5 @@ kept", and the same for 6 and 11. `a_session_that_never_served_tests_only_its_re
 tested.
 
 ## Attacks
-None yet.
+In a run of the lab, two hosts of a crew lost their disks, and two sessions stayed refused to the end. Promises 6 and 12 were reported as not tested, with the counts, and 11 as kept, since the data had been destroyed.
+With the whole cluster killed and then back before the record ended, every input was served and all three were kept.
