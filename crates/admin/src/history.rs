@@ -148,7 +148,8 @@ fn add_sources_side(handover: &mut Handover, records: &[&Record]) {
             FeedEvent::Notice(Notice::Fencing { why, .. }) => handover.cause = Some(*why),
             FeedEvent::Notice(Notice::SteppedDown { stopped }) => {
                 handover.phases.stopping = *stopped;
-                handover.phases.fence = handover.at.duration_since(record.at).ok();
+                // The source notes this after it has sent the fence, so the successor may have been first.
+                handover.phases.fence = Some(handover.at.duration_since(record.at).unwrap_or_default());
                 return;
             }
             _ => {}
@@ -188,6 +189,14 @@ mod tests {
             noted(from, at_ms + 1, Notice::SteppedDown { stopped: Some(ms(1)) }),
             noted(to, at_ms + 5, Notice::TookOver { term: Term(term), fenced_from: Some(HostId(from)) }),
         ]
+    }
+
+    #[test]
+    fn a_fence_has_a_time_even_if_its_source_was_slow_to_note_it() {
+        let mut records = Vec::from_iter(fence(0, 1, 2, 2000, MoveCause::Planned));
+        let is_stepping_down = |record: &Record| matches!(notice(record), Some(Notice::SteppedDown { .. }));
+        records.iter_mut().filter(|(_, it)| is_stepping_down(it)).for_each(|(_, it)| it.at += ms(100));
+        assert_eq!(handovers(&records)[0].phases.fence, Some(Duration::ZERO));
     }
 
     #[test]
