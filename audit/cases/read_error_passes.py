@@ -6,7 +6,7 @@ the hosts are restarted.
 
 import time
 
-from harness import Cluster, apps, case, demand, disks, machine, wait_for
+from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine, wait, wait_for
 
 NOTE, LATER = "a note that is acknowledged", "a later one"
 REFUSED_FOR_S = 8
@@ -49,6 +49,15 @@ def end_the_refusal(cluster, twins):
     cluster.restart(*cluster.hosts)
 
 
+def resume_if_held_for_new_disks(cluster, writer):
+    """Logs that have lost records count as new disks, even once those are back."""
+    has_new_disks = lambda: "have new disks" in " ".join(cluster.attempt("session", "show", "notes").output.split())
+    writer.send(b"hello")
+    wait(lambda: writer.acknowledged == writer.offered or writer.ending or has_new_disks(), 30, every=0.3)
+    if has_new_disks():
+        wait_for(lambda: cluster.attempt("session", "resume", "notes", "--accept-loss").status == 0, "the resumption", every=0.5)
+
+
 def demand_the_note(writer):
     answer = writer.answer_to(30, apps.read_note(1))
     demand(answer and apps.note_text(answer) == NOTE, f"the acknowledged note is gone: {writer}")
@@ -61,6 +70,7 @@ def check(refusing, emptied=(), passes=True):
     cluster.start(*cluster.hosts)
     if passes:
         end_the_refusal(cluster, twins)
+        resume_if_held_for_new_disks(cluster, writer)
     demand_the_note(writer)
 
 
@@ -101,4 +111,15 @@ def after_a_save():
     cluster.start(*cluster.hosts)
     cluster.attempt("session", "save", "notes", "--out", cluster.directory / "saved")
     end_the_refusal(cluster, twins)
+    resume_if_held_for_new_disks(cluster, writer)
     demand_the_note(writer)
+
+
+@case("R62", seconds=40)
+@expected_to_fail("waits for an operator")
+def without_an_operator():
+    cluster, writer = cut_power_after_a_note()
+    twins = refuse_the_note(cluster, [0, 1])
+    cluster.start(*cluster.hosts)
+    end_the_refusal(cluster, twins)
+    demand(writer.is_served(30), f"every log is whole again, and the session waits for an operator: {cluster.state('notes')}")

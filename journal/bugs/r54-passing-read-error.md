@@ -18,7 +18,7 @@ Not starting would have been simpler, but one bad block would then hold every re
 The first attempt took nothing back after a `session save`, which rewrites the metadata and so seemed to have healed the log. Random runs on real hosts found that.
 
 ## Cost
-A refusal that has passed is noticed only at a restart. A start that meets one copies the log, needs hard links, and fails if there is no room for the copy or 16 logs are kept already.
+A refusal that has passed is noticed only at a restart, and with two such hosts the session then needs an operator ([R62](r62-restored-logs-count-as-new-disks.md)). A start that meets one copies the log, needs hard links, and fails if there is no room for the copy or 16 logs are kept already.
 After a block that is bad for good, the kept log stays until an operator deletes it, with whatever sessions it had, and a session that is really lost stays `recovering` meanwhile.
 A running host reclaims no log while a session that cannot be repaired needs refused entries, so its disk fills unless it is restarted.
 
@@ -26,5 +26,5 @@ A running host reclaims no log while a session that cannot be repaired needs ref
 `audit/cases/run R54`. All but the control failed with "the acknowledged note is gone". The store's part is `frames_that_the_disk_refused_at_one_start_are_taken_back_at_the_next` and the three tests after it.
 
 ## Attacks
-Only its author's. In 24 runs on real hosts, three sessions went through four power cuts, each with refusals of random length on two or three disks and often a save. Every note was served afterwards, and no kept log was left.
+Only its author's, before the fix of R56. In 24 runs on real hosts, three sessions went through four power cuts, each with refusals of random length on two or three disks and often a save. Every note was served afterwards, and no kept log was left.
 A running member whose disk went on refusing a block was healthy again within 2 s of finding it.
