@@ -1,6 +1,6 @@
-//! Drops the parts of an answer that nothing here reads: most headers, and the extensions of chunks.
+//! Drops the parts of an answer that nothing here reads: most headers, trailers, and the extensions of chunks.
 //!
-//! The HTTP client rejects an answer with too much of either. The call would then be repeated for ever.
+//! The HTTP client rejects an answer with too much of those, or with forms that are old but legal. The call would then be repeated for ever.
 
 use std::time::Instant;
 
@@ -75,6 +75,8 @@ fn append(buffers: &mut dyn Buffers, bytes: &mut Vec<u8>) -> usize {
 struct Answer {
     part: Part,
     line: Vec<u8>,
+    /// A header's line has ended, unless the next one is indented.
+    may_be_folded: bool,
     kept: Vec<u8>,
 }
 
@@ -89,53 +91,66 @@ enum Part {
     ChunkSize,
     /// This many bytes are left of it, with the end of its line.
     Chunk(usize),
+    Trailers,
     Rest,
 }
 
 impl Answer {
     fn take(&mut self, byte: u8) {
+        if std::mem::take(&mut self.may_be_folded) && !b" \t".contains(&byte) {
+            self.end_line();
+        }
         match self.part {
             Part::Rest => self.kept.push(byte),
             Part::Chunk(left) => {
                 self.kept.push(byte);
                 self.part = if left > 1 { Part::Chunk(left - 1) } else { Part::ChunkSize };
             }
-            _ if byte == b'\n' => {
-                let line = std::mem::take(&mut self.line);
-                if let Some(kept) = self.end_line(line.trim_ascii_end()) {
-                    self.kept.extend([kept, b"\r\n"].concat());
-                }
+            Part::Headers { .. } if byte == b'\n' && !self.line.trim_ascii_end().is_empty() => {
+                self.line.truncate(self.line.trim_ascii_end().len());
+                self.may_be_folded = true;
             }
+            _ if byte == b'\n' => self.end_line(),
             _ if self.line.len() < LONGEST_LINE => self.line.push(byte),
             _ => {}
         }
     }
 
-    /// Returns what is kept of it. A malformed line is kept, for the HTTP client to judge.
-    fn end_line<'a>(&mut self, line: &'a [u8]) -> Option<&'a [u8]> {
-        let text = String::from_utf8_lossy(line).to_ascii_lowercase();
+    fn end_line(&mut self) {
+        let line = std::mem::take(&mut self.line);
+        if let Some(kept) = self.trim(String::from_utf8_lossy(line.trim_ascii_end()).into_owned()) {
+            self.kept.extend([kept.as_bytes(), b"\r\n"].concat());
+        }
+    }
+
+    /// Returns what is kept of a line. A malformed one is kept, for the HTTP client to judge.
+    fn trim(&mut self, line: String) -> Option<String> {
         match &mut self.part {
             Part::StatusLine if line.is_empty() => {}
             Part::StatusLine => {
-                let is_interim = text.split(' ').nth(1).is_some_and(|status| status.starts_with('1'));
+                let is_interim = line.split(' ').nth(1).is_some_and(|status| status.starts_with('1'));
                 self.part = Part::Headers { is_interim, is_chunked: false };
             }
             Part::Headers { is_interim: true, .. } if line.is_empty() => self.part = Part::StatusLine,
             Part::Headers { is_chunked: true, .. } if line.is_empty() => self.part = Part::ChunkSize,
-            Part::Headers { .. } if line.is_empty() => self.part = Part::Rest,
+            Part::Headers { .. } | Part::Trailers if line.is_empty() => self.part = Part::Rest,
             Part::Headers { is_chunked, .. } => {
-                *is_chunked |= text.starts_with("transfer-encoding:") && text.ends_with("chunked");
-                let name =
-                    text.split_once(':').map(|(name, _)| name).filter(|name| !name.contains([' ', '\t']));
-                return name.is_none_or(|name| NEEDED_HEADERS.contains(&name)).then_some(line);
+                let text = line.to_ascii_lowercase();
+                let Some((name, value)) = text.split_once(':') else { return Some(line) };
+                let (name, value) = (name.trim(), value.trim());
+                *is_chunked |= name == "transfer-encoding" && value.ends_with("chunked");
+                let is_needed = NEEDED_HEADERS.contains(&name) && value != "identity";
+                return is_needed.then(|| format!("{name}: {value}"));
             }
+            Part::Trailers => return None,
             _ => {
-                let size = line.split(|&byte| byte == b';').next()?.trim_ascii_end();
-                self.part = match usize::from_str_radix(&String::from_utf8_lossy(size), 16) {
-                    Ok(length @ 1..) => Part::Chunk(length.saturating_add(2)),
-                    _ => Part::Rest,
+                let size = usize::from_str_radix(line.split(';').next()?.trim_end(), 16).ok();
+                self.part = match size {
+                    Some(0) => Part::Trailers,
+                    Some(length) => Part::Chunk(length.saturating_add(2)),
+                    None => Part::Rest,
                 };
-                return Some(size);
+                return Some(size.map_or(line, |size| format!("{size:x}")));
             }
         }
         Some(line)

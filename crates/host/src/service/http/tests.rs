@@ -207,3 +207,20 @@ fn an_answer_is_taken_however_many_headers_and_chunk_extensions_it_has() {
         assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: body.into() });
     }
 }
+
+#[test]
+fn an_answer_is_taken_in_forms_that_are_old_but_legal() {
+    let chunked = "200 OK\r\nTransfer-Encoding:\r\n\tchunked";
+    let padded = format!("{}2\r\nok\r\n0\r\nH: {}\r\n\r\n", "0".repeat(30), "v".repeat(300_000));
+    let answers = [
+        ("200 OK\r\nH: one;\r\n two", "ok"),
+        ("200 OK\r\nH : v", "ok"),
+        ("200 OK\r\nTransfer-Encoding: identity", "ok"),
+        (chunked, &padded),
+    ];
+    let (service, _) = service_answering(&answers);
+    for (head, _) in answers {
+        let answer = call(&service, &effect("/")).unwrap_or_else(|why| panic!("{head}: {why}"));
+        assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: "ok".into() });
+    }
+}
