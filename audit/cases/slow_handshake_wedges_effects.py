@@ -7,8 +7,9 @@ import ssl
 import subprocess
 import threading
 import time
+from pathlib import Path
 
-from harness import Cluster, apps, case, demand, machine, say, wait
+from harness import Cluster, apps, case, demand, machine, need, say, wait
 
 APP = f"""(module {apps.IMPORTS}
  (import "statite_v1" "effect" (func $effect (param i32 i32 i32 i32) (result i64)))
@@ -33,7 +34,7 @@ def certify(cluster):
     return context
 
 
-def answers(handshake_s, tickets=2):
+def answers(handshake_s, tickets=2, roots_come_late=False):
     cluster, counts = Cluster(start=False), {"handshakes": 0, "requests": 0}
     context, listener = certify(cluster), socket.create_server((cluster.ground_ip, 7200))
     context.num_tickets = tickets
@@ -53,7 +54,12 @@ def answers(handshake_s, tickets=2):
 
     threading.Thread(target=accept, daemon=True).start()
     _, client = cluster.serve("s", apps.from_text(APP, f'service = "https://{cluster.ground_ip}:7200"'))
+    roots = Path(cluster.environment["SSL_CERT_FILE"])
+    hidden = roots.rename(roots.with_suffix(".away")) if roots_come_late else roots
     client.must_be_served(b"go")
+    if roots_come_late:
+        need(not wait(client.outputs, 2), "the service was called with no roots")
+        hidden.rename(roots)
     demand(wait(client.outputs, 20), f"the effect was not sent in 20 s. The service saw {counts}")
     say(counts)
 
@@ -71,3 +77,8 @@ def control():
 @case("H22")
 def control_without_tickets():
     answers(0.4, tickets=0)
+
+
+@case("H27", seconds=25)
+def roots_cannot_be_read_at_first():
+    answers(0, roots_come_late=True)

@@ -1,7 +1,7 @@
 //! The HTTP side of an effect. `docs/operating.md` describes it from the service's end.
 
 use std::collections::HashMap;
-use std::sync::OnceLock;
+use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -46,6 +46,13 @@ pub(super) enum Unanswered {
     Position(String),
 }
 
+impl Unanswered {
+    fn is_about_tls(&self) -> bool {
+        let Self::Http(ureq::Error::Io(error)) = self else { return false };
+        error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>())
+    }
+}
+
 /// One session's connection to the service that its manifest grants.
 pub(super) struct ServiceClient {
     session: SessionId,
@@ -53,7 +60,7 @@ pub(super) struct ServiceClient {
     /// The term under which each ancestor's effects are sent.
     inherited_terms: Mutex<HashMap<SessionId, Term>>,
     address: String,
-    agent: Agent,
+    agent: Mutex<Agent>,
     gate: LeaseGate,
 }
 
@@ -68,20 +75,8 @@ impl ServiceClient {
         session: SessionId,
         address: &str,
     ) -> Self {
-        let mut config = Agent::config_builder()
-            .http_status_as_error(false)
-            // A redirect or a proxy would lead somewhere that the manifest does not grant.
-            .max_redirects(0)
-            .proxy(None)
-            .user_agent(concat!("statite/", env!("CARGO_PKG_VERSION")))
-            .timeout_connect(Some(CONNECT_TIME))
-            .timeout_global(Some(ANSWER_TIME));
-        if address.starts_with("https:") {
-            let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography().into());
-            config = config.tls_config(tls.root_certs(roots()).build());
-        }
         let gate = LeaseGate::closed();
-        let agent = Agent::with_parts(config.build(), gate.connector(), RememberingResolver::new(resolver));
+        let agent = Mutex::new(agent(roots, resolver, address, &gate));
         let (ancestors, inherited_terms) = Default::default();
         Self { session, ancestors, inherited_terms, address: address.to_owned(), agent, gate }
     }
@@ -93,10 +88,15 @@ impl ServiceClient {
 
     pub fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, Unanswered> {
         self.gate.open_until(not_after);
-        match call {
+        let outcome = match call {
             Call::Effect { number, effect } => self.post(term, *number, effect),
             Call::Position => self.position(self.session, term).map(ServiceAnswer::Position),
+        };
+        // The service's authority may have been unreadable, or not yet installed.
+        if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
+            *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address, &self.gate);
         }
+        outcome
     }
 
     fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
@@ -116,7 +116,8 @@ impl ServiceClient {
         };
         let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
-        let response = (self.agent.post(target))
+        let request = self.agent.lock().post(target);
+        let response = request
             .header("Idempotency-Key", format!("{session}/{key}"))
             .header("Statite-Session", session.to_string())
             .header("Statite-Effect", key.0)
@@ -166,10 +167,9 @@ impl ServiceClient {
             term: Term,
         }
 
-        let response = (self.agent.get(format!("{}/.statite/position", self.address)))
-            .header("Statite-Session", session.to_string())
-            .header("Statite-Term", term.0)
-            .call()?;
+        let request = self.agent.lock().get(format!("{}/.statite/position", self.address));
+        let response =
+            request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()?;
         match response.status() {
             StatusCode::OK => {}
             // Each of these is how some server says that it has no such resource.
@@ -196,6 +196,27 @@ impl ServiceClient {
     }
 }
 
+fn agent(
+    roots: impl FnOnce() -> RootCerts,
+    resolver: impl Resolver,
+    address: &str,
+    gate: &LeaseGate,
+) -> Agent {
+    let mut config = Agent::config_builder()
+        .http_status_as_error(false)
+        // A redirect or a proxy would lead somewhere that the manifest does not grant.
+        .max_redirects(0)
+        .proxy(None)
+        .user_agent(concat!("statite/", env!("CARGO_PKG_VERSION")))
+        .timeout_connect(Some(CONNECT_TIME))
+        .timeout_global(Some(ANSWER_TIME));
+    if address.starts_with("https:") {
+        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography().into());
+        config = config.tls_config(tls.root_certs(roots()).build());
+    }
+    Agent::with_parts(config.build(), gate.connector(), RememberingResolver::new(resolver))
+}
+
 /// `None` if the body is larger than an app can be given.
 fn bounded_body(mut response: Response<Body>) -> Result<Option<Bytes>, ureq::Error> {
     match response.body_mut().with_config().limit(MAX_PAYLOAD as u64 + 1).read_to_vec() {
@@ -212,13 +233,12 @@ fn cryptography() -> rustls::crypto::CryptoProvider {
 
 /// The machine's trusted authorities, or those that `SSL_CERT_FILE` names.
 fn system_roots() -> RootCerts {
-    static ROOTS: OnceLock<RootCerts> = OnceLock::new();
-    let load = || {
-        let found = rustls_native_certs::load_native_certs();
-        found.errors.iter().for_each(|error| tracing::warn!(%error, "cannot read trusted certificates"));
-        found.certs.iter().map(|der| Certificate::from_der(der).to_owned()).into()
-    };
-    ROOTS.get_or_init(load).clone()
+    static HAS_WARNED: Once = Once::new();
+    let found = rustls_native_certs::load_native_certs();
+    if let Some(error) = found.errors.first() {
+        HAS_WARNED.call_once(|| tracing::warn!(%error, "cannot read trusted certificates"));
+    }
+    found.certs.iter().map(|der| Certificate::from_der(der).to_owned()).into()
 }
 
 #[cfg(test)]
