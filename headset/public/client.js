@@ -8,6 +8,7 @@ const MAX_PAYLOAD = 65536;
 const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
 const MAX_UNACKNOWLEDGED = 65536;
+const OPENING_WINDOW = 16 << 10;
 export class Session {
     url;
     token;
@@ -30,6 +31,7 @@ export class Session {
     unservedSince;
     awaited = 0;
     isRefused = false;
+    isCongested = false;
     confirming = false;
     watchdog;
     constructor(url, token, handlers, position) {
@@ -167,6 +169,7 @@ export class Session {
                 this.window = message.window;
                 this.confirm();
                 this.pump();
+                this.setCongested(false);
                 return this.handlers.opened?.(message);
             case "moved":
                 this.position.served = true;
@@ -185,7 +188,7 @@ export class Session {
             case "failed":
                 return this.handlers.inputFailed?.(message.input, message.message);
             case "congested":
-                return this.handlers.congested?.(message.congested);
+                return this.setCongested(message.congested);
             case "refused":
                 if (!message.can_reopen)
                     this.close();
@@ -199,6 +202,12 @@ export class Session {
                 this.close();
                 return this.handlers.failed?.(message.code, message.message);
         }
+    }
+    setCongested(congested) {
+        if (this.isCongested === congested)
+            return;
+        this.isCongested = congested;
+        this.handlers.congested?.(congested);
     }
     onAcknowledged(through) {
         const saved = this.position.unacknowledged.splice(0, through - this.position.acknowledged);
@@ -234,7 +243,8 @@ export class Session {
             this.control({ type: "confirm", through: this.position.outputs });
     }
     pump() {
-        while (this.position.served && this.sentBytes < this.window && this.sent < MAX_UNACKNOWLEDGED) {
+        const window = this.stage === "opening" ? Math.min(this.window, OPENING_WINDOW) : this.window;
+        while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
             if (!payload)
                 return;

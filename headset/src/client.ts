@@ -16,6 +16,8 @@ const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
 /** A session can compare only this many inputs with their repeats on a new connection. */
 const MAX_UNACKNOWLEDGED = 65536;
+/** A new connection is served only once it has answered a ping, and that answer waits behind its inputs. */
+const OPENING_WINDOW = 16 << 10;
 
 export interface Opened {
   session: string;
@@ -97,6 +99,7 @@ export class Session {
   /** The last input that was waiting then. Only its acknowledgement shows that the wait is over, and not an older one's. */
   private awaited = 0;
   private isRefused = false;
+  private isCongested = false;
   private confirming = false;
   private readonly watchdog: ReturnType<typeof setInterval>;
 
@@ -244,6 +247,8 @@ export class Session {
         // The last confirmation may have been lost with its connection.
         this.confirm();
         this.pump();
+        // Each connection starts without congestion, and is told only of changes.
+        this.setCongested(false);
         return this.handlers.opened?.(message);
       case "moved":
         this.position.served = true;
@@ -260,7 +265,7 @@ export class Session {
       case "failed":
         return this.handlers.inputFailed?.(message.input, message.message);
       case "congested":
-        return this.handlers.congested?.(message.congested);
+        return this.setCongested(message.congested);
       case "refused":
         if (!message.can_reopen) this.close();
         [this.isRefused, this.unservedSince] = [true, undefined];
@@ -272,6 +277,12 @@ export class Session {
         this.close();
         return this.handlers.failed?.(message.code, message.message);
     }
+  }
+
+  private setCongested(congested: boolean): void {
+    if (this.isCongested === congested) return;
+    this.isCongested = congested;
+    this.handlers.congested?.(congested);
   }
 
   private onAcknowledged(through: number): void {
@@ -310,7 +321,8 @@ export class Session {
 
   /** Before its first `moved` a client sends nothing, so that opening afresh again is always truthful. */
   private pump(): void {
-    while (this.position.served && this.sentBytes < this.window && this.sent < MAX_UNACKNOWLEDGED) {
+    const window = this.stage === "opening" ? Math.min(this.window, OPENING_WINDOW) : this.window;
+    while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
       if (!payload) return;
       const frame = new Uint8Array(8 + payload.length);
