@@ -8,7 +8,7 @@ use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_admin::{Operator, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
-use statite_protocol::{Position, Saving};
+use statite_protocol::{Index, Position, Saving};
 
 use super::find;
 use super::unlogged_save::UnloggedSave;
@@ -22,6 +22,8 @@ const REMEMBERED: &str = "The session has not logged this save yet. The hosts th
                           and a close then keeps what came later. If they may not return, close it only with --save";
 const UNLOGGED: &str =
     "The session has not logged this save. If it runs again, use only `session close --save` to close it";
+const OVERTAKEN: &str =
+    "The session was closed while this save was being made, and may have taken inputs that it lacks";
 
 pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hosts that did not answer may hold \
                                later inputs that were acknowledged. Its last entries may never have been committed.";
@@ -31,7 +33,7 @@ pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hos
 #[command(
     after_help = "It works in any state, as long as one host that holds the session answers. The session
 runs on, so to restore it with nothing lost, use `statite session close --save` instead. Exits with 1 if damage to
-the logs has cut the save short, or the session has not learnt of it.
+the logs has cut the save short, or the session was closed meanwhile, or has not logged a save that it confirmed.
 
 Examples:
   statite session save turbine-7 --out saved && statite replay saved --engine pulley"
@@ -45,8 +47,14 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let mut session = find(operator, &args.session)?;
-    let Saved { host, base, through, confirmed, short_of, .. } =
-        Archive::at(&args.out).save(operator, &session).into_diagnostic()?;
+    let (archive, was_open) = (Archive::at(&args.out), session.is_open());
+    archive.check_directory().into_diagnostic()?;
+    // A close may come while this copies, or after it has been cut short.
+    let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
+    let recorded = unlogged.record();
+    announce(operator, &mut session);
+    let Saved { host, base, through, confirmed, is_last, short_of, .. } =
+        archive.save(operator, &session).into_diagnostic()?;
     let (name, id) = (&args.session, session.id().to_string());
     let mut text =
         format!("Saved {name} ({id}): the base at {base} and the log through {through}, from {host}");
@@ -59,9 +67,11 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     for line in beyond_the_recovery(&session, Some(through)) {
         text += &format!("\n{line} This save lacks them. Keep that disk if you need them.");
     }
-    // First, since this command may be cut short. Without a confirmation, the log that takes the note may be a stale one.
-    let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
-    let recorded = unlogged.record();
+    let is_overtaken = was_open && !is_last && operator.resurvey(&session).is_some_and(|it| !it.is_open());
+    if is_overtaken {
+        text += &format!("\n{OVERTAKEN}");
+    }
+    // Without a confirmation, the log that takes the note may be a stale one.
     let is_logged =
         confirmed && operator.log_saving(&mut session, Saving::Through(through.index), LOGGING_TIME);
     let is_remembered = is_logged || operator.remember_save(&session, LOGGING_TIME);
@@ -75,14 +85,22 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     out.print(
         json!({
-            "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed,
+            "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed, "logged": is_logged,
             "left_out": beyond_the_recovery(&session, Some(through)),
             "short_of": short_of.map(|end| end.index),
         }),
         &text,
     );
     let is_known = is_logged || (!confirmed && (is_remembered || recorded.is_ok()));
-    Ok(exit::verdict(is_known && short_of.is_none()))
+    Ok(exit::verdict(is_known && short_of.is_none() && !is_overtaken))
+}
+
+/// From now on a close keeps all that the session has, until it is told how far this save goes.
+fn announce(operator: &mut Operator, session: &mut SessionSurvey) {
+    let can_log = session.status().has_lease && session.state().is_some_and(|it| !it.is_unconfirmed());
+    if !(can_log && operator.log_saving(session, Saving::Through(Index(0)), LOGGING_TIME)) {
+        operator.remember_save(session, LOGGING_TIME);
+    }
 }
 
 /// A line for each host that holds entries which the session's own log lacks, unless a save ends with them.
