@@ -20,7 +20,7 @@ Found by the independent review of `171906a`.
 
 ## Fix
 1. Calls inside a wait end soon after it. For a move, an upgrade and a plain close the first survey now counts too, and a host that takes half of the wait, or 0.5 s if that is more, to give its status counts as silent.
-   If that shows no live member under the name, the survey is made again without haste. `--force`, `--save`, a resumption and a drain still first wait for every host that they can reach, since they act on what any one says.
+   If that shows no live member under the name, the survey is made again without haste. `--force` and `--save` still first wait for every host that they can reach, since they act on what any one says. Resumptions and drains are [H24](h24-resume-and-drain-overrun.md).
 2. A repeat now takes ownership and deletes the earlier attempt. If that attempt's session is still loading, the repeat waits for it.
    An attempt whose hosts restarted was shown as `unconfirmed`, and so blocked every restore. A tester of the operator's tools found that. One that has never owned the state now stays `restoring`.
 3. On a path that loses packets, a large message's fragments are sent up to four times at once: as often as takes the fewest packets for each message that arrives. The transport still sends nothing again later, which only a lease may allow.

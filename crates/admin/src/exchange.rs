@@ -61,7 +61,7 @@ impl Operator {
                 let peer = self.endpoint.peer_for(host);
                 let may_repeat = self.endpoint.is_connected(peer);
                 let deadline = Instant::now() + self.timeout;
-                let deadline = self.deadline.map_or(deadline, |latest| latest.min(deadline));
+                let deadline = self.deadline().map_or(deadline, |latest| latest.min(deadline));
                 match self.endpoint.send(peer, LANE, calls[at].1.clone()) {
                     Ok(()) => drop(outstanding.insert(host, Outstanding { at, deadline, may_repeat })),
                     Err(cause) => answers[at] = Err(OperatorError::Unsendable { host, cause }),

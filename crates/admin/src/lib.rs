@@ -76,8 +76,8 @@ pub struct Operator {
     pub timeout: Duration,
     /// How long a host may take to give its status, if that is less.
     patience: Duration,
-    /// No call lasts beyond this.
-    deadline: Option<Instant>,
+    /// When the present wait ends.
+    give_up: Option<Instant>,
     /// Whether none of the hosts that last answered had this operator's configuration.
     is_ahead: Option<bool>,
 }
@@ -101,7 +101,7 @@ impl Operator {
             cell: CellId::FIRST,
             timeout: Duration::from_secs(30),
             patience: Duration::MAX,
-            deadline: None,
+            give_up: None,
             is_ahead: None,
         })
     }

@@ -84,7 +84,7 @@ impl Operator {
     /// Once this succeeds, no other session with the state runs a turn until `new_owner` has given it up in turn.
     /// After a failure or a crash halfway, nobody may own it, and any session can still take it.
     pub fn take_ownership(&mut self, search: &Search, new_owner: SessionId) -> Result<(), OwnerError> {
-        let (give_up, mut asked_for) = (Instant::now() + DECISION_TIME, None);
+        let (give_up, mut asked_for) = (self.give_up_after(DECISION_TIME), None);
         loop {
             let (owner, record) = self.find_owner(search, Some(new_owner))?;
             let is_owner_already = owner.session == new_owner;
@@ -156,7 +156,7 @@ impl Operator {
         search: &Search,
         new_owner: Option<SessionId>,
     ) -> Result<(Owner, Ownership), OwnerError> {
-        let (mut owner, give_up) = (self.first_owner(search, new_owner), Instant::now() + DECISION_TIME);
+        let (mut owner, give_up) = (self.first_owner(search, new_owner), self.give_up_after(DECISION_TIME));
         loop {
             let record = self.read_ownership(search.survey, owner.session);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use statite_protocol::wire::{Caller, Request, Response};
-use statite_protocol::{Ancestor, EffectKey, Rejected, Seq, SessionId, Tenure};
+use statite_protocol::{Ancestor, EffectKey, Owner, Rejected, Seq, SessionId, Tenure};
 
 use super::{Call, Operator, Reply, Survey};
 
@@ -76,6 +76,21 @@ impl Callers {
             Some((number, self.all.iter().find_map(|it| it.rejections.of(it.session, number, maker))?))
         };
         awaited.effects.iter().filter_map(rejection).collect()
+    }
+
+    /// The newest owner that this session has recorded.
+    pub fn owner_known_to(&self, session: SessionId) -> Option<Owner> {
+        self.of(session).filter_map(|it| it.owner).max_by_key(|owner| owner.epoch)
+    }
+
+    /// The sessions that may have owned the state after this epoch.
+    pub fn owners_after(&self, epoch: u64) -> BTreeSet<SessionId> {
+        let records = self.all.iter().filter_map(|it| Some((it.session, it.owner?)));
+        // The session that recorded the very next owner had the state before that.
+        let owners = |(session, owner): (_, Owner)| {
+            [(owner.epoch > epoch).then_some(owner.session), (owner.epoch > epoch + 1).then_some(session)]
+        };
+        records.flat_map(owners).flatten().collect()
     }
 
     /// Fails if there could be more than [`rejections`](Self::rejections) finds.

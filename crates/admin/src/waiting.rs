@@ -45,18 +45,41 @@ impl Operator {
         }
     }
 
+    /// Like [`survey`](Self::survey), for a command that must end after `wait`, and needs only some host's word.
+    pub fn survey_in_haste(&mut self, wait: Duration) -> Result<Survey, OperatorError> {
+        let usual = std::mem::replace(&mut self.patience, (wait / 2).max(LEAST_PATIENCE));
+        let survey = self.survey();
+        self.patience = usual;
+        survey.or_else(|_| self.survey())
+    }
+
+    /// No wait goes on beyond `time` from now, and no call for much longer.
+    pub fn end_after(&mut self, time: Duration) {
+        self.give_up = Some(self.give_up_after(time));
+    }
+
+    pub(super) fn give_up_after(&self, time: Duration) -> Instant {
+        let own = Instant::now() + time;
+        self.give_up.map_or(own, |outer| outer.min(own))
+    }
+
+    /// No call lasts beyond this.
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        self.give_up.map(|at| at + LAST_LOOK.min(self.patience))
+    }
+
     /// Polls `look`, at least once, until it returns something or the time is up. Hosts that are slow to answer cannot
     /// make it last much longer.
     pub fn within<T>(&mut self, time: Duration, mut look: impl FnMut(&mut Self) -> Option<T>) -> Option<T> {
-        let give_up = Instant::now() + time;
-        let outer = self.deadline.replace(give_up + LAST_LOOK.min(self.patience));
+        let give_up = self.give_up_after(time);
+        let outer = self.give_up.replace(give_up);
         let found = loop {
             match look(self) {
                 None if Instant::now() < give_up => thread::sleep(LOOK_EVERY),
                 found => break found,
             }
         };
-        self.deadline = outer;
+        self.give_up = outer;
         found
     }
 

@@ -22,6 +22,8 @@ use crate::output::list;
 
 /// Lines beyond these are dropped, so that a stuck terminal or journal cannot block the live thread.
 const BUFFERED_LINES: usize = 4096;
+/// How long after the end of a drain's wait the host may still answer.
+const LAST_ANSWER_TIME: Duration = Duration::from_millis(500);
 
 /// Run one host from its configuration file, or drain a running one
 #[derive(clap::Args)]
@@ -129,8 +131,9 @@ fn start_logging(format: LogFormat, filter: Targets) -> WorkerGuard {
 
 fn drain(args: &Drain) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
+    let give_up = Instant::now() + args.wait;
     // The hosts' configuration may have cells that the operator's file lacks.
-    operator.survey().into_diagnostic()?;
+    operator.survey_in_haste(args.wait).into_diagnostic()?;
     let processes = args.host.processes(operator.cluster().file.book.cells());
     let (host, cells) = (processes[0].host, processes.iter().map(|it| it.cell).collect::<Vec<_>>());
     let name = match args.host {
@@ -146,7 +149,6 @@ fn drain(args: &Drain) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
 
-    let give_up = Instant::now() + args.wait;
     let remaining = loop {
         let mut sessions = Vec::new();
         for (&process, status) in processes.iter().zip(operator.status_of(&processes)) {
@@ -161,6 +163,7 @@ fn drain(args: &Drain) -> Result<ExitCode> {
             break sessions;
         }
         thread::sleep(Duration::from_millis(100));
+        operator.timeout = give_up.saturating_duration_since(Instant::now()) + LAST_ANSWER_TIME;
     };
     let ids: Vec<_> = remaining.iter().map(|held| held.session.to_string()).collect();
     let text = match &remaining[..] {

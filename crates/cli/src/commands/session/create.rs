@@ -81,14 +81,23 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 /// Of two commands that both found the name free, the later one sees the other's session now. Its own is not deleted,
 /// since a client may have opened it by that name already.
 fn ensure_no_namesake(operator: &mut Operator, before: &Survey, name: &str, id: SessionId) -> Result<()> {
-    let sessions = operator.survey_of(&before.answering_in(None)).sessions();
-    match sessions.iter().find(|it| it.is_open() && it.status().name == name && it.id() != id) {
+    match namesakes(operator, before, name).find(|it| it.id() != id) {
         Some(other) => bail!(
             "this command created {id}, but {} has been given the name `{name}` meanwhile. Close one of them by its id",
             other.id()
         ),
         None => Ok(()),
     }
+}
+
+/// The open sessions with this name, on the hosts that answered `before`.
+pub fn namesakes(
+    operator: &mut Operator,
+    before: &Survey,
+    name: &str,
+) -> impl Iterator<Item = SessionSurvey> {
+    let sessions = operator.survey_of(&before.answering_in(None)).sessions();
+    sessions.into_iter().filter(move |it| it.is_open() && it.status().name == name)
 }
 
 /// Call it after a survey, which brings the operator's configuration up to date.

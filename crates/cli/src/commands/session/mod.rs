@@ -4,6 +4,7 @@ mod close;
 pub mod condition;
 mod create;
 pub mod describe;
+mod later_owners;
 mod restore;
 mod resume;
 mod save;

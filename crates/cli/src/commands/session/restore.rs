@@ -16,7 +16,8 @@ use statite_membrane::Engine;
 use statite_protocol::wire::{Request, State};
 use statite_protocol::{ClientId, MemberId, Position, Progress, Seq, SessionId};
 
-use super::create::{ensure_name_is_free, site_in_force};
+use super::create::{ensure_name_is_free, namesakes, site_in_force};
+use super::later_owners::LaterOwner;
 use super::save::{UNCONFIRMED, left_out};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -117,12 +118,16 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     };
     // Take ownership only once the new session is durable. An owner that never came to exist could never give the state
     // up again.
-    let durable = operator.within(args.wait, has_committed).is_some() && take_over(operator, &search, id)?;
+    let has_committed = operator.within(args.wait, has_committed).is_some();
+    ensure_name_is_still_free(operator, &search, &args.name, id)?;
+    let durable = has_committed && take_over(operator, &search, id)?;
     if durable {
         attempts.iter().for_each(|attempt| delete_if_unstarted(operator, attempt.id()));
     }
 
     let rejected = operator.callers(&survey, search.lineage[0]).rejections(&awaited).len();
+    let later_owners =
+        LaterOwner::all(operator, &survey, &search.lineage, state.ledger.ownership.recorded, id);
     let repeated = (state.effects_to_call().len() - rejected) as u64;
     let saved = Progress::of(&state.ledger);
     let missing = reached.map(|reached| Missing::between(&saved, &reached));
@@ -133,12 +138,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             args.name
         ),
     };
+    later_owners.iter().for_each(|owner| text += &format!("{owner}\n"));
     text += &explain(&state, &saved, missing.as_ref(), repeated);
     let json = json!({
         "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
         "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
-        "unanswered_effects": repeated, "rejected_effects": state.unanswered_effects() - repeated, "after_the_save": missing,
+        "unanswered_effects": repeated, "rejected_effects": state.unanswered_effects() - repeated,
+        "after_the_save": missing.filter(|_| later_owners.is_empty()), "later_owners": later_owners,
         "short_of": state.saved.short_of.map(|end| end.index),
     });
     out.print(json, &text);
@@ -152,6 +159,20 @@ fn survey_once_settled(operator: &mut Operator, args: &Args) -> Result<Survey> {
     let Some(attempt) = survey.find(&args.name).ok().filter(is_unsettled) else { return Ok(survey) };
     operator.within(args.wait, |operator| operator.follow(&attempt).filter(|it| !is_unsettled(it)));
     operator.survey().into_diagnostic()
+}
+
+/// Of two commands that both found the name free, the later one sees the other's session now. Of those that restore one
+/// state, only the one that takes it over keeps its session anyway.
+fn ensure_name_is_still_free(
+    operator: &mut Operator,
+    search: &Search,
+    name: &str,
+    id: SessionId,
+) -> Result<()> {
+    let other = namesakes(operator, search.survey, name).find(|it| it.origin() != search.lineage[0]);
+    let Some(other) = other else { return Ok(()) };
+    delete_if_unstarted(operator, id);
+    bail!("session {} has been given the name `{name}` meanwhile, so {id} was not started", other.id())
 }
 
 /// Returns whether the new session owns the state and has started. If another restore won the race, the new session is

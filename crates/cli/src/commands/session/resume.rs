@@ -10,6 +10,7 @@ use statite_protocol::wire::{Request, Resume, State, Trace};
 use statite_protocol::{ClientId, Dispute};
 
 use super::condition::{advice, numbers, objections, waits_for};
+use super::later_owners::LaterOwner;
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -61,7 +62,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let survey = operator.survey().into_diagnostic()?;
+    let (survey, wait) = operator.survey_within(&args.session, args.wait).into_diagnostic()?;
+    operator.end_after(wait);
     let (name, mut session) = (&args.session, survey.find(&args.session).into_diagnostic()?);
     operator.set_cell(session.cell);
     let bar = args.bar.iter().copied().map(ClientId).collect();
@@ -96,7 +98,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     if needs.is_none() {
         if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
-            take_over(operator, &survey, &session, &args)?;
+            for owner in take_over(operator, &survey, &session, &args)? {
+                out.say(&owner.to_string());
+                risks.push(owner.to_string());
+            }
         }
         session = ask_until_changed(operator, session, &resume, args.wait)?;
     }
@@ -128,17 +133,24 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(is_running))
 }
 
-fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, args: &Args) -> Result<()> {
-    ensure_no_other_copy_runs(survey, session.id(), session.origin())?;
+/// Returns those that have had the state since this session gave it up.
+fn take_over(
+    operator: &mut Operator,
+    survey: &Survey,
+    session: &SessionSurvey,
+    args: &Args,
+) -> Result<Vec<LaterOwner>> {
+    let (id, origin) = (session.id(), session.origin());
+    ensure_no_other_copy_runs(survey, id, origin)?;
     let search = Search {
         survey,
         lineage: session.lineage(),
         is_vouched_for: args.copy_will_never_run,
         accepts_doubtful_effects: args.accept_doubtful_effects,
     };
-    operator
-        .take_ownership(&search, session.id())
-        .map_err(|error| explain_refusal(error, "--copy-will-never-run"))
+    let next = operator.callers(survey, origin).owner_known_to(id).filter(|it| it.session != id);
+    operator.take_ownership(&search, id).map_err(|error| explain_refusal(error, "--copy-will-never-run"))?;
+    Ok(next.map_or_else(Vec::new, |_| LaterOwner::all(operator, survey, &search.lineage, next, id)))
 }
 
 fn awaits_confirmation(session: &SessionSurvey) -> bool {
