@@ -44,7 +44,7 @@ def terminal_stalls():
 
 @case("O30", seconds=35)
 def follower_restarts():
-    """That host deletes its copy at once. The headset connects anew, and so hears from it too."""
+    """The headset connects anew, and so hears from that host too."""
     cluster = Cluster()
     session, headset, close = stall_during_a_close(cluster)
     close.wait()

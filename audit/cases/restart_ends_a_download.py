@@ -1,7 +1,7 @@
 """A power cut must not delete the outputs that a client is collecting from a closed session."""
 
 from closed_without_its_outputs import stall_during_a_close
-from harness import Cluster, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, case, demand, wait, wait_for
 
 
 def check(restarted):
@@ -16,7 +16,6 @@ def check(restarted):
 
 
 @case("O49")
-@expected_to_fail("told `discarded`")
 def of_all_hosts():
     check(restarted=[0, 1, 2])
 

@@ -38,6 +38,6 @@ A tester found four holes with real processes, which are now closed. `closed` wa
 
 And a follower that restarted in a closed session deleted its copy and ended a downloading client as `discarded` (`follower_restarts`). A client now believes a tombstone's `discarded` only if no source serves it, which takes 1.8 s.
 
-A download in a closed session went through a moving sky, a killed source and a restarted terminal. If all of its hosts restart, they delete it, and the client is told `discarded`: [O49](o49-restart-ends-a-download.md).
+A download in a closed session went through a moving sky, a killed source and a restarted terminal. If all of its hosts restarted, they deleted it: [O49](o49-restart-ends-a-download.md).
 
 A second tester forced a close with no source, and the client was told `discarded`. While a member that missed a close stays cut off from its peers, but still answers a client, that client is told only `unreachable`. It was told `discarded` 0.3 s after the link returned.

@@ -40,6 +40,10 @@ impl Undelivered {
         Self((listed.len() <= MOST_LISTED).then_some(listed))
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.as_ref().is_some_and(Vec::is_empty)
+    }
+
     /// How the close has ended for a client that has had so many acknowledgements and outputs.
     pub(crate) fn ending(&self, client: ClientId, acknowledged: Seq, outputs: Seq) -> Ending {
         let lacks_some = |it: &Owed| {

@@ -16,7 +16,7 @@ pub(crate) struct ReplicaMetadata {
     pub member: MemberId,
     pub newest_crew: Crew,
     pub committed_crew: Position,
-    /// The session is closed, so nothing is left to recover.
+    /// The session is closed, so it is recovered only to deliver outputs.
     pub tombstone: Option<Tombstone>,
     pub versions: Versions,
     pub bounds: LogBounds,

@@ -1,6 +1,6 @@
 //! An operator's close, which deletes nothing until all that is owed has been delivered.
 
-use statite_protocol::wire::{Reason, Refusal, Request, Response, Resume, State};
+use statite_protocol::wire::{Reason, Refusal, Request, Response, Resume, State, Trace};
 use statite_protocol::{ClientId, Ending, Event, Index, Saving, Seq, Start};
 
 use crate::stage::{Pid, Stage};
@@ -556,4 +556,61 @@ fn a_client_whose_input_a_recovery_lost_is_not_told_closed() {
         let ending = if force || is_late { Ending::Discarded } else { Ending::Lost };
         assert_eq!(stage.final_refusal(pid).reason, Reason::Ended(ending));
     }
+}
+
+/// The first client has all its outputs, and the second was given up without any.
+fn closed_with_outputs_owed() -> (Stage, [Pid; 2]) {
+    let mut stage = Stage::without_clients();
+    let [sender, faded] = [1, 2].map(|client| stage.join(client));
+    stage.processes[faded].cut_off = true;
+    stage.send_many(sender, "shout", 3);
+    stage.settle(sender);
+    stage.close(false);
+    stage.await_state(|state| *state == State::Closed);
+    stage.run(1000);
+    (stage, [sender, faded])
+}
+
+#[test]
+fn a_closed_session_keeps_its_outputs_through_power_cuts_however_late_a_host_returns() {
+    let (mut stage, [_, faded]) = closed_with_outputs_owed();
+    // A restored copy may be calling the service by now, so the recovery must not depend on it.
+    stage.sink_away = true;
+    (stage.processes[faded].cut_off, stage.processes[faded].starves) = (false, true);
+    stage.cut_power();
+    stage.wanted_source = Some(1);
+    stage.run(12_000);
+    stage.cut_power();
+    stage.kill(2);
+    stage.run(60_000);
+    assert_eq!(stage.status(0).unwrap().state, Some(State::Closed));
+    stage.start(2);
+    stage.processes[faded].starves = false;
+    assert_eq!(stage.final_refusal(faded).reason, CLOSED);
+    assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
+    expect_deletion(&mut stage);
+    for host in 0..3 {
+        let trace = stage.operate(host, Request::Inspect(stage.spec.id()));
+        assert!(matches!(trace, Response::Trace(Trace::Retired(it)) if it.progress.is_some()));
+    }
+}
+
+#[test]
+fn a_closed_session_that_cannot_be_recovered_is_deleted() {
+    let (mut stage, [_, faded]) = closed_with_outputs_owed();
+    let [kept, ..] = stage.disks();
+    stage.restart_with_disks([kept, Default::default(), Default::default()]);
+    stage.run_until("the deletion", |stage| stage.hosts[0].disk.is_retired());
+    stage.processes[faded].cut_off = false;
+    assert_eq!(stage.final_refusal(faded).reason, Reason::Ended(Ending::Discarded));
+}
+
+#[test]
+fn discarding_a_closed_session_that_awaits_a_host_keeps_what_its_close_recorded() {
+    let (mut stage, _) = closed_with_outputs_owed();
+    stage.cut_power();
+    stage.kill(2);
+    stage.operate(0, Request::Discard(stage.spec.id()));
+    let trace = stage.operate(0, Request::Inspect(stage.spec.id()));
+    assert!(matches!(trace, Response::Trace(Trace::Retired(it)) if it.progress.is_some()));
 }

@@ -89,8 +89,13 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         return force(&args, session, operator, out);
     }
     // A closed session stays for as long as clients collect their outputs, unless it is told not to.
-    if let Some(source) = session.source().filter(|_| args.force) {
-        let _ = operator.call(source, &Call::Node(Request::Close { session: session.id(), force: true }));
+    if args.force {
+        match session.source() {
+            Some(source) => {
+                _ = operator.call(source, &Call::Node(Request::Close { session: session.id(), force: true }))
+            }
+            None => _ = operator.discard(&session).into_diagnostic()?,
+        }
     }
     let mut closer = Closer::new(&args, args.wait);
     let saved =
