@@ -6,7 +6,7 @@ One host gets a new disk after the close, and has 20 s beside two that have tomb
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 def check(has_a_new_disk):
@@ -32,7 +32,6 @@ def check(has_a_new_disk):
 
 
 @case("R55", seconds=35)
-@expected_to_fail("the closed session runs again")
 def on_a_new_disk():
     check(has_a_new_disk=True)
 

@@ -1,4 +1,4 @@
-Open. **R55: a host that loses its tombstone never gets it again, so a closed session can run again.** It takes a new disk on one of the last voters, and at any later time old disks on the other two.
+Fixed. **R55: a host that lost its tombstone never got it again, so a closed session could run again.** It took a new disk on one of the last voters, and at any later time old disks on the other two.
 
 ## How it showed
 Found by reading, and shown by a tester of earlier fixes on three real hosts.
@@ -7,16 +7,21 @@ A session was closed and deleted. One host got a new disk, and ran for 20 s besi
 A client that had left before the close confirmed the log, and was served. With the first host's disk left alone, it was told `closed`.
 
 ## Cause
-A tombstone is written once, by a host that held the session (`Node::retire`). Nothing repairs the loss of one, as it would that of a member. A recovery accepts two whole logs beside one empty disk.
+A tombstone was written once, by a host that held the session (`Node::retire`). Nothing repaired the loss of one, as it would that of a member. A recovery accepts two whole logs beside one empty disk.
 
 ## Fix
-None has been tried. The holders of a closing tombstone could offer it to the other hosts of its crew when those report a newer disk. Once all three disks have lost the close, this is [R19](r19-unseen-rollback.md).
+Each host names its closed sessions to their last voters (`node/tombstone_repair.rs`). One that has neither the session nor such a tombstone asks for it, and stores a copy, which it passes on in turn.
+The sweep is repeated after 1 s when a host starts or hears of a new disk, and the pause then doubles up to a minute. So a disk that was put back to before the session began is repaired too.
+
+A copy has no vote on who owns the state, because the lost tombstone may have recorded an owner that the sender lacks. A tombstone from a close without a source is copied only from a majority, since the others may have served on.
+
+If all three disks lose the close before one of them has been repaired, this is [R19](r19-unseen-rollback.md).
 
 ## Cost
-None yet.
+Three new messages between hosts. An idle host sends two small ones a minute for each of its closed sessions, and sweeps at most 64 sessions a second. A copy is marked by a value of `ending` that no tombstone had, so no stored type has changed.
 
 ## Tests
-`on_a_new_disk` in `audit/cases/tombstone_is_not_replaced.py` is expected to fail.
+`on_a_new_disk` in `audit/cases/tombstone_is_not_replaced.py`, and the stories in `tombstones.rs`. All but the last story fail without the fix.
 
 ## Attacks
-None yet.
+Each of the three disks was emptied in turn, with no news of it, and a forced close was made to reach one voter only (both in `tombstones.rs`). No tester has tried it yet.

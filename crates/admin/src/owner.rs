@@ -333,9 +333,10 @@ impl Ownership {
     }
 }
 
+/// The tombstone, if it has a vote.
 fn ending(trace: &Trace) -> Option<&Tombstone> {
     match trace {
-        Trace::Retired(tombstone) if tombstone.ending.is_some() => Some(tombstone),
+        Trace::Retired(tombstone) if tombstone.ending.is_some() && !tombstone.is_copy() => Some(tombstone),
         _ => None,
     }
 }

@@ -97,7 +97,12 @@ impl Topic {
             | PeerBody::CensusReply { .. }
             | PeerBody::Release { .. } => Self::RecoveryProbes,
             PeerBody::Forwarded(_) => Self::Entries,
-            PeerBody::Bookings(_) | PeerBody::Saved | PeerBody::SaveLogged => Self::Other,
+            PeerBody::Bookings(_)
+            | PeerBody::Saved
+            | PeerBody::SaveLogged
+            | PeerBody::HaveTombstone
+            | PeerBody::AskTombstone
+            | PeerBody::Tombstone(_) => Self::Other,
             _ => Self::Joining,
         }
     }

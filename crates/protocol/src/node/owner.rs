@@ -31,8 +31,10 @@ impl Node {
     }
 
     pub(super) fn store_owner(&mut self, now: Time, session: SessionId, owner: Owner) -> Response {
-        // A host without the tombstone may have lost it, together with an owner that it recorded.
-        let Some(tombstone) = self.tombstones.get_mut(&session).filter(|it| it.ending.is_some()) else {
+        // A host without its own tombstone may have lost it, together with an owner that it recorded.
+        let Some(tombstone) =
+            self.tombstones.get_mut(&session).filter(|it| it.ending.is_some() && !it.is_copy())
+        else {
             return Response::Refused(format!("this host has not seen session {session} closed"));
         };
         if let Err(why) = owner.check_follows(tombstone.owner) {

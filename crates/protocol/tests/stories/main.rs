@@ -34,5 +34,6 @@ mod stage;
 mod stalls;
 mod status;
 mod tokens;
+mod tombstones;
 mod undo;
 mod upgrades;
