@@ -655,3 +655,37 @@ A recovery now waits for every client that was connected. That is a recorded cos
 Every line of the checkers and scenarios that had changed since `93cb9a9` was read, and one check had become weaker. `interrupted_close` demanded the last turn only of clients that were told `closed`,
 and a close may now say `discarded` instead, which the history excuses after any silence of 2 s, however long ago. It now demands that turn of both, and these runs had that demand.
 A short save now exits with 1 and is still replayed and judged, as it was when it exited with 0. The other changes are as strict as before.
+
+### `0a8102b`, the whole check
+
+A release build, with load averages of 26 to 141. The audit's network was at most 0.3 s behind. Fixes that landed later were not in it.
+No seeded run had an output with two values, an effect applied twice, a divergence or a lost input. **Cases that were written from the code lost acknowledged inputs in two new ways.**
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| The 65 of `everything.py`, with 76 disasters. Three had 256 MiB at the reference load | 617000 to 617064 | 56 passed. The others follow |
+| The same | 617053, 617058 | **Wrong:** a new client was refused (R17) |
+| The same | 617047 | **Wrong:** a client was served after its key had been retired. Every host had stored the retirement on a bare mount point |
+| The same | 617052 | **Wrong:** a session stayed suspended, since the operator's commands took up to 60 s each. A host had run out of memory while it printed a panic's backtrace, and lived on without answering them. Small cases caused 6 such panics in 75 tries, and every host died as it should |
+| The same | 617031, 617037, 617039 to 617041 | Late, at load averages of 26 to 106. Clients were refused after single faults, one waited 2.13 s, and one answer was timed out of range. The last three are those at the reference load |
+| `stripes` amid upgrades, and `pauses` | 618011 to 618013 | Nothing wrong. 618011 was late. 618012 broke down, since the audit copied an emptied disk before its host had made the directory again |
+| Failing file systems | 618003 to 618005 | Nothing wrong, with over 1,000 failed writes through io_uring. 618005 was late |
+| The same | 618001, 618002 | **Inputs were left unserved** by a mistake of the script's: a power cut made directories immutable again, so hosts refused to start |
+| The same, with 256 MiB at the reference load | 618006, twice | **Inputs were left unserved** both times, and clients waited up to 3.9 s. The second run was watched: disks were emptied faster than a recovery was confirmed, and it then waited for an operator, which is a cost of R26's fix |
+| Disks of any age, 140 times | 619001 to 619005 | **Wrong** in 619001, and late in 619002: a host with an old disk never caught up (R58). In the first, one more emptied disk then left the session disputed. Its save was whole |
+| 264 cases | | 226 kept their demand, 18 failed as they are marked to, and 20 were advisory. None failed otherwise. Two that need over 8 GiB were left out |
+| At `58b60da`, against the fix of R58: disks of any age, 55 times, and 880 power cuts of one session | 620001, 620002 | Nothing wrong |
+
+Two kinds of run were new, and their scripts are not kept. For *failing file systems*, each host had an ext4 of its own. That was shut down under it without a flush, or its files were made immutable, or its writes were cut short.
+For *disks of any age*, copies were taken at random amid kills, partitions, drains and moves, and put back much later: whole, by directory or file by file.
+
+Each of these was shown on real processes at least twice, and passes with its trigger left out.
+
+| | What happens |
+|---|---|
+| R59 | A crew that an operator has given up comes back, confirms itself and serves without 30 acknowledged inputs, although the hosts that hold them answer |
+| R60 | One host with a history that was given up passes for the real one. `session show` advises a save and a forced close, and the save is of the wrong history. Or a restart leaves the session `recovering` for good |
+| R58 | After 17 recoveries an old disk never catches up. After 9, nor does one with a lost history, as in R33 |
+| Rows 81 and 83 | A revocation or a key's retirement is confirmed while no host has its base disk mounted, and is gone once they have |
+
+Other attacks on the same commit found more bugs. Their files say how, and the list names those that had been filed by then. The kernel's own killer of processes has still not been used.
