@@ -16,7 +16,16 @@ One line can itself sleep, or print over 1 MiB, and then exit or trap. So when a
 If one fails, the turn that read the line fails in its place, and is undone as any other is.
 
 **Still open:** a failure that the duplicate does not reach. That is one after 4,096 turns or `turn_time`, after 16 MiB of growth or a poll of its input, on a host with no room for the duplicate, or one that depends on chance or the date.
-No bound can be lifted, since a program may never read again. A whole fix needs a way back to the program's last read, on every copy and in every base, which doubles a command's state. That has not been tried.
+No bound can be lifted, since a program may never read again. A whole fix needs a way back to the program's last read, on every copy and in every base, which doubles a command's state.
+
+That was tried with a copy of the program's memory from before each line, to which a failed later turn went back. A program that exited after 5,000 sleeps then answered again, but it was not kept:
+
+- A copy of the session that had moved during the line had no way back. It stayed wedged and its state differed from the others', which is worse than the bug. A line of thousands of turns will usually see a move.
+  So the way back must be in every base. An image has room only for one memory and a header of 256 KiB, and a line may change all of memory.
+- Nothing tells beforehand which line will be long, so every line paid. One of 5 µs took 1.2 ms with 2.5 MiB of memory, and 67 ms with 250 MiB.
+
+Failing each line that the duplicate does not see to its end was rejected, since a program that reads its settings and then ticks for ever is sound. A higher bound only moves the bug, and holds such a program up for longer.
+Left to try: images with a second memory, kept current by marking the pages that are written, as a cut does.
 
 ## Cost
 One more turn for each line that is left over. An image's header has two more fields for a command.
@@ -28,8 +37,8 @@ A line that takes several turns costs the source a copy of the program's memory,
 `wasm_toolchain_a_line_that_exits_after_thousands_of_turns_fails_at_once` shows what is open, and is expected to fail.
 
 ## Attacks
-The first script was run on a release build, and the program answered again. By reading, a program that polls between sleeps still gets the lines that are left over, and a zero byte among them
-makes them count as one line, so that they fail together.
+The first script was run on a release build, and the program answered again. By reading, a program that polls between sleeps still gets the lines that are left over.
+A zero byte among them made them fail together, which is [O60](o60-zero-byte-drops-other-lines.md).
 
 The duplicate failed a good line. Its sleeps took no time by the date, so a program that divides by how long it has slept trapped there. Its date now moves on with its sleeps.
 `audit/cases/command_times_its_sleep.py` had no answer without that.

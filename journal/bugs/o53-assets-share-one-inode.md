@@ -7,7 +7,7 @@ Found by a tester of the clients, with a C program that compares `st_dev` and `s
 `Node::filestat` left both as zero.
 
 ## Fix
-An asset's or a directory's inode is now a hash of its resolved path. The call is not on the tape, so that alone would have made existing logs replay differently. The first such call in a turn therefore puts a byte on the tape,
+An asset's or a directory's inode is now a hash of its resolved path. The call is not on the tape, so that alone would have made existing logs replay differently. The first such call in a turn therefore puts a byte on the tape (`Revision`),
 and a turn that was recorded without it is replayed with zeroes.
 
 ## Cost

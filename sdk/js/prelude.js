@@ -64,6 +64,8 @@
   let loaded;
   // An upgrade is over when its turn is, so it must not be left waiting for a timer or an answer.
   let isUpgrading = false;
+  // The promise of what `exportData` returns.
+  let data;
 
   function checked(result) {
     if (typeof result === "number" && result < 0) throw new Error(DECLINED[-result - 1]);
@@ -79,6 +81,12 @@
     if (typeof value === "string") return host.encode(value);
     if (value instanceof Uint8Array) return value;
     throw new TypeError("expected a string or a Uint8Array");
+  }
+
+  // JavaScript would make 0 of `undefined`, and so send the output to another client. An object's key is a string.
+  function numbered(client) {
+    if (client === client >>> 0 || client === String(client >>> 0)) return client >>> 0;
+    throw new TypeError(`expected a client's number, not ${show(client)}`);
   }
 
   function show(value) {
@@ -108,7 +116,7 @@
   globalThis.statite = {
     text: (value) => host.decode(bytes(value)),
     bytes,
-    send: (client, payload) => void checked(host.send(client, bytes(payload))),
+    send: (client, payload) => void checked(host.send(numbered(client), bytes(payload))),
     broadcast: (payload) => void checked(host.broadcast(bytes(payload))),
     clock: () => host.clock() / NANOSECONDS_PER_MS,
     asset: (name) => checked(host.asset(name)),
@@ -282,17 +290,41 @@
     if (isDamaged) tick();
   }
 
-  async function upgrade(step) {
+  async function importData(payload) {
     isUpgrading = true;
-    await step();
+    await required(await load(), "importData")(payload);
     isUpgrading = false;
+  }
+
+  // Not async, so that runtime.c sees the very job in which the app's own promise is resolved.
+  function exportData() {
+    [isUpgrading, current, waker] = [true, undefined, undefined];
+    unhandled.clear();
+    try {
+      if (!loaded) throw new Error("main.js has not finished loading");
+      data = Promise.resolve(required(loaded, "exportData")());
+    } catch (error) {
+      throw show(error);
+    }
+  }
+
+  function exported(value) {
+    if (unhandled.size > 0) throw show(unhandled.values().next().value);
+    if (value === undefined) throw "`exportData` must return a string or bytes, and cannot wait for a later turn";
+    host.export_data(bytes(value));
+    // The next version has no callbacks for them, and they would count towards its limit.
+    for (const id of [...timers.keys(), ...suspensions.keys()]) host.timer_cancel(id);
   }
 
   // Handlers run inside promises, so what they throw is reported in the same way whether or not they are async.
   return {
     start: (args) => load().then((main) => main.start?.(args)),
-    import: (data) => upgrade(async () => required(await load(), "importData")(data)),
-    export: () => upgrade(async () => host.export_data(bytes(await required(await app, "exportData")()))),
+    import: importData,
+    export: exportData,
+    exported,
+    get data() {
+      return data;
+    },
     joined,
     input: (client, payload) => handle({ client, ticket: ++lastTicket, date: host.turns() }, payload),
     handle,
@@ -338,7 +370,7 @@
       endEvent();
       if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) endHold();
       if (unhandled.size > 0) throw show(unhandled.values().next().value);
-      if (isUpgrading) throw "`exportData` and `importData` cannot wait for a later turn";
+      if (isUpgrading) throw "`importData` cannot wait for a later turn";
     },
   };
 }

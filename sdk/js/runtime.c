@@ -344,9 +344,16 @@ void statite_import(size_t len) {
     turn("import", 1, (JSValue[]){payload(len)});
 }
 
+/* What ran after the data was taken would be lost, although its input was answered. So nothing does. */
 void statite_export(void) {
-    is_retrying = false;
-    turn("export", 0, NULL);
+    /* Jobs are left only if the session is suspended in one of them, which would fail the upgrade too. */
+    while (JS_IsJobPending(JS_GetRuntime(js))) cancel_next_job(js), run_job();
+    free_reserve();
+    call("export", 0, NULL);
+    JSValue data = get("data");
+    while (JS_PromiseState(js, data) == JS_PROMISE_PENDING && run_job()) continue;
+    bool is_ready = JS_PromiseState(js, data) == JS_PROMISE_FULFILLED;
+    call("exported", 1, (JSValue[]){is_ready ? JS_PromiseResult(js, data) : JS_UNDEFINED});
 }
 
 /* Whatever awaits a promise that the failed code would have resolved must fail too, or it would wait for ever. */

@@ -72,7 +72,7 @@ impl Instance {
             store.data_mut().deliver(event)?;
             unwinder.resume(store, |store| self.call(store, &self.main, ()))?;
             store.data_mut().emit_written();
-            return Ok(());
+            return Ok(store.data_mut().set_binary_input_apart()?);
         }
         match event {
             Event::Start { args } => self.call(store, &self.start, args.len() as u32),

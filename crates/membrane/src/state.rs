@@ -96,7 +96,10 @@ impl Header {
     pub fn encode(&self) -> Vec<u8> {
         let bytes = match &self.state.process {
             None => postcard::to_extend(self, vec![VERSION]),
-            Some(process) => postcard::to_extend(&(self, process), vec![VERSION]),
+            Some(process) if process.stdin.parts.is_empty() => {
+                postcard::to_extend(&(self, process), vec![VERSION])
+            }
+            Some(process) => postcard::to_extend(&(self, process, &process.stdin.parts), vec![VERSION]),
         };
         bytes.expect("a Vec accepts any bytes")
     }
@@ -110,8 +113,11 @@ impl Header {
         }
         let summary = &program.outline.summary;
         if summary.is_command {
-            let process;
+            let mut process: Process;
             (process, rest) = postcard::take_from_bytes(rest).or(Err(ImageError::Header))?;
+            if !rest.is_empty() {
+                (process.stdin.parts, rest) = postcard::take_from_bytes(rest).or(Err(ImageError::Header))?;
+            }
             header.state.process = Some(process);
         }
         if header.memory_len != memory_len as u64
@@ -122,6 +128,7 @@ impl Header {
         let State { timers, files, effects_emitted, effects_answered, process, .. } = &header.state;
         let possible = rest.is_empty()
             && process.as_ref().is_none_or(|it| it.is_within_limits() && timers.deadlines.len() <= 1)
+            && process.as_ref().is_none_or(|it| it.stdin.has_possible_parts())
             && header.globals.len() == program.outline.mutable_globals.len()
             && timers.deadlines.len() <= limits::TIMERS
             && files.len() <= limits::OPEN_FILES

@@ -13,8 +13,15 @@ pub(crate) enum Kind {
     Random = 4,
 }
 
-/// An item of one byte. See [`Tape::has_inodes`].
-const INODES: u8 = 5;
+/// A change in what an app sees, made since logs were first kept. A turn that depends on one has it as an item of one
+/// byte, and a turn that was recorded without it is replayed as it ran.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Revision {
+    /// Assets have inodes other than 0.
+    Inodes = 5,
+    /// A binary input that a command has yet to read is kept apart from other inputs.
+    BinaryInputs = 6,
+}
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +50,9 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
     }
     let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
     std::iter::from_fn(move || {
-        tape = tape.strip_prefix(&[INODES]).unwrap_or(tape);
+        for revision in [Revision::Inodes, Revision::BinaryInputs] {
+            tape = tape.strip_prefix(&[revision as u8]).unwrap_or(tape);
+        }
         let [tag] = take(&mut tape)?;
         let reading = match kinds.into_iter().find(|&kind| kind as u8 == tag)? {
             Kind::Clock => Reading::Clock,
@@ -75,19 +84,21 @@ pub(crate) struct Tape {
     bytes: Vec<u8>,
     /// How far replay has read. `None` while recording.
     played: Option<usize>,
-    has_inodes: bool,
+    revisions: Vec<Revision>,
 }
 
 impl Tape {
     pub fn record(&mut self) {
         self.bytes.clear();
-        (self.played, self.has_inodes) = (None, false);
+        self.revisions.clear();
+        self.played = None;
     }
 
     pub fn replay(&mut self, recorded: &[u8]) {
         self.bytes.clear();
         self.bytes.extend_from_slice(recorded);
-        (self.played, self.has_inodes) = (Some(0), false);
+        self.revisions.clear();
+        self.played = Some(0);
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -131,17 +142,18 @@ impl Tape {
         Ok(())
     }
 
-    /// Whether assets have inodes in this turn. Logs still hold turns that saw only zeroes, and those lack this item.
-    pub fn has_inodes(&mut self) -> Result<bool, Failure> {
-        if !self.has_inodes && self.played.is_none_or(|played| self.bytes.get(played) == Some(&INODES)) {
+    /// Always true while recording.
+    pub fn has(&mut self, revision: Revision) -> Result<bool, Failure> {
+        let is_next = self.played.is_none_or(|played| self.bytes.get(played) == Some(&(revision as u8)));
+        if is_next && !self.revisions.contains(&revision) {
             self.make_room(1)?;
             match &mut self.played {
                 Some(played) => *played += 1,
-                None => self.bytes.push(INODES),
+                None => self.bytes.push(revision as u8),
             }
-            self.has_inodes = true;
+            self.revisions.push(revision);
         }
-        Ok(self.has_inodes)
+        Ok(self.revisions.contains(&revision))
     }
 
     pub fn finish(&self) -> Result<(), Failure> {

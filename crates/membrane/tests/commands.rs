@@ -300,6 +300,35 @@ fn wasm_toolchain_a_line_that_is_left_over_and_fails_in_its_second_turn_is_survi
     moving.expect_an_answer();
 }
 
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_binary_input_that_waits_fails_with_no_other_input() {
+    for (inputs, answers, failures) in
+        [(["a\n", "q\n", "a\n", "a\0\n"], 3, 1), (["\0a", "\0\nq", "a\nq\na", "\0a"], 4, 2)]
+    {
+        let mut moving = shell();
+        moving.turn(&text("dddd\n"));
+        inputs.into_iter().for_each(|input| _ = moving.turn(&text(input)));
+        let (sent, failed) = moving.run_until_idle();
+        assert_eq!(
+            (sent.iter().filter(|&&byte| byte == 7).count(), failed),
+            (answers, failures),
+            "{inputs:?}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_binary_input_that_was_recorded_as_part_of_one_stream_is_replayed_so() {
+    let mut wasm = started(&sleeper(), Engine::Winch);
+    let mut earlier = restored(&sleeper(), Engine::Winch, &wasm.image().unwrap());
+    let tape = record(&mut wasm, &text("\0")).unwrap().tape;
+    replay(&mut earlier, &text("\0"), &tape[..tape.len() - 1]).unwrap();
+    let [new, old] = [wasm, earlier].map(|copy| copy.image().unwrap());
+    assert_eq!(new.header(), [old.header(), &[1, 1]].concat());
+}
+
 /// Sleeps for an hour as many times as its input says, and then exits.
 fn sleeps_and_exits(times: u64) -> Result<(), String> {
     let main = "(local $left i64) (local.set $left (call $argument))

@@ -15,6 +15,7 @@ use statite_protocol::{
 };
 
 mod loops;
+mod upgrades;
 
 /// Each input is the body of an async function, whose result is the reply.
 const EVALUATOR: &str = r#"
@@ -164,6 +165,7 @@ fn wasm_toolchain_javascript_moves_between_engines_after_every_turn() {
 fn globals_work(app: &mut Moving) {
     for (code, reply) in [
         ("return kept", "args,2"),
+        ("return statite.send('2', 'by key')", "by key, undefined"),
         ("return double(21)", "42"),
         ("statite.broadcast(statite.bytes('é✓')); return statite.bytes('é✓').length", "é✓, 5"),
         ("return statite.text(statite.bytes(''))", ""),
@@ -199,6 +201,8 @@ fn exceptions_fail_only_their_turn(app: &mut Moving) {
     for (code, reason) in [
         ("kept = []; null.x", "TypeError: cannot read property 'x' of null at"),
         ("Promise.reject(new Error('nobody waits'))", "nobody waits"),
+        ("statite.send(undefined, 'secret')", "expected a client's number"),
+        ("statite.send(2 ** 32, 'secret')", "expected a client's number"),
         ("statite.probe()", "grant `probe`"),
         ("statite.asset('missing')", "no such asset"),
         ("statite.broadcast(new Uint8Array(70000))", "over 64 KiB"),

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use statite_protocol::Event;
 
 use self::stdin::Stdin;
-use crate::{failure::Failure, limits, membrane::Membrane, state::State};
+use crate::{failure::Failure, limits, membrane::Membrane, state::State, tape::Revision};
 
 /// The timer that resumes a command. It has no others.
 const RESUME: u64 = 0;
@@ -120,6 +120,15 @@ impl Membrane {
         let is_within_limits = process.is_within_limits();
         self.turn.readable = readable;
         if is_within_limits { Ok(()) } else { Err(Failure::InputUnread) }
+    }
+
+    /// Call it as a turn ends. A zero byte would otherwise make one line of all that waits, to be dropped together.
+    pub fn set_binary_input_apart(&mut self) -> Result<(), Failure> {
+        let payload = self.turn.payload.clone();
+        if self.process().stdin.len() > 0 && payload.contains(&0) && self.tape.has(Revision::BinaryInputs)? {
+            self.process().stdin.set_apart(payload.len());
+        }
+        Ok(())
     }
 
     /// The program waits to read, and may read no more in this turn.

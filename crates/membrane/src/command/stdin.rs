@@ -15,6 +15,10 @@ pub(crate) struct Stdin {
     pub is_awaited: bool,
     /// The first line has failed its turn. It stays until the next, so that the failure can be run again.
     skips_line: bool,
+    /// The lengths of the first parts of `unread`, which end where a binary input begins or ends. No line spans two.
+    /// They follow the rest of the header, if there are any.
+    #[serde(skip)]
+    pub parts: VecDeque<usize>,
 }
 
 impl Stdin {
@@ -43,19 +47,38 @@ impl Stdin {
 
     fn drop_skipped_line(&mut self) {
         if std::mem::take(&mut self.skips_line) {
-            self.unread.drain(..self.line_len(usize::MAX));
+            self.advance(self.line_len(usize::MAX));
         }
     }
 
     /// How much of the first `most` bytes is the first line. Binary data has no lines.
     pub fn line_len(&self, most: usize) -> usize {
+        let most = self.parts.front().map_or(most, |&part| part.min(most));
         let bytes = || self.unread.iter().take(most);
         let end = bytes().position(|&byte| byte == b'\n').filter(|_| bytes().all(|&byte| byte != 0));
         end.map_or(bytes().len(), |end| end + 1)
     }
 
     pub fn read(&mut self, target: &mut [u8]) {
-        let len = target.len();
-        target.iter_mut().zip(self.unread.drain(..len)).for_each(|(to, byte)| *to = byte);
+        target.iter_mut().zip(&self.unread).for_each(|(to, &byte)| *to = byte);
+        self.advance(target.len());
+    }
+
+    /// `len` is at most the first line's.
+    fn advance(&mut self, len: usize) {
+        self.unread.drain(..len);
+        self.parts.front_mut().into_iter().for_each(|part| *part -= len);
+        self.parts.pop_front_if(|part| *part == 0);
+    }
+
+    /// Makes a part of what is left of the last input, which had `len` bytes.
+    pub fn set_apart(&mut self, len: usize) {
+        let loose = self.unread.len() - self.parts.iter().sum::<usize>();
+        self.parts.extend([loose.saturating_sub(len), loose.min(len)].into_iter().filter(|&part| part > 0));
+    }
+
+    pub fn has_possible_parts(&self) -> bool {
+        let rest = self.parts.iter().try_fold(self.unread.len(), |rest, &part| rest.checked_sub(part));
+        rest.is_some() && !self.parts.contains(&0)
     }
 }

@@ -199,3 +199,16 @@ fn an_input_that_the_old_version_had_not_finished_is_reported_as_failed() {
     upgrade(&mut stage, 1, SECOND);
     stage.run_until("the client is told", |stage| stage.processes[pid].failed == [1]);
 }
+
+#[test]
+fn an_upgrade_waits_for_the_steps_of_an_event_unless_they_never_end() {
+    for steps in [20_000, u64::MAX] {
+        let mut stage = Stage::without_clients();
+        let client = stage.join(1);
+        stage.send(client, format!("steps {steps}"));
+        stage.settle(client);
+        assert_eq!(ask_for(&mut stage, 60_000, 1, SECOND), Response::Done);
+        let run = stage.history().iter().filter(|(event, _)| matches!(event, Event::Timer { .. })).count();
+        assert!(run >= 20_000, "it was upgraded after {run} of {steps} steps");
+    }
+}

@@ -12,6 +12,7 @@ use crate::{
     limits,
     membrane::Membrane,
     state::OpenFile,
+    tape::Revision,
 };
 
 const ROOT: u32 = 3;
@@ -154,7 +155,7 @@ fn fd_filestat_get(mut caller: Caller, fd: u32, result: u32) -> Result<i32> {
 /// A stream has no path.
 fn report_filestat(caller: &mut Caller, path: Option<String>, node: &Node, result: u32) -> Result<i32> {
     let inode = match path {
-        Some(path) if caller.data_mut().tape.has_inodes()? => xxh3_64(path.as_bytes()),
+        Some(path) if caller.data_mut().tape.has(Revision::Inodes)? => xxh3_64(path.as_bytes()),
         _ => 0,
     };
     succeed(caller, result, &node.filestat(inode))

@@ -24,6 +24,8 @@ pub struct Defect {
 pub struct Tally {
     digest: Digest,
     has_timer: bool,
+    /// How many turns it needs to finish with its last input.
+    steps: u64,
     /// It takes no input until its effect has been answered.
     is_loading: bool,
     /// Every event that was used up, and whether its turn finished.
@@ -78,6 +80,7 @@ impl App for Tally {
                 let failure = Some("it was abandoned".into());
                 emitted.push(Emission::Handling(Handling::Ended { client: ClientId(1), ticket: 7, failure }))
             }
+            Some(b"steps") => self.steps = str::from_utf8(&payload[6..]).unwrap().parse().unwrap(),
             Some(b"timer") => self.has_timer = true,
             _ => {}
         }
@@ -106,11 +109,15 @@ impl App for Tally {
     }
 
     fn holds_inputs(&self) -> bool {
-        self.is_loading
+        self.is_loading || self.steps > 0
+    }
+
+    fn is_retry(&self, event: &Event) -> bool {
+        self.steps > 0 && matches!(event, Event::Timer { .. })
     }
 
     fn next_timer(&self) -> Option<(u64, Duration)> {
-        self.has_timer.then_some((1, Duration::ZERO))
+        (self.has_timer || self.steps > 0).then_some((1, Duration::ZERO))
     }
 
     fn digest_slice(&self, _: u64) -> u64 {
@@ -121,6 +128,7 @@ impl App for Tally {
 impl Tally {
     fn use_up(&mut self, event: &Event, finished: bool) {
         self.has_timer &= !matches!(event, Event::Timer { .. });
+        self.steps = if self.is_retry(event) { self.steps - 1 } else { 0 };
         self.is_loading &= !matches!(event, Event::Answer { .. });
         self.history.push((event.clone(), finished));
     }
