@@ -83,5 +83,7 @@ That missed a loop that `start` returns, one in a `Promise.all` and one with a `
 A second tester wrote the loop as a function that ends with `return loop()`. Each round adds a promise to a chain, and the search gave up after 256 and counted the loop as awaited. It now marks promises and has no limit,
 follows generators and the engine's own handlers, and counts a job as awaited only if it finds the handler.
 
+With a dead loop and 3,100 inputs in its queue, the source was restarted half way through the watchdog's wait. All were reported, and the input that waited for its own timer was not.
+
 These are left to the app, since they look the same as a sound one: a loop that catches its own exception and ends, a handler that returns before its work is done, a handler that polls for ever,
 and one that waits for a later input when each such input fails and is undone.
