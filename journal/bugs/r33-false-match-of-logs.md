@@ -16,5 +16,5 @@ Such a host fetches a base.
 `a_host_whose_log_starts_in_a_lost_history_catches_up_before_it_votes`, and `with_its_own_disk` in `audit/cases/host_of_a_lost_history.py`, failed with "has never caught up".
 
 ## Attacks
-By reading, a log that starts before the second recovery of a crew that remembers more than eight is still reused, since merged gaps cannot show what was left out.
+By reading, a log that starts before the second recovery of a crew that remembers more than eight was still reused, until [R58](r58-old-log-after-many-recoveries.md) ended the merging of gaps.
 A tester saw the case fail on the earlier code and pass on this.

@@ -2,11 +2,16 @@
 //!
 //! Old disks can bring back a crew that the session has left. Two crews of one session can then use the same terms,
 //! so positions do not say which of them holds more. Their recoveries do: each crew lists its own.
+//!
+//! Nor do terms say which of two operators spoke last. So a crew also lists its *waivers*: the recoveries at which an
+//! operator gave up every other history. It overrules a crew only if it has all of that one's waivers, and another.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, MemberId, Position, Term};
+use crate::{Crew, Index, MemberId, Position, Term};
 
 /// What one host can show of a session, from its log or its tombstone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,9 +41,26 @@ impl Crew {
         self.gaps.last().is_some_and(|&(end, term)| self.since == Position { term, index: end.index.next() })
     }
 
-    /// Whether an operator has accepted the loss of whatever its last recovery lacked.
-    pub(crate) fn may_overwrite(&self) -> bool {
-        self.reformed > Term(0) && self.loss_accepted >= self.reformed
+    /// Its own, and those of the crews that were known when one of its own was given.
+    pub(crate) fn waivers(&self) -> BTreeSet<Term> {
+        self.gaps.iter().filter(|&&(_, term)| term == Term(0)).map(|(waiver, _)| waiver.term).collect()
+    }
+
+    /// The crew once an operator has given up every other history, of which some are known to have these waivers.
+    pub(crate) fn overruling(&self, others: impl IntoIterator<Item = Term>) -> Self {
+        let mut waivers = self.waivers();
+        waivers.extend(others.into_iter().chain([self.reformed]));
+        let waivers = waivers.into_iter().map(|term| (Position { term, index: Index(0) }, Term(0)));
+        Self {
+            gaps: waivers.chain(self.recoveries()).collect(),
+            loss_accepted: self.reformed,
+            ..self.clone()
+        }
+    }
+
+    /// Its gaps, without its waivers.
+    pub(crate) fn recoveries(&self) -> impl Iterator<Item = (Position, Term)> {
+        self.gaps.iter().copied().filter(|&(_, term)| term > Term(0))
     }
 
     /// Whether this crew's log lacks something that `other` may have acknowledged, up to `position` in its own.
@@ -52,7 +74,7 @@ impl Crew {
     pub(crate) fn may_lack(&self, it: Position, term: Term) -> bool {
         // A position does not name its recoveries. But terms rise by one between jumps, so this crew's own are all
         // close to one that it knows.
-        let mut known = self.gaps.iter().flat_map(|&(end, recovery)| [end.term, recovery]).chain([term]);
+        let mut known = self.recoveries().flat_map(|(end, recovery)| [end.term, recovery]).chain([term]);
         let is_close = known.any(|known| known.0.abs_diff(it.term.0) < Term::LEAST_JUMP);
         let follows = |recovery| is_close && (recovery..=term).contains(&it.term);
         self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
@@ -81,12 +103,24 @@ impl Crew {
 
     /// Whether the evidence is of a commit that this crew's log lacks, and that no operator has given up.
     fn has_lost(&self, Evidence { crew: other, least_end, .. }: &Evidence) -> bool {
-        least_end.term >= self.loss_accepted && self.lacks_work_of(other, *least_end)
+        self.lacks_work_of(other, *least_end)
     }
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.
     pub(crate) fn has_left_out(&self, other: &Self, position: Position) -> bool {
-        Self { loss_accepted: Term(0), ..self.clone() }.lacks(other, position)
+        let recovery = other.recovery_before(position);
+        !self.has_recovery(recovery) || self.gap_after(recovery).is_some_and(|(end, _)| position > end)
+    }
+
+    /// Whether it has done so with an operator's consent, so that `other`'s history is over whatever its term.
+    pub(crate) fn has_given_up(&self, other: &Self, position: Position) -> bool {
+        let (recovery, own, theirs) = (other.recovery_before(position), self.waivers(), other.waivers());
+        let is_accepted = if self.has_recovery(recovery) {
+            self.gap_after(recovery).is_some_and(|(_, term)| term <= self.loss_accepted)
+        } else {
+            own.len() > theirs.len()
+        };
+        is_accepted && own.is_superset(&theirs) && self.has_left_out(other, position)
     }
 
     /// Whether `writer`'s host has become a voter of this crew under an identity that its disk, on which `stored` is
@@ -112,12 +146,18 @@ impl Crew {
         joined.map_or(end, |&(recovered, _)| recovered)
     }
 
-    /// Whether this crew's recoveries show that its log will never hold this position of `other`'s.
+    /// Whether this crew's log will never hold this position of `other`'s, and no operator has accepted that.
     fn lacks(&self, other: &Self, position: Position) -> bool {
-        let recovery = other.recovery_before(position);
-        let is_known = recovery == Term(0) || self.gaps.iter().any(|&(_, term)| term == recovery);
-        let is_cut_off = self.unaccepted_gaps().any(|(end, term)| term > recovery && position > end);
-        is_cut_off || (!is_known && !self.may_overwrite())
+        self.has_left_out(other, position) && !self.has_given_up(other, position)
+    }
+
+    fn has_recovery(&self, term: Term) -> bool {
+        term == Term(0) || self.recoveries().any(|(_, own)| own == term)
+    }
+
+    /// Only this one can have cut off what followed that recovery. Later ones end in terms of this crew's own.
+    fn gap_after(&self, recovery: Term) -> Option<(Position, Term)> {
+        self.recoveries().find(|&(_, term)| term > recovery)
     }
 
     fn unaccepted_gaps(&self) -> impl Iterator<Item = (Position, Term)> {
@@ -243,6 +283,43 @@ mod tests {
                 assert!(crew.serves_without(&evidence(other, Position { index: end.index.next(), ..*end })));
             }
         }
+    }
+
+    /// A crew that has served since it was recovered in this term from the first log.
+    fn fork(term: u64) -> Crew {
+        confirmed(recovered_crew(at(2, 5), term))
+    }
+
+    fn stops(crew: &Crew, other: &Crew) -> bool {
+        other.serves_without(&evidence(crew, at(crew.reformed.0, 9)))
+    }
+
+    #[test]
+    fn a_waiver_gives_up_other_histories_for_good_whatever_their_terms() {
+        for (own, theirs) in [(10, 90), (90, 10)] {
+            let (mut kept, given_up) =
+                (fork(own).overruling([]), Crew { loss_accepted: Term(theirs), ..fork(theirs) });
+            assert!(stops(&kept, &given_up) && !stops(&given_up, &kept));
+            (kept.gaps, kept.reformed) = (kept.gaps_after_recovery(at(own, 9), Term(own + 1)), Term(own + 1));
+            assert!(!contradicts(&given_up, at(theirs, 9), &kept), "a later recovery has forgotten it");
+        }
+    }
+
+    #[test]
+    fn of_two_crews_with_waivers_neither_serves_until_an_operator_has_seen_both() {
+        for (own, theirs) in [(10, 90), (90, 10)] {
+            let (one, other) = (fork(own).overruling([]), fork(theirs).overruling([]));
+            assert!(stops(&one, &other) && stops(&other, &one));
+            let chosen = one.overruling(other.waivers());
+            assert!(stops(&chosen, &other) && !stops(&other, &chosen));
+        }
+    }
+
+    #[test]
+    fn a_waiver_does_not_give_up_what_was_done_after_it() {
+        let earlier = fork(10).overruling([]);
+        let gaps = earlier.gaps_after_recovery(at(10, 8), Term(20));
+        assert!(stops(&confirmed(Crew { gaps, reformed: Term(20), ..earlier.clone() }), &earlier));
     }
 
     #[test]

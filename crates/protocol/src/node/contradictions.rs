@@ -25,6 +25,17 @@ impl Node {
         }
     }
 
+    /// Likewise. See [`PeerBody::GivenUp`].
+    pub(super) fn report_given_up_log(&mut self, now: Time, session: SessionId, crew: &Crew) {
+        let Some(recovered) = self.recovered_replicas.get(&session) else { return };
+        let (own, end) = (&recovered.metadata.newest_crew, recovered.log.end());
+        let newest = end.max(recovered.recovery.crew().since);
+        if newest > crew.since && crew.is_confirmed() && crew.has_given_up(own, own.served_part(end)) {
+            let ctx = &mut self.host.at(now, session);
+            crew.hosts().into_iter().for_each(|host| ctx.send(host, PeerBody::GivenUp(newest.term)));
+        }
+    }
+
     /// The sender may have judged by an earlier crew, from before an operator accepted the loss.
     pub(super) fn on_contradiction(
         &mut self,

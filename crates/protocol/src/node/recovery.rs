@@ -250,9 +250,9 @@ impl Recovery {
     /// The crew that lists the recoveries in the asker's log. A later attempt, which that log never joined, may have
     /// begun from another one.
     fn crew_of_own_log(&self, end: Position) -> &Crew {
-        let is_unlisted = |term| term <= end.term && self.crew.gaps.iter().all(|&(_, it)| it != term);
+        let is_unlisted = |term| term <= end.term && self.crew.recoveries().all(|(_, it)| it != term);
         let is_rival =
-            self.crew.since.term > end.term && self.own.0.gaps.iter().any(|&(_, term)| is_unlisted(term));
+            self.crew.since.term > end.term && self.own.0.recoveries().any(|(_, term)| is_unlisted(term));
         if is_rival { &self.own.0 } else { &self.crew }
     }
 

@@ -68,7 +68,7 @@ impl Confirmation {
 
     /// The other hosts, if they are what the session waits for.
     pub fn awaited_rivals(&self) -> Option<&Rivals> {
-        let Rivals { silent, ahead, emptied, running, is_early } = &self.rivals;
+        let Rivals { silent, ahead, emptied, running, is_early, .. } = &self.rivals;
         let is_in_doubt = !ahead.is_empty() || !emptied.is_empty() || (!silent.is_empty() && !is_early);
         (running.is_some() || (is_in_doubt && self.waiver.is_none())).then_some(&self.rivals)
     }
@@ -167,14 +167,16 @@ impl Confirmation {
         self.is_concluded = others_agree && !asks_service;
     }
 
-    /// Once the log is confirmed, returns the crew that says so.
+    /// Once the log is confirmed, returns the crew that says so. An operator who has only done without a client has
+    /// given up no other crew.
     pub fn conclude(&self, crew: &Crew) -> Option<Crew> {
-        let loss_accepted = if self.waiver.is_some() { self.reformed } else { crew.loss_accepted };
-        self.is_concluded.then(|| Crew {
-            confirmed: self.reformed,
-            loss_accepted,
-            outgoing: Vec::new(),
-            ..crew.clone()
+        self.is_concluded.then(|| {
+            let crew = Crew { confirmed: self.reformed, outgoing: Vec::new(), ..crew.clone() };
+            match (&self.waiver, &self.rivals.waivers) {
+                (None, _) => crew,
+                (Some(_), None) if self.is_newest() => Crew { loss_accepted: self.reformed, ..crew },
+                (Some(_), others) => crew.overruling(others.iter().flatten().copied()),
+            }
         })
     }
 

@@ -23,7 +23,7 @@ impl Source {
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
         let pipeline =
             self.pipeline.as_mut().ok_or("the source is still loading the session's state; try again")?;
-        let accepts_loss = resume.accept_loss;
+        let accepts_loss = resume.accept_loss && pipeline.is_confirmed();
         pipeline.resume(resume)?;
         self.accepts_loss |= accepts_loss;
         Ok(())

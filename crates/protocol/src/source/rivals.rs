@@ -1,6 +1,6 @@
 //! Whether a recovered crew is the session's newest, as far as the other hosts show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_sky::SkyTime;
@@ -9,7 +9,7 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::CensusAnswer;
-use crate::{ClientId, Crew, Evidence, HostId, KnownDisks, Tenure};
+use crate::{ClientId, Crew, Evidence, HostId, KnownDisks, Tenure, Term};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
@@ -27,6 +27,8 @@ pub(super) struct Rivals {
     pub emptied: Vec<HostId>,
     /// One of those ahead that is a member of a crew which may serve.
     pub running: Option<HostId>,
+    /// `Some` if any host has shown work that the log lacks, with the waivers of all that have.
+    pub waivers: Option<BTreeSet<Term>>,
     /// Some hosts have not had time to answer.
     pub is_early: bool,
 }
@@ -56,7 +58,9 @@ impl Rivals {
                 || answer.copy_epoch.is_some_and(|it| it > own_epoch)
         };
         let answers = || census.answers(ctx.host.id);
+        let others = census.evidence().filter(|(_, it)| crew.lacks_work_of(&it.crew, it.committed));
         Self {
+            waivers: others.map(|(_, it)| it.crew.waivers()).reduce(|all, more| &all | &more),
             running: running.map(|(host, _)| host),
             ahead: answers().filter(is_ahead).map(|(host, _)| host).collect(),
             emptied: member

@@ -1,0 +1,70 @@
+"""A session of notes whose first hosts are backed up, and later carry on from those backups on an operator's word."""
+
+import shutil
+import time
+
+from . import apps
+from .outcomes import wait_for
+
+FIRST = (0, 1, 2)
+
+
+def send_away(client):
+    """A source logs a client as away after 2 s of silence."""
+    time.sleep(1)
+    client.leave()
+    time.sleep(3)
+
+
+def resume(cluster, session, client, *flags):
+    is_resumed = lambda: cluster.attempt("session", "resume", session, "--accept-loss", *flags).status == 0
+    wait_for(is_resumed, "the resumption", 0.5)
+    client.must_be_served(b"hello")
+
+
+def back_up(cluster):
+    """Starts the first hosts, and returns the session and its client, which is away."""
+    cluster.start(*FIRST, "t0")
+    session, client = cluster.serve("notes", apps.notes())
+    client.must_be_answered(apps.note("before the backup"))
+    # The backups must know the other hosts' disks, or those would hold up every recovery by themselves.
+    others = [host for host in cluster.hosts if host not in FIRST]
+    cluster.start(*others)
+    cluster.operate("status")
+    send_away(client)
+    cluster.kill(*others)
+    cluster.freeze(*FIRST)
+    for host in FIRST:
+        shutil.copytree(cluster.data(host), cluster.directory / f"backup-{host}")
+    cluster.thaw(*FIRST)
+    return session, client
+
+
+def cut_the_power(cluster, session, client, crew, how="plain"):
+    """If a client is lost in the cut, or host 0 stays down, an operator resumes the session."""
+    cluster.wait_until_whole(session)
+    visitor = cluster.client(session, 2) if how == "a client is lost" else None
+    if visitor:
+        visitor.must_be_answered(b"hello")
+    cluster.kill(*crew, *[0] * (how == "a host stays down"))
+    if visitor:
+        visitor.leave()
+    cluster.start(*crew)
+    if how != "plain":
+        awaited = "client 2" if visitor else "h0"
+        wait_for(lambda: awaited in (cluster.show(session).get("waits_for") or ""), f"the wait for {awaited}", 0.3)
+        resume(cluster, session, client)
+    client.must_be_served(apps.note("given up"))
+
+
+def carry_on_from_the_backups(cluster, session, client):
+    """Every other host stays down. Notes 2 to 31 are then acknowledged."""
+    cluster.kill(*(host for host in cluster.hosts if host in cluster.processes))
+    for host in FIRST:
+        cluster.empty(host)
+        shutil.copytree(cluster.directory / f"backup-{host}", cluster.data(host))
+    cluster.start(*FIRST)
+    client.come_back()
+    resume(cluster, session, client)
+    for _ in range(30):
+        client.must_be_served(apps.note("after the loss"))
