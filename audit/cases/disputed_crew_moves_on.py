@@ -7,7 +7,7 @@ are gone. Hosts 0 and 1 are drained.
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 
 
 def recover_from_backups(client_stays):
@@ -74,7 +74,6 @@ def while_it_is_disputed():
 
 
 @case("R41", seconds=30)
-@expected_to_fail("the later entries cannot be saved")
 def before_anything_shows_that_it_is_old():
     cluster, session, _ = recover_from_backups(client_stays=False)
     is_in_no_doubt = lambda: "a client that remembers it" in (cluster.show(session).get("waits_for") or "")

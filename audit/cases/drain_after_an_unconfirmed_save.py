@@ -1,9 +1,9 @@
-"""A save of a session that waits to be confirmed must not hold up a drain, or else the drain must say that it does.
+"""A save of a session that waits to be confirmed must not hold up a drain.
 
 The power is cut while the only client is away. An operator saves the session, and drains one of its hosts.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, need, wait_for
 
 
 def drain_while_unconfirmed(saves):
@@ -21,11 +21,10 @@ def drain_while_unconfirmed(saves):
     client.come_back()
     client.must_be_served()
     need(cluster.attempt("host", "drain", host, "--wait", "60s").status == 0, "the drain does not end after the confirmation")
-    demand(drain.status == 0 or "save" in drain.text, f"the drain waits, and does not say why: {drain.text}")
+    demand(drain.status == 0, f"the drain waits: {drain.text}")
 
 
 @case("O48", seconds=35)
-@expected_to_fail("the drain waits")
 def while_its_client_is_away():
     drain_while_unconfirmed(saves=True)
 

@@ -36,6 +36,15 @@ impl Node {
         ctx.sync_within(Duration::ZERO);
     }
 
+    /// A crew that is not confirmed logs no save. Its members remember that of a former one, whose host can then stop.
+    pub(super) fn keep_save_for(&mut self, now: Time, former: HostId, session: SessionId) {
+        let crew = self.replicas.get(&session).map(|it| it.member.consensus.crew());
+        let is_asked = crew.is_some_and(|crew| !crew.is_confirmed() && !crew.hosts().contains(&former));
+        if is_asked && self.remember_save(now, session) == Response::Done {
+            self.host.at(now, session).send(former, PeerBody::SaveKept);
+        }
+    }
+
     /// Tells `hosts` of this host's unlogged save. Returns whether it has one.
     pub(super) fn report_save(&mut self, now: Time, session: SessionId, hosts: &[HostId]) -> bool {
         let has_one = self.has_unlogged_save(session);

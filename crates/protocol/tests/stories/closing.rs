@@ -424,6 +424,22 @@ fn a_host_that_was_replaced_is_not_released_before_its_save_is_logged() {
     expect_close_to_keep_a_later_input(&mut stage, pid);
 }
 
+#[test]
+fn a_crew_that_is_not_confirmed_takes_a_save_over_from_a_host_that_it_leaves() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.processes[pid].cut_off = true;
+    stage.cut_power();
+    stage.await_state(State::is_unconfirmed);
+    remember_save(&mut stage, 2);
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run_until("it may be stopped", |stage| stage.status(2).is_none_or(|it| !it.needs_host()));
+    (0..3).for_each(|host| stage.restart_with(host, Default::default()));
+    stage.processes[pid].cut_off = false;
+    expect_close_to_keep_a_later_input(&mut stage, pid);
+}
+
 /// Known issue O2: no host that can be reached knows of the save.
 #[test]
 #[should_panic(expected = "inputs were deleted")]

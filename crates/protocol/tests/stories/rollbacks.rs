@@ -255,3 +255,37 @@ fn after_many_recoveries_a_host_with_an_early_tombstone_can_join_again() {
     stage.run(10_000);
     assert_eq!(stage.voters(0), Some(vec![0, 1, 3]), "host 3 declines for ever");
 }
+
+#[test]
+fn former_members_keep_their_old_state_until_a_recovery_is_confirmed_and_hold_up_no_drain() {
+    let (mut stage, present, other) = with_two_clients();
+    stage.processes[other].cut_off = true;
+    stage.cut_power();
+    stage.await_state(State::is_unconfirmed);
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run(10_000);
+    assert!(!stage.disks().iter().any(Disk::is_retired), "the old state is deleted");
+    assert!((0..3).all(|host| !stage.status(host).unwrap().needs_host()));
+
+    stage.processes[other].cut_off = false;
+    stage.expect_exact_service(present);
+    stage.run_until("they are released", |stage| stage.disks().iter().all(Disk::is_retired));
+}
+
+/// Host 2 is sent enough entries to outgrow its base.
+#[test]
+fn a_member_that_stays_keeps_its_old_base_until_a_recovery_is_confirmed() {
+    let mut stage = Stage::serving();
+    let (mut old, behind) = (stage.disks(), stage.hosts[2].disk.clone());
+    stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = true);
+    let bytes = |disk: &Disk| disk.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+    stage.run_until("the log is long", |stage| bytes(&stage.hosts[0].disk) > bytes(&old[0]) + 110_000);
+    old = stage.disks();
+    old[2] = behind;
+    stage.client_away = true;
+    stage.restart_with_disks(old.clone());
+    stage.await_state(State::is_unconfirmed);
+    stage.run(5000);
+    assert!(stage.hosts[2].disk.bases.keys().eq(old[2].bases.keys()), "the old base is replaced");
+}
