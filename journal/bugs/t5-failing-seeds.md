@@ -32,17 +32,19 @@ Left:
 | 41039770 | After a disaster, a voter that is too slow never catches up with a log from the first turn |
 
 With these fixes and [K4](k4-simulator-excuses.md)'s stricter checks, 3 of 16,000 fresh seeds failed at `19128ce`: 60000999, 60013998, and 60007948, which is a first failed
-turn ([T7](t7-refused-without-cause.md)). None broke a safety promise. One of 3,000 harsh seeds failed, 60000046, where the simulator takes a host that has rejoined as a learner for the voter
-that it was, and so calls a true `recovering` false. In seed 7700441 a client is away for 1.76 s, and its refusal falls due 45 ms after it is back.
+turn ([T7](t7-refused-without-cause.md)). None broke a safety promise. One of 3,000 harsh seeds failed, 60000046, on a false `recovering` (below). In seed 7700441 a client is away for 1.76 s, and its refusal falls due 45 ms after it is back.
 
 Between `ff675d2` and the fix of R46, 5 of 20,000 more plain seeds failed, and 6 of 24,000 harsh ones. Two of the harsh ones were [R44](r44-source-stuck-on-a-committed-entry.md) and [R46](r46-gap-forgotten-after-a-rival-attempt.md). The rest are left:
 
 | Seeds | What the simulator reports |
 |---|---|
-| 93000860; harsh 92001843, 92005447, 96004168 | A client is falsely told `recovering`. Not traced to a cause |
 | 95002464, 97002968 | After several faults, a client has neither an acknowledgement nor a refusal within 2 s. Not traced |
 | 95003899, 95004439 | A client is refused after a single fault. Not traced |
 | Harsh 94001578 | A former crew goes back behind its service. That service keeps no position, and an operator had accepted the loss, so the check may be too strict |
+
+Five seeds reported that a client was falsely told `recovering`, and now pass. In harsh 92001843 that was so: a host with an old log said it before a far host had had time to name the newer crew.
+It now waits for every voter's answer, or 500 ms (`nor_while_a_host_has_had_no_time_to_answer`). In 93000860 and harsh 60000046, 92005447 and 96004168 it was true, since half of a joint crew had lost its majority.
+The simulator had taken a host that had rejoined for the voter that it was, and now tells the two identities apart.
 
 ## Fix
 See the first table. Left to try: have a winner that is being removed hand over before it completes the change, and choose a hot learner before a restarted host.

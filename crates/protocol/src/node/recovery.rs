@@ -113,14 +113,12 @@ impl Recovery {
         awaited.into_iter().find(|hosts| !hosts.is_empty()).unwrap_or_default()
     }
 
-    /// Whether an election cannot bring the session back, as far as the answers show.
+    /// Whether an election cannot bring the session back, as far as the answers show. A host that has had no time to
+    /// answer may yet name a newer crew.
     pub fn is_needed(&self, now: Time) -> bool {
-        let may_vote = |member: MemberId| match self.answer(member.host()) {
-            Some(Holding::Replica { member: joined, .. }) => *joined == member,
-            Some(_) => false,
-            None => member.host() != self.member.host() && now < self.since + CENSUS_AFTER,
-        };
-        !self.hears_of_leader() && !self.crew.majority(may_vote)
+        let votes = |member: MemberId| matches!(self.answer(member.host()), Some(Holding::Replica { member: joined, .. }) if *joined == member);
+        let is_early = now < self.since + CENSUS_AFTER && !self.silent_hosts().is_empty();
+        !is_early && !self.hears_of_leader() && !self.crew.majority(votes)
     }
 
     /// The members of a re-formed crew whose logs go on beyond its own. They keep those, and do not join it.

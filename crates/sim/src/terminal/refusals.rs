@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{Reason, Refusal, Role, State};
-use statite_protocol::{Ending, MemberId, Removal};
+use statite_protocol::{Crew, Ending, MemberId, Removal};
 
 use super::{ClientKind, MOST_CONNECTED, Terminal};
 use crate::intensity::Intensity;
@@ -26,11 +26,17 @@ impl World {
     /// Notes whether `recovering` is true now, or a host that has given up its vote cannot learn that it is not.
     pub(crate) fn watch_for_recovery(&mut self, number: usize) {
         let (now, survey) = (self.agenda.now(), self.survey(self.sessions[number].id));
+        let crews = || survey.0.iter().map(|(_, status)| &status.crew);
         let votes = |voter: MemberId| {
+            // A host that has rejoined is a learner under a new identity, and then a voter beside the outgoing one.
+            let has_rejoined = |crew: &Crew| {
+                let mut others = crew.members().filter(|&it| it.host() == voter.host() && it != voter);
+                crew.electors().any(|it| it == voter) && others.any(|it| !crew.outgoing.contains(&it))
+            };
             survey.0.iter().any(|(host, status)| *host == voter.host() && status.role != Role::Recovered)
+                && !crews().any(has_rejoined)
         };
-        let newest = survey.0.iter().map(|(_, status)| &status.crew).max_by_key(|crew| crew.since);
-        let is_recovering = newest.is_none_or(|crew| !crew.majority(votes))
+        let is_recovering = crews().max_by_key(|crew| crew.since).is_none_or(|crew| !crew.majority(votes))
             || survey.0.iter().any(|(_, it)| {
                 !it.crew.is_confirmed() || matches!(it.state, Some(State::Unconfirmed { .. }))
             });

@@ -268,6 +268,15 @@ fn no_recovery_is_needed_while_a_majority_may_be_holding_an_election() {
     assert!(is_needed([replica(member(1), None), disk(2, at(1, 8), true)], 1100));
 }
 
+/// Simulator seed 92001843, in which that host then named a newer crew, which was serving.
+#[test]
+fn nor_while_a_host_has_had_no_time_to_answer() {
+    let mut asker = Asker::new(three(), false);
+    asker.finds([disk(1, at(1, 8), true), None]);
+    assert!(!asker.recovery.is_needed(ms(1100)), "it says so before it can know");
+    assert!(asker.recovery.is_needed(ms(1600)));
+}
+
 /// The list of what recoveries left out is all that makes a host keep a base from beyond their logs.
 #[test]
 fn a_recovery_keeps_the_gaps_in_its_own_log_though_it_has_followed_a_later_attempt() {
