@@ -6,7 +6,7 @@ the hosts are restarted.
 
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine, wait, wait_for
+from harness import Cluster, apps, case, demand, disks, machine, wait, wait_for
 
 NOTE, LATER = "a note that is acknowledged", "a later one"
 REFUSED_FOR_S = 8
@@ -116,7 +116,6 @@ def after_a_save():
 
 
 @case("R62", seconds=40)
-@expected_to_fail("waits for an operator")
 def without_an_operator():
     cluster, writer = cut_power_after_a_note()
     twins = refuse_the_note(cluster, [0, 1])

@@ -18,7 +18,7 @@ Not starting would have been simpler, but one bad block would then hold every re
 The first attempt took nothing back after a `session save`, which rewrites the metadata and so seemed to have healed the log. Random runs on real hosts found that.
 
 ## Cost
-A refusal that has passed is noticed only at a restart, and with two such hosts the session then needs an operator ([R62](r62-restored-logs-count-as-new-disks.md)). A start that meets one copies the log, needs hard links, and fails if there is no room for the copy or 16 logs are kept already.
+A refusal that has passed is noticed only at a restart. A start that meets one copies the log, needs hard links, and fails if there is no room for the copy or 16 logs are kept already.
 After a block that is bad for good, the kept log stays until an operator deletes it, with whatever sessions it had, and a session that is really lost stays `recovering` meanwhile.
 A running host reclaims no log while a session that cannot be repaired needs refused entries, so its disk fills unless it is restarted.
 

@@ -11,7 +11,7 @@ It stayed `unconfirmed` if the later hosts lost both directories, or all of `log
 A census took a disk's age from its directory's mark, which outlives the segments. These hosts could have known better: their bounds showed that the log's end was missing, and they had bases of that session.
 
 ## Fix
-A host that finds records missing at its start renames the mark before it opens the log, so its disk has an identity that no session's log knows. Until its next restart it also gives the old identity for the sessions
+A host that finds records missing at its start renames the mark before it opens the log, so its disk has an identity that no session's log knows. It [still counts as the old disk](r62-restored-logs-count-as-new-disks.md) for the sessions
 that it has kept, whose own records say what they may lack. Otherwise damage to a crew's logs would need an operator where it did not before.
 
 A log now has its bounds file from the first start. So one with neither bounds nor segments has been deleted, and is not merely unused.

@@ -86,14 +86,14 @@ impl Directories {
         (mark.disk(), Duration::from_secs(mark.since))
     }
 
-    /// Makes the log directory count as a new disk. Returns which it was, unless it is new anyway.
-    pub fn renew_log_mark(&mut self) -> Result<Option<DiskId>, HostError> {
-        let (path, Some(old)) = (&self.paths[0], self.marks[0]) else { return Ok(None) };
+    /// Makes the log directory count as a new disk.
+    pub fn renew_log_mark(&mut self) -> Result<(), HostError> {
+        let (path, Some(old)) = (&self.paths[0], self.marks[0]) else { return Ok(()) };
         let new = Mark { since: old.since.wrapping_add(1), ..old };
         on_disk(path, || RealDisk.rename(&path.join(old.to_string()), &path.join(new.to_string())))?;
         on_disk(path, || RealDisk.sync_directory(path))?;
         self.marks[0] = Some(new);
-        Ok(Some(old.disk()))
+        Ok(())
     }
 
     /// The file of the log's mark, if the base directory has none.

@@ -11,9 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
-/// Drawn at random when a log directory is first used.
+/// Drawn at random when a log directory is first used. The lower half changes whenever it has lost records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskId(pub u64);
+
+impl DiskId {
+    pub(crate) fn is_same_directory(self, other: Self) -> bool {
+        self.0 >> 32 == other.0 >> 32
+    }
+}
 
 /// Cheap to clone, and to compare with a clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -223,12 +223,6 @@ impl Driver {
         self.node.set_disks(disks);
     }
 
-    /// The log has lost records, so its disk has a new identity. It is still this one for the sessions that it has kept,
-    /// whose own records say what they may lack. Call it before the first poll.
-    pub fn note_former_disk(&mut self, disk: crate::DiskId) {
-        self.node.note_former_disk(disk);
-    }
-
     /// Says when the log directory was first used, which is all that a log from an earlier build can go by.
     pub fn set_disk_since(&mut self, time: statite_sky::SkyTime) {
         self.node.set_disk_since(time);

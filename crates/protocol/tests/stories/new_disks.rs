@@ -9,16 +9,18 @@ use crate::former_crews::{REAL, Story, hosts, moved_on_from};
 use crate::stage::{Disk, Stage};
 
 const FIRST: [u64; 6] = [0, 1, 2, 3, 4, 5];
-const REPLACED: [u64; 6] = [0, 1, 2, 13, 14, 15];
+const REPLACED: [u64; 6] = [0, 1, 2, 3 << 32, 4 << 32, 5 << 32];
+/// The same directories as at first, after a loss of records.
+const DAMAGED: [u64; 6] = [0, 1, 2, 13, 14, 15];
 
 /// The founders' old disks have logged `known`. The later crew's hosts get empty disks, whose dates are as old as any.
-fn former_crew_beside_new_disks(known: &[u64]) -> Story {
+fn former_crew_beside_new_disks(known: &[u64], new: &[u64]) -> Story {
     let mut stage = Stage::without_clients();
     stage.announce_disks(known);
     let mut story = moved_on_from(stage);
     story.stage.quit(story.present);
     REAL.into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
-    story.stage.announce_disks(&REPLACED);
+    story.stage.announce_disks(new);
     story.stage.wanted = vec![0, 1, 2];
     story.stage.applied.clear();
     story.bring_back_the_founders(story.old[2].clone());
@@ -35,23 +37,36 @@ fn expect_a_wait_for_an_operator(mut story: Story) {
 
 #[test]
 fn a_former_crew_does_not_take_the_word_of_disks_that_its_log_does_not_know() {
-    expect_a_wait_for_an_operator(former_crew_beside_new_disks(&FIRST));
+    expect_a_wait_for_an_operator(former_crew_beside_new_disks(&FIRST, &REPLACED));
 }
 
 #[test]
 fn nor_that_of_hosts_which_were_first_started_after_its_log_ended() {
-    expect_a_wait_for_an_operator(former_crew_beside_new_disks(&FIRST[..3]));
+    expect_a_wait_for_an_operator(former_crew_beside_new_disks(&FIRST[..3], &REPLACED));
 }
 
 #[test]
 fn a_former_crew_does_not_come_to_know_new_disks_by_moving_to_them_or_being_recovered_again() {
-    let mut story = former_crew_beside_new_disks(&FIRST);
-    story.stage.run_until("it is re-formed", |stage| stage.source().is_some());
-    story.stage.wanted = REAL.into();
-    story.stage.move_to(3);
-    story.stage.run(3000);
-    (0..6).for_each(|host| story.stage.restart_with(host, story.stage.hosts[host].disk.clone()));
-    expect_a_wait_for_an_operator(story);
+    for new in [REPLACED, DAMAGED] {
+        let mut story = former_crew_beside_new_disks(&FIRST, &new);
+        story.stage.run_until("it is re-formed", |stage| stage.source().is_some());
+        story.stage.wanted = REAL.into();
+        story.stage.move_to(3);
+        story.stage.run(3000);
+        (0..6).for_each(|host| story.stage.restart_with(host, story.stage.hosts[host].disk.clone()));
+        expect_a_wait_for_an_operator(story);
+    }
+}
+
+#[test]
+fn disks_that_have_lost_records_still_speak_for_a_session_that_they_have_kept() {
+    let mut stage = Stage::serving();
+    stage.announce_disks(&FIRST);
+    stage.run(100);
+    (0..3).for_each(|host| stage.kill(host));
+    stage.announce_disks(&[10, 11, 12, 3, 4, 5]);
+    stage.cut_power();
+    stage.expect_service();
 }
 
 /// Its log may be the most advanced that a later recovery finds.
