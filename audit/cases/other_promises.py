@@ -202,7 +202,8 @@ def scrap_configuration_and_linked_bases():
             path.unlink(missing_ok=True)
     demand(backup.stat().st_nlink == 1 and backup.read_bytes() == kept, "a base that a backup had linked was overwritten or pooled")
     cluster.kill(*cluster.hosts)
-    (cluster.data(1) / "bases/configuration").write_bytes(b"noise")
+    for directory in ("log", "bases"):
+        (cluster.data(1) / directory / "configuration").write_bytes(b"noise")
     cluster.start(*cluster.hosts)
     demand(apps.note_count(client.answer_to(30, b"hello") or b"") == number, f"the session did not come back whole: {client}")
     demand(wait(lambda: changes.versions(cluster) == [version] * 3, 10), "a damaged configuration was not fetched again")

@@ -12,30 +12,25 @@ const CONFIGURATION: &str = "configuration";
 const TIME: &str = "agreed-time";
 
 pub(crate) struct Stored {
-    directory: PathBuf,
+    /// The log's and the bases'. Each has the configuration, since a host runs without a base disk that is not mounted.
+    directories: [PathBuf; 2],
     /// What was last written, so that it is not written twice.
     saved: Vec<Signed>,
 }
 
 impl Stored {
-    pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.to_owned(), saved: Vec::new() }
+    pub fn new(directories: [PathBuf; 2]) -> Self {
+        Self { directories, saved: Vec::new() }
     }
 
     /// The cluster file, brought up to date with what was learnt before the restart.
     pub fn recall(&self, file: Configuration) -> Configuration {
-        let recall =
-            || match fs::read(self.directory.join(CONFIGURATION)).map(|bytes| Message::decode(&bytes)) {
-                Ok(Some(Message::Offer(versions))) => {
-                    file.recall(versions).map(Some).map_err(|it| it.to_string())
-                }
-                Ok(_) => Err("it is damaged".into()),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-                Err(error) => Err(error.to_string()),
-            };
-        let recalled =
-            recall().inspect_err(|problem| tracing::warn!(problem, "ignored the stored configuration"));
-        let recalled = recalled.ok().flatten().unwrap_or_else(|| file.clone());
+        let recalled = self.configuration_paths().iter().fold(file.clone(), |known, path| {
+            recall_from(path, &known).unwrap_or_else(|problem| {
+                tracing::warn!(problem, path = %path.display(), "ignored the stored configuration");
+                known
+            })
+        });
         if recalled.stamp.version > file.stamp.version {
             tracing::info!(
                 version = recalled.stamp.version,
@@ -45,26 +40,44 @@ impl Stored {
         recalled
     }
 
+    /// Fails unless both directories have it. One that fails does not keep it from the other.
     pub fn save(&mut self, configuration: &Configuration) -> Result<(), FileError> {
         let offer = configuration.offer();
         if offer != self.saved {
-            replace_file(
-                &self.directory.join(CONFIGURATION),
-                &Message::Offer(offer.clone()).encode(),
-                0o600,
-            )?;
+            let (bytes, paths) = (Message::Offer(offer.clone()).encode(), self.configuration_paths());
+            let outcomes: Vec<_> = paths.iter().map(|path| replace_file(path, &bytes, 0o600)).collect();
+            outcomes.into_iter().collect::<Result<(), _>>()?;
             self.saved = offer;
         }
         Ok(())
     }
 
+    fn configuration_paths(&self) -> Vec<PathBuf> {
+        let mut paths = Vec::from_iter(self.directories.iter().map(|it| it.join(CONFIGURATION)));
+        paths.dedup();
+        paths
+    }
+
+    fn time_path(&self) -> PathBuf {
+        self.directories[1].join(TIME)
+    }
+
     pub fn time(&self) -> Option<SystemTime> {
-        let text = fs::read_to_string(self.directory.join(TIME)).ok()?;
+        let text = fs::read_to_string(self.time_path()).ok()?;
         humantime_serde::re::humantime::parse_rfc3339(&text).ok()
     }
 
     pub fn save_time(&self, time: SystemTime) -> Result<(), FileError> {
         let text = humantime_serde::re::humantime::format_rfc3339_seconds(time).to_string();
-        replace_file(&self.directory.join(TIME), text.as_bytes(), 0o600)
+        replace_file(&self.time_path(), text.as_bytes(), 0o600)
+    }
+}
+
+fn recall_from(path: &Path, known: &Configuration) -> Result<Configuration, String> {
+    match fs::read(path).map(|bytes| Message::decode(&bytes)) {
+        Ok(Some(Message::Offer(versions))) => known.recall(versions).map_err(|it| it.to_string()),
+        Ok(_) => Err("it is damaged".into()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(known.clone()),
+        Err(error) => Err(error.to_string()),
     }
 }
