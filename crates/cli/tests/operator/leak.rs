@@ -461,6 +461,15 @@ fn a_host_that_missed_a_new_key_takes_the_revocations_that_it_has_signed() {
 }
 
 #[test]
+fn adding_a_key_that_another_operator_has_added_writes_it_into_the_cluster_file() {
+    let fleet = Fleet::start();
+    fleet.copy_keys("other");
+    fleet.json("cluster authority add new.key --cluster other/cluster.toml");
+    fleet.json("cluster authority add new.key");
+    assert!(ClusterFile::load(&fleet.path("cluster.toml")).unwrap().next_authority.is_some());
+}
+
+#[test]
 fn a_rival_version_keeps_a_key_that_hosts_have_been_renewed_under() {
     let (fleet, service) = (Fleet::start(), Service::start());
     let load = Load::start(fleet.client(&fleet.create_probe("job", &service), 0));

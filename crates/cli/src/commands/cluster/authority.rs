@@ -49,6 +49,13 @@ pub enum OtherChanges {
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, step: Step) -> Result<ExitCode> {
     let mut change = Change::begin_with_layout_kept(out, key)?;
+    // Nothing else would tell this operator or the terminals which keys to trust.
+    ensure!(
+        change.updates_cluster_file,
+        "nothing was changed. The keys have to be written into {}, which has edits that are not applied. Apply them, \
+         or discard them with `statite cluster pull --force`",
+        out.cluster_path().display()
+    );
     let outcome = match step {
         Step::Add { new_key } => add(&mut change, &new_key)?,
         Step::Retire { force, other_changes } => retire(&mut change, force, other_changes, out)?,
@@ -66,8 +73,10 @@ fn add(change: &mut Change, path: &Path) -> Result<Outcome> {
         !file.revoked.authorities.contains(&new.fingerprint()),
         "that key has been retired; make another"
     );
+    // If it was added from another machine, this one's cluster file still needs it.
+    let needs_no_adding = new == file.authority || change.cluster_file_trusts(&new);
     match &file.trust().authorities[..] {
-        trusted if trusted.contains(&new) => Ok(change.repeat()),
+        trusted if trusted.contains(&new) && needs_no_adding => Ok(change.repeat()),
         // Another key may have been added already, by whoever else holds this one. That must not stop the operator.
         [first, ..] if *first == change.key.authority() => {
             change.amend(|file| file.next_authority = Some(new.clone()))
@@ -114,10 +123,7 @@ fn chosen_file(change: &Change, choice: Option<OtherChanges>) -> Result<ClusterF
     match choice {
         _ if changes.is_empty() => Ok(current),
         Some(OtherChanges::Keep) => Ok(current),
-        Some(OtherChanges::Undo) if change.updates_cluster_file => Ok(own),
-        Some(OtherChanges::Undo) => {
-            bail!("nothing was changed, because the cluster file has edits that are not applied")
-        }
+        Some(OtherChanges::Undo) => Ok(own),
         None => bail!(
             "nothing was changed. The hosts have these changes, which the cluster file lacks:\n{}\nIf the old key has \
              leaked, its holder may have made them. Give `--other-changes keep` or `--other-changes undo`. To keep only \

@@ -7,7 +7,7 @@ use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
 use statite_admin::{Operator, OperatorError};
 use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
-use statite_net::{ClusterKey, Plane, ProcessId};
+use statite_net::{Authority, ClusterKey, Plane, ProcessId};
 
 use super::difference::differences;
 use crate::cluster_files::{load_cluster, signing_key};
@@ -80,6 +80,10 @@ impl<'a> Change<'a> {
 
     pub fn current(&self) -> ClusterFile {
         ClusterFile::clone(&self.operator.cluster().file)
+    }
+
+    pub fn cluster_file_trusts(&self, authority: &Authority) -> bool {
+        self.local.trust().authorities.contains(authority)
     }
 
     /// The operator's own file, with the authorities in force.
