@@ -3,6 +3,7 @@
 use data_encoding::BASE64URL_NOPAD as BASE64;
 
 const KEY: &str = "signature";
+const VERSION: &str = " # of version ";
 const EXPLANATION: &str =
     "# Change what follows with `statite cluster apply`. `bind` and `site_binds` go above.";
 
@@ -10,6 +11,8 @@ const EXPLANATION: &str =
 pub(crate) struct SignedPart {
     pub text: String,
     pub signature: Vec<u8>,
+    /// The version that was signed, whatever the text has been edited to since. Earlier builds did not write it.
+    pub version: Option<u64>,
 }
 
 /// Returns the file without its signature line, and the part that claims to be signed.
@@ -18,14 +21,15 @@ pub(crate) fn split(text: &str) -> (String, Option<SignedPart>) {
     let start = text.split_inclusive('\n').take_while(|line| !is_signature(line)).map(str::len).sum();
     let Some((line, below)) = text[start..].split_once('\n') else { return (text.into(), None) };
     let signature = line.split('"').nth(1).and_then(|it| BASE64.decode(it.as_bytes()).ok());
+    let version = line.split_once(VERSION).and_then(|(_, it)| it.trim().parse().ok());
     // The empty line keeps the line numbers in errors right.
     (
         format!("{}\n{below}", &text[..start]),
-        signature.map(|signature| SignedPart { text: below.into(), signature }),
+        signature.map(|signature| SignedPart { text: below.into(), signature, version }),
     )
 }
 
 /// The line, with a comment above it.
-pub(crate) fn format(signature: &[u8]) -> String {
-    format!("{EXPLANATION}\n{KEY} = \"{}\"\n", BASE64.encode(signature))
+pub(crate) fn format(signature: &[u8], version: u64) -> String {
+    format!("{EXPLANATION}\n{KEY} = \"{}\"{VERSION}{version}\n", BASE64.encode(signature))
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use statite_net::{Authority, ClusterKey};
 
-use crate::file::{ClusterFile, FileError, replace_file};
+use crate::file::{self, ClusterFile, FileError, replace_file, wrong};
 use crate::signature_line::{self, SignedPart};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ impl Signed {
         Self { signature: key.sign(text.as_bytes()), text }
     }
 
-    pub(crate) fn from_file(SignedPart { text, signature }: SignedPart) -> Self {
+    pub(crate) fn from_file(SignedPart { text, signature, .. }: SignedPart) -> Self {
         Self { text, signature }
     }
 
@@ -55,9 +55,22 @@ impl Signed {
         Ok(toml::from_str(&self.text).map_err(Box::new)?)
     }
 
+    /// Whether the file at `path` is, or was edited from, another text that was signed with this version's number.
+    pub fn has_rival_at(&self, path: &Path) -> Result<bool, FileError> {
+        let own = self.parse().map_err(|problem| wrong(path, problem))?.version;
+        let (file, signed) = file::read(path)?;
+        Ok(signed.is_some_and(|part| {
+            let (noted, other) = (part.version, Self::from_file(part));
+            let is_unedited = || other.signer(&file.trust().authorities).is_some();
+            other.signature != self.signature && noted.or(is_unedited().then_some(file.version)) == Some(own)
+        }))
+    }
+
     /// Writes it as a cluster file, below the local settings of `local`.
     pub fn save(&self, path: &Path, local: &ClusterFile) -> Result<(), FileError> {
-        let text = [&*local.local_text(), &signature_line::format(&self.signature), &self.text].concat();
+        let version = self.parse().map_err(|problem| wrong(path, problem))?.version;
+        let line = signature_line::format(&self.signature, version);
+        let text = [&*local.local_text(), &line, &self.text].concat();
         replace_file(path, text.as_bytes(), 0o644)
     }
 }

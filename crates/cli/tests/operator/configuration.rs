@@ -258,3 +258,45 @@ fn hosts_are_restarted_one_at_a_time_and_a_caller_of_another_version_is_told_whi
         reason.to_string().contains(&format!("version {}, and this build speaks {next}", Versions::SPOKEN))
     );
 }
+
+/// Returns a fleet whose `cluster.toml` is a version 2 that has lost to one with another site, and the winner.
+fn after_losing_to_a_rival(revokes: bool) -> (Fleet, ClusterFile) {
+    let fleet = Fleet::start();
+    fleet.copy_keys("other");
+    let (path, key) = (fleet.path("cluster.toml"), read_secret(&fleet.path("cluster.key")).unwrap());
+    let mut loser = ClusterFile { version: 2, ..ClusterFile::load(&path).unwrap() };
+    let mut winner = loser.clone();
+    loser.revoked.hosts.extend(revokes.then_some(HostId(9)));
+    let save = |file: &ClusterFile, name| {
+        Signed::new(file, &key).save(&fleet.path(name), file).unwrap();
+        statite_cluster::Configuration::load(&fleet.path(name)).unwrap().stamp.text
+    };
+    let hash_to_beat = save(&loser, "cluster.toml");
+    let mut sites = (0..).map(|number| format!("north{number}"));
+    while winner.sky == loser.sky || save(&winner, "other/cluster.toml") < hash_to_beat {
+        let text =
+            loser.shared_text().replacen("\"farm\"", &format!("\"farm\", {:?}", sites.next().unwrap()), 1);
+        winner.sky = toml::from_str::<ClusterFile>(&text).unwrap().sky;
+    }
+    fleet.json("cluster apply --cluster other/cluster.toml");
+    (fleet, winner)
+}
+
+#[test]
+fn applying_the_version_that_lost_keeps_the_winners_sky_and_adds_its_own_revocations() {
+    let (fleet, winner) = after_losing_to_a_rival(true);
+    assert!(fleet.failure(2, "cluster pull").contains("rival versions"));
+    fleet.json("cluster apply");
+    fleet.json("cluster pull");
+    let file = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
+    assert_eq!((file.sky, file.revoked.hosts.len()), (winner.sky, 1));
+}
+
+#[test]
+fn a_file_from_the_version_that_lost_is_refused_with_or_without_edits() {
+    let (fleet, _) = after_losing_to_a_rival(false);
+    assert!(fleet.failure(2, "cluster apply").contains("lost"));
+    let text = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    fs::write(fleet.path("cluster.toml"), text.replacen("\"farm\"", "\"farm\", \"south\"", 1)).unwrap();
+    assert!(fleet.failure(2, "cluster apply").contains("lost"));
+}

@@ -7,7 +7,7 @@ use std::time::Instant;
 use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
 use statite_admin::{Operator, stranded};
-use statite_cluster::{Cluster, ClusterFile};
+use statite_cluster::{Cluster, ClusterFile, Configuration};
 use statite_net::{CellId, Plane};
 
 use super::change::{Change, catch_up};
@@ -16,6 +16,9 @@ use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 
+const ONLY_MERGES: &str = "The file has no edits, and another operator's version has replaced it. `apply` keeps that one, \
+                           with the revocations and keys of both. Make any other change again";
+
 /// An edited cluster file, compared with the version in force.
 struct Review {
     file: ClusterFile,
@@ -23,16 +26,21 @@ struct Review {
     /// Errors that `--force` does not override.
     mistakes: Vec<String>,
     stranded: Vec<String>,
+    /// The file is only an outdated version, and `pull` cannot replace it until the rival versions are signed into one.
+    only_merges: bool,
 }
 
 pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
     let mut operator = out.connect()?;
     catch_up(&mut operator)?;
-    let Review { changes, mistakes, stranded, .. } =
+    let Review { changes, mistakes, stranded, only_merges, .. } =
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
     let (version, refusals) = (operator.cluster().file.version, [mistakes, stranded].concat());
-    let mut text =
-        if changes.is_empty() { format!("It is the same as version {version}") } else { changes.join("\n") };
+    let mut text = match () {
+        () if only_merges => ONLY_MERGES.into(),
+        () if changes.is_empty() => format!("It is the same as version {version}"),
+        () => changes.join("\n"),
+    };
     refusals.iter().for_each(|reason| text += &format!("\nIt would be refused: {reason}"));
     out.print(json!({ "version": version, "changes": changes, "refusals": refusals }), &text);
     Ok(exit::verdict(refusals.is_empty()))
@@ -40,7 +48,7 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
 
 pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force: bool) -> Result<ExitCode> {
     let (mut change, path) = (Change::begin(out, key)?, path.unwrap_or(out.cluster_path()));
-    let Review { mut file, changes, mistakes, stranded } = review(&mut change.operator, path)?;
+    let Review { mut file, changes, mistakes, stranded, only_merges } = review(&mut change.operator, path)?;
     if !mistakes.is_empty() {
         bail!("nothing was changed:\n{}", mistakes.join("\n"));
     }
@@ -56,7 +64,14 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force:
     // What rival versions have added is signed into one, so that a single file has it all.
     let known = &change.operator.cluster().configuration;
     let is_signed = !known.stamp.is_unsigned && known.is_in_one_version();
-    let outcome = if changes.is_empty() && is_signed { change.repeat() } else { change.commit(file)? };
+    let outcome = match () {
+        () if only_merges => {
+            out.say(ONLY_MERGES);
+            change.amend(|_| ())?
+        }
+        () if changes.is_empty() && is_signed => change.repeat(),
+        () => change.commit(file)?,
+    };
     let mut json = outcome.json();
     json["changes"] = json!(changes);
     out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));
@@ -84,18 +99,34 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
         file.next_authority.clone_from(&old.file.next_authority);
         file.rival_authorities.clone_from(&old.file.rival_authorities);
     }
-    let new = Cluster::new(file.clone(), sky);
-    let changes = differences(&old.file, &file);
+    let newest = old.configuration.offer().into_iter().next();
+    let has_lost = newest.map_or(Ok(false), |it| it.has_rival_at(path)).into_diagnostic()?;
+    let is_unedited = !Configuration::load(path).into_diagnostic()?.stamp.is_unsigned;
+    let mut changes = differences(&old.file, &file);
+    let is_outdated = !changes.is_empty() && (has_lost || file.version < old.file.version);
+    let only_merges = is_outdated && is_unedited && !old.configuration.is_in_one_version();
+    if only_merges {
+        changes.clear();
+    }
+    let new = if only_merges { old.clone() } else { Cluster::new(file.clone(), sky) };
     Ok(Review {
-        mistakes: if changes.is_empty() { Vec::new() } else { mistakes(&old.file, &new) },
+        mistakes: if changes.is_empty() { Vec::new() } else { mistakes(&old.file, &new, has_lost) },
         stranded: stranded(&survey, &in_force, &new, old.sky_time(Instant::now())),
         changes,
         file,
+        only_merges,
     })
 }
 
-fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster) -> Vec<String> {
+fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster, has_lost: bool) -> Vec<String> {
     let mut mistakes = Vec::new();
+    if has_lost {
+        mistakes.push(format!(
+            "the file is from a version {} that lost to another operator's, so it may undo their changes. Run `statite \
+             cluster pull` and edit it again, or check `statite cluster diff` and delete the `signature` line",
+            old.version
+        ));
+    }
     if new.version != old.version {
         mistakes.push(format!(
             "the file is from version {} and the cluster is at {1}, so it may undo other changes. Run `statite cluster \
