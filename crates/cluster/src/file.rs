@@ -180,7 +180,7 @@ pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), FileE
 }
 
 /// Removes any file at `path` first, because it would keep its old permissions.
-pub(crate) fn create_anew(path: &Path, mode: u32) -> io::Result<fs::File> {
+fn create_anew(path: &Path, mode: u32) -> io::Result<fs::File> {
     // If it cannot be removed, creating it fails and reports why.
     let _ = fs::remove_file(path);
     fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)

@@ -2,14 +2,13 @@
 
 use std::fmt::Display;
 use std::fs;
-use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::str::FromStr;
 
 use statite_net::ClusterKey;
 
-use crate::file::{FileError, create_anew, read_text, wrong};
+use crate::file::{FileError, read_text, replace_file, wrong};
 
 /// Reads a [`Credential`](statite_net::Credential) or a [`ClusterKey`] from its one-line file, and makes
 /// that private if a copy or an editor has left it open to others.
@@ -34,7 +33,5 @@ pub fn write_secret(path: &Path, secret: &impl Display) -> Result<(), FileError>
             "it holds a cluster's key, which could not be made again; name another file",
         ));
     }
-    create_anew(path, 0o600)
-        .and_then(|mut file| file.write_all(format!("{secret}\n").as_bytes()))
-        .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
+    replace_file(path, format!("{secret}\n").as_bytes(), 0o600)
 }

@@ -26,6 +26,21 @@ fn files_read_back_as_written_and_secrets_are_private() {
     assert!(read_secret::<Credential>(&path).unwrap_err().to_string().contains("not a token"));
 }
 
+/// What a reader can see at some moment is what a killed command would leave.
+#[test]
+fn a_credential_that_is_being_replaced_is_whole_at_every_moment() {
+    let (directory, credential) = (tempfile::tempdir().unwrap(), ClusterKey::generate().operator());
+    let path = directory.path().join("credential");
+    write_secret(&path, &credential).unwrap();
+    let whole = fs::read(&path).unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| (0..200).for_each(|_| write_secret(&path, &credential).unwrap()));
+        while !writer.is_finished() {
+            assert!(fs::read(&path).is_ok_and(|it| it == whole));
+        }
+    });
+}
+
 fn version(key: &ClusterKey, version: u64) -> ClusterFile {
     ClusterFile {
         version,
