@@ -47,18 +47,20 @@ fn reason(session: &SessionSurvey, old: &Cluster, new: &Cluster, now: SkyTime) -
     }
 }
 
-/// If three or more hosts do not answer, they may be the whole crew of a session that the survey did not show.
+/// Two hosts that do not answer may hold all that is left of a session, which the survey then does not show.
 fn unseen(survey: &Survey, old: &Cluster, new: &Cluster, cell: CellId) -> Option<String> {
     let silent = survey.hosts.iter().filter(|(it, status)| it.cell == cell && status.is_err());
     let silent: Vec<_> = silent.map(|&(process, _)| process).filter(|&it| old.file.is_usable(it)).collect();
     let loses_site =
         old.sky.sites().filter_map(|it| old.sky.site_name(it)).any(|it| new.sky.site_named(it).is_none());
-    (silent.len() >= CREW && (loses_site || silent.iter().any(|&it| is_dropped(old, new, it)))).then(|| {
-        format!(
-            "{} hosts of cell {cell} do not answer, and may hold sessions that need what is removed",
-            silent.len()
-        )
-    })
+    (silent.len() > CREW / 2 && (loses_site || silent.iter().any(|&it| is_dropped(old, new, it)))).then(
+        || {
+            format!(
+                "{} hosts of cell {cell} do not answer, and may hold sessions that need what is removed",
+                silent.len()
+            )
+        },
+    )
 }
 
 fn is_dropped(old: &Cluster, new: &Cluster, process: ProcessId) -> bool {

@@ -300,3 +300,19 @@ fn a_file_from_the_version_that_lost_is_refused_with_or_without_edits() {
     fs::write(fleet.path("cluster.toml"), text.replacen("\"farm\"", "\"farm\", \"south\"", 1)).unwrap();
     assert!(fleet.failure(2, "cluster apply").contains("lost"));
 }
+
+#[test]
+fn two_silent_hosts_that_hold_all_that_is_left_of_a_session_keep_its_site() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    let [first, second, third] = fleet.crew("job");
+    (0..HOSTS).for_each(|host| fleet.kill(host));
+    for host in (0..HOSTS).filter(|&host| host != first && host != second) {
+        fs::remove_dir_all(fleet.path(&format!("data-{host}"))).unwrap();
+        fleet.hosts[host as usize] = fleet.spawn(host);
+    }
+    eventually("it answers", || fleet.operator().info_of(&[HostId(third).into()])[0].is_ok());
+    let text = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    fs::write(fleet.path("cluster.toml"), text.replace("\"farm\"", "\"north\"")).unwrap();
+    assert!(fleet.failure(2, "cluster apply").contains("answer"));
+}
