@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use serde_json::json;
 use statite_client::{Cluster, Options, Session};
-use statite_cluster::{ClusterFile, Signed, read_secret};
+use statite_cluster::{ClusterFile, Configuration, Signed, read_secret};
 use statite_net::{CellId, HostAddress, HostId, ProcessId, Versions};
 use statite_sky::WrittenPass;
 
@@ -263,20 +263,21 @@ fn hosts_are_restarted_one_at_a_time_and_a_caller_of_another_version_is_told_whi
 fn after_losing_to_a_rival(revokes: bool) -> (Fleet, ClusterFile) {
     let fleet = Fleet::start();
     fleet.copy_keys("other");
-    let (path, key) = (fleet.path("cluster.toml"), read_secret(&fleet.path("cluster.key")).unwrap());
-    let mut loser = ClusterFile { version: 2, ..ClusterFile::load(&path).unwrap() };
-    let mut winner = loser.clone();
-    loser.revoked.hosts.extend(revokes.then_some(HostId(9)));
+    let key = read_secret(&fleet.path("cluster.key")).unwrap();
+    let mut start = ClusterFile { version: 2, ..ClusterFile::load(&fleet.path("cluster.toml")).unwrap() };
+    let mut winner = start.clone();
+    start.revoked.hosts.extend(revokes.then_some(HostId(9)));
     let save = |file: &ClusterFile, name| {
         Signed::new(file, &key).save(&fleet.path(name), file).unwrap();
-        statite_cluster::Configuration::load(&fleet.path(name)).unwrap().stamp.text
+        Configuration::load(&fleet.path(name)).unwrap().stamp
     };
-    let hash_to_beat = save(&loser, "cluster.toml");
-    let mut sites = (0..).map(|number| format!("north{number}"));
-    while winner.sky == loser.sky || save(&winner, "other/cluster.toml") < hash_to_beat {
-        let text =
-            loser.shared_text().replacen("\"farm\"", &format!("\"farm\", {:?}", sites.next().unwrap()), 1);
-        winner.sky = toml::from_str::<ClusterFile>(&text).unwrap().sky;
+    for attempt in 0.. {
+        let mut loser = start.clone();
+        loser.sky.sites.push(format!("east{attempt}").as_str().into());
+        winner.sky.sites = vec!["farm".into(), format!("north{attempt}").as_str().into()];
+        if save(&winner, "other/cluster.toml") > save(&loser, "cluster.toml") {
+            break;
+        }
     }
     fleet.json("cluster apply --cluster other/cluster.toml");
     (fleet, winner)
@@ -314,5 +315,5 @@ fn two_silent_hosts_that_hold_all_that_is_left_of_a_session_keep_its_site() {
     eventually("it answers", || fleet.operator().info_of(&[HostId(third).into()])[0].is_ok());
     let text = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
     fs::write(fleet.path("cluster.toml"), text.replace("\"farm\"", "\"north\"")).unwrap();
-    assert!(fleet.failure(2, "cluster apply").contains("answer"));
+    assert!(fleet.failure(2, "cluster apply").contains("2 hosts of cell"));
 }

@@ -34,7 +34,7 @@ impl Fleet {
     }
 
     /// Copies the operator's files as they are now.
-    fn copy_keys(&self, to: &str) {
+    pub fn copy_keys(&self, to: &str) {
         fs::create_dir(self.path(to)).unwrap();
         self.copy("cluster.toml cluster.key *.credential", to);
     }
