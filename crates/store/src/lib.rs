@@ -16,7 +16,9 @@ use std::sync::Arc;
 
 use statite_protocol::Stored;
 
-pub use base::{BASE_VERSION, BaseReader, BaseWriter, Bases, CHUNK, IncomingBase, PAGE, Preamble, Verified};
+pub use base::{
+    BASE_VERSION, BaseReader, BaseWriter, Bases, CHUNK, HeldBase, IncomingBase, PAGE, Preamble, Verified,
+};
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
 pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, RealDisk, Urgency};
 use disk::{Draft, WritePacer};

@@ -1,6 +1,7 @@
 //! Handles operators' calls. The live thread answers those that need no disk. The others go to a worker thread,
 //! which sends its reply back as `Mail`.
 
+mod download;
 mod upload;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use statite_protocol::SessionSpec;
 use statite_protocol::wire::{self, Request, Response};
 use statite_store::{Bases, Bundles, Log};
 
+use self::download::Downloads;
 use self::upload::Uploads;
 use crate::bundles;
 use crate::configuration::Configurator;
@@ -34,7 +36,7 @@ pub(crate) struct AdminHandler {
 struct AdminWorker {
     configurator: Arc<Configurator>,
     log: Arc<Log>,
-    bases: Bases,
+    downloads: Downloads,
     bundles: Bundles,
     uploads: Uploads,
     telemetry: Arc<Telemetry>,
@@ -52,8 +54,9 @@ impl AdminHandler {
         spawner: &Spawner,
     ) -> Self {
         let uploads = Uploads::new(bases.clone(), spawner.clone());
+        let downloads = Downloads::new(bases, spawner.clone());
         let admin_worker =
-            Arc::new(AdminWorker { configurator, log, bases, bundles, uploads, telemetry, mailbox });
+            Arc::new(AdminWorker { configurator, log, downloads, bundles, uploads, telemetry, mailbox });
         Self { admin_worker, worker: Worker::new("admin-worker", spawner) }
     }
 
@@ -110,7 +113,7 @@ impl AdminWorker {
     }
 
     fn execute(&self, call: Call) -> Result<Reply, String> {
-        let Self { log, bases, bundles, .. } = self;
+        let Self { log, bundles, .. } = self;
         Ok(match call {
             Call::Node(_) | Call::HostInfo | Call::Certificates => {
                 return Err(format!("a request may have {LARGEST_QUICK_CALL} bytes"));
@@ -137,7 +140,7 @@ impl AdminWorker {
                 Reply::Done
             }
             Call::ReadBase { session, base, offset } => {
-                let part = bases.read_part(session, base, offset, PART_BYTES);
+                let part = self.downloads.read(session, base, offset, PART_BYTES);
                 Reply::Bytes(part.map_err(|error| format!("cannot read the base at {base}: {error}"))?.into())
             }
             Call::PutBase { session, offset, part } => {

@@ -151,8 +151,9 @@ impl Archive {
         let Trace::Held { spec, .. } = operator.inspect(host, plan.session)? else {
             return Err(ArchiveError::Changed(host));
         };
-        self.copy_base(operator, plan)?;
+        // The log comes first. A host keeps a base for as long as that is being read, but not the entries after it.
         let upgrades = self.copy_log(operator, plan)?.into_iter().map(|hash| (upgrade_file(hash), hash));
+        self.copy_base(operator, plan)?;
         let bundles: Vec<_> = upgrades.chain([(BUNDLE.into(), self.base_bundle(&spec, base)?)]).collect();
         bundles.iter().try_for_each(|(name, hash)| self.copy_bundle(operator, holders, name, *hash))?;
 
