@@ -56,7 +56,18 @@ Three other attacks succeeded. Their fixes were then only read, and nothing more
   It costs a request, two messages between hosts, a field in a replica's metadata and status, and one sync for such a save.
 
 **Still open:** every host that answered the save stays out of reach from then until a plain close from another machine, while the others serve on.
-`a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns` is expected to fail. All that the close can reach is then exactly as if that host had been lost and no save had been made, and in that history deleting is what was asked for.
-To refuse in both, a close would need a flag for every session that has ever lost a host. The save says that it has not been logged, and how to close the session.
+`a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns` is expected to fail. Take two histories:
+
+1. A host is cut off and gives a save. Its crew replaces it and takes more inputs. A plain close comes from another machine.
+2. The same, with no save.
+
+The save reaches only that host and its operator's machine, and neither is heard from again. `a_save_from_a_host_that_never_returns_leaves_the_other_hosts_exactly_as_if_it_had_not_been_made` runs both, and finds the other hosts' logs
+and statuses equal. So whatever keeps the session in the first history keeps it in the second, where deleting it is what was asked for.
+
+- **Keeping it while any host is silent** was built, as one more condition in `session close`, and dropped. Some host of 1,600 is always silent, so there it is the same as a flag for every close. Nor is it enough: if the host comes back
+  with an empty disk, every host answers, and the two histories are still the same. Only a flag for every session that has ever lost a member would do, and an operator who must always give `--discard-unsaved` loses the guard that does work.
+- **Refusing such a save** would refuse it after a power cut too, since one host that answers cannot tell whether the others are down or serving. That is when a save is needed most. Another exit status would not keep the inputs.
+
+The save says that it is unconfirmed and has not been logged, and how to close the session. Its `--json` has `logged`. A close that overtook a save was another bug, [O57](o57-close-overtakes-a-save.md).
 
 In one more attack the only host that had answered a save rejoined and was then emptied. A plain close from another machine kept the session, and `--discard-unsaved` closed it.

@@ -18,6 +18,8 @@ While an inherited effect is unanswered, the copy's source asks the other hosts 
 Larger steps would pass the original's term, and the service would then reject the original for ever, which is O6 and is worse. Sending the effect under the copy's own id would make a service that counts by session apply it twice.
 
 **Still open:** the original is over another site, in another cell or out of reach, or its recovery is never confirmed. Left to try: asking every host, through the other cells too.
+Since [R43](r43-restore-repeats-a-rejected-effect.md) a suspended original sends no effects, so only its question about the position, after a recovery, still raises its term at the service. Two ways round that were considered, and not built.
+Asking under an old term would leave the recovery waiting on a service that rejects the question. Not asking would let a log that was put back be resumed with keys that the service has seen.
 A service avoids it by putting the term that it has seen in that header.
 
 ## Cost
