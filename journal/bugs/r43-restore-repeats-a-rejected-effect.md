@@ -33,14 +33,15 @@ One session calls at a time, and it first logs the rejections that the others ha
 Putting the rejections into the copy's first base, as the first fix did, comes too early: the original is still calling then. Refusing to restore while the original has effects to call
 would need the flag whenever a session is suspended while its service is down. Another save at the end of a close does nothing for an earlier save.
 
-Two operators can still race. If one closes a former owner just as another restores or resumes, each may look before the other has acted, and both sessions then call. That was found by reading.
+At first two operators could still race: a close and a restore could each look before the other had acted. So a close first announces itself to its source, then looks, and is refused if that takes over 10 s.
+A restore or a resumption records the next owner, then looks, and waits for any close that is announced. It also waits while a former owner that awaits the same effects has no source with a lease.
 
 ## Cost
 
 - A field in the ledger and one in a tombstone's progress, of up to about 11 KiB, and of two bytes if nothing was rejected. An app can be given 502 in place of a long rejection.
 - A suspended original's effects wait from the restore until it is resumed or closed.
 - A save with unanswered effects needs the flag after a forced close without a source, while an earlier owner is disputed or out of reach, or after more than 256 further rejections. `resume` and `close` have that flag too.
-- Two requests, which earlier builds do not know, and a variant in a stored rejection. No version was raised, since all earlier data and messages are read as before. An earlier build cannot decode the tombstone of a restored session that had a rejection, and so does not start on it.
+- Four requests, and a variant in a stored rejection. The stored formats keep their version, since all earlier data is read as before. An earlier build cannot decode the tombstone of a restored session that had a rejection, and so does not start on it.
 
 ## Tests
 
@@ -53,7 +54,8 @@ In the case `unlogged_rejection_disputes_recovery`, each of these found effect 2
 | 2 | `rejected_before_a_forced_close_without_a_source` |
 | 3 | `rejected_beside_a_suspended_original_that_is_then_closed`, and `then_resumed` |
 
-`rejected_effects_are_not_counted_as_sent_again` read "It sends 5" without the fix. The limits, and the earlier form of a stored rejection, have unit tests in `past_rejections.rs`.
+`rejected_effects_are_not_counted_as_sent_again` read "It sends 5" without the fix. `a_close_that_stalls_is_waited_for_by_a_restore_and_cannot_begin_after_it` printed "both may call the service" when the restore ignored announcements.
+The limits, and the earlier form of a stored rejection, have unit tests in `past_rejections.rs`.
 
 ## Attacks
 

@@ -14,6 +14,7 @@ use statite_sky::ProcessId;
 use super::{Call, CallError, Operator, OperatorError, Reply, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SURVEY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Long enough for an election, and for the new source to load the session.
 const DECISION_TIME: Duration = Duration::from_secs(20);
 
@@ -108,29 +109,30 @@ impl Operator {
                     self.tell_owner(search.survey, unstarted, next, give_up)?;
                 }
                 // Only now has the last owner stopped calling the service.
-                self.await_rejections(search, new_owner, give_up)?;
+                self.await_rejections(search, next, give_up)?;
                 return self.tell_owner(search.survey, new_owner, next, give_up);
             }
             wait_until(give_up, record.session)?;
         }
     }
 
-    fn await_rejections(
-        &mut self,
-        search: &Search,
-        session: SessionId,
-        give_up: Instant,
-    ) -> Result<(), CallError> {
+    fn await_rejections(&mut self, search: &Search, next: Owner, give_up: Instant) -> Result<(), OwnerError> {
+        let Search { survey, lineage, accepts_doubtful_effects, .. } = search;
         loop {
-            match self.pass_rejections_to(
-                session,
-                search.lineage[0],
-                search.survey,
-                search.accepts_doubtful_effects,
-            ) {
-                Err(error) if !error.is_doubt() && Instant::now() < give_up => thread::sleep(POLL_INTERVAL),
-                outcome => return outcome,
+            let Err(error) =
+                self.pass_rejections_to(next.session, lineage[0], survey, *accepts_doubtful_effects)
+            else {
+                return Ok(());
+            };
+            if let Some(later) =
+                self.read_ownership(survey, next.session).owner.filter(|it| it.epoch > next.epoch)
+            {
+                return Err(OwnerError::Overtaken(later.session));
             }
+            if error.is_doubt() || Instant::now() >= give_up {
+                return Err(error.into());
+            }
+            thread::sleep(POLL_INTERVAL);
         }
     }
 
@@ -141,8 +143,13 @@ impl Operator {
         owner: Owner,
         give_up: Instant,
     ) -> Result<(), OwnerError> {
+        let (mut newer, mut surveyed_at) = (None, Instant::now());
         loop {
-            let record = self.read_ownership(survey, session);
+            // Its source may be on a host that was silent at first.
+            if surveyed_at.elapsed() > SURVEY_AGAIN_AFTER {
+                (newer, surveyed_at) = (self.survey().ok(), Instant::now());
+            }
+            let record = self.read_ownership(newer.as_ref().unwrap_or(survey), session);
             if self.record_owner(&record, owner)? {
                 return Ok(());
             }

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use statite_protocol::wire::{Caller, Request, Response};
-use statite_protocol::{Ancestor, EffectKey, Owner, Rejected, Seq, SessionId, Tenure};
+use statite_protocol::{Ancestor, EffectKey, HostId, Owner, Rejected, Seq, SessionId, Tenure};
 
-use super::{Call, Operator, Reply, Survey};
+use super::{Call, Operator, Reply, SessionSurvey, Survey};
 
 /// Why a session may not call its unanswered effects.
 #[derive(Debug, thiserror::Error)]
@@ -22,7 +22,7 @@ pub enum CallError {
     Unlisted,
     #[error("session {0} has had rejections, and no longer knows of which effects")]
     Forgotten(SessionId),
-    #[error("session {0}, which has the same state, is still calling some of its effects")]
+    #[error("session {0}, which has the same state, may still call some of its effects")]
     StillCalled(SessionId),
     #[error("its source has not logged the rejections that other sessions with its state have had")]
     Unlogged,
@@ -137,6 +137,7 @@ impl Callers {
     fn check_alone(&self, awaited: &Awaited) -> Result<(), CallError> {
         let unrejected = self.unrejected(awaited);
         let sessions: BTreeSet<_> = self.all.iter().map(|it| it.session).collect();
+        let owner = self.all.iter().filter_map(|it| it.owner).max_by_key(|owner| owner.epoch);
         for session in sessions.into_iter().filter(|&it| awaited.is_other(it)) {
             let newest = self.of(session).map(|it| it.owner.map(|owner| owner.epoch)).max().flatten();
             let recent = || self.of(session).filter(|it| it.owner.map(|owner| owner.epoch) == newest);
@@ -146,7 +147,14 @@ impl Callers {
                     number > open.answered && EffectKey::of(number, session, &open.ancestors).session == maker
                 })
             };
-            if recent().any(|it| it.open.as_ref().is_some_and(|open| open.may_call)) && recent().all(awaits) {
+            let open = || recent().filter_map(|it| it.open.as_ref());
+            let has_owned = open().any(|it| it.tenure != Tenure::Never);
+            // Only its source can rule out a close, and the next owner starts without asking again.
+            let may_call = open().any(|it| it.may_call)
+                || (has_owned && open().any(|it| it.is_about_to_close))
+                || (has_owned && !open().any(|it| it.has_lease))
+                || owner.is_some_and(|it| it.session == session);
+            if may_call && recent().all(awaits) {
                 return Err(CallError::StillCalled(session));
             }
         }
@@ -176,10 +184,29 @@ impl Operator {
         Callers { all, have_all_answered: silent.is_empty() }
     }
 
+    /// Asks a stopped session's source to close it, once no other session may call its effects. A restore or a
+    /// resumption looks for this close after it has recorded the next owner, and this looks for that owner after it has
+    /// announced the close, so at least one sees the other.
+    pub fn close_stopped(
+        &mut self,
+        source: HostId,
+        session: &SessionSurvey,
+        survey: &Survey,
+        accepts_doubt: bool,
+    ) -> Result<(), CallError> {
+        let id = session.id();
+        // The first look keeps a close that has to wait from holding the owner up with its announcements.
+        for request in [Request::AnnounceClose(id), Request::CloseAsAnnounced(id)] {
+            self.pass_rejections_to(id, session.origin(), survey, accepts_doubt)?;
+            self.call(source, &Call::Node(request)).map_err(|_| CallError::Unlogged)?;
+        }
+        Ok(())
+    }
+
     /// Prepares a session that does not own its state to call its effects, which it does once it is made the owner or
     /// is closing. With `accepts_doubt`, it is given the rejections that can be found, although there may be more.
     /// Repeat it until it succeeds or is in doubt.
-    pub fn pass_rejections_to(
+    pub(super) fn pass_rejections_to(
         &mut self,
         session: SessionId,
         origin: SessionId,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{Request, Response};
+use statite_protocol::wire::{Request, Response, UPGRADE_OVERTAKEN};
 use statite_protocol::{HostId, SessionId, Upgrade};
 
 use super::{Call, Operator, OperatorError, Reply};
@@ -15,9 +15,9 @@ pub enum Upgraded {
     Done,
     /// It ran that version already.
     Unchanged,
-    /// It was refused or has failed, or another has come after it.
+    /// It was refused or has failed, or another has taken its place.
     Refused(String),
-    /// No outcome was committed in time. It may yet be.
+    /// No outcome was committed in time, and it may yet be. Or a later upgrade has hidden the outcome.
     Unknown,
 }
 
@@ -73,6 +73,9 @@ impl Operator {
             Ok(Reply::Node(Response::Done)) => Ok(Some(Upgraded::Done)),
             Ok(Reply::Node(Response::Pending)) => Ok(None),
             Ok(_) => Err(OperatorError::Garbled(source)),
+            Err(OperatorError::Refused { reason, .. }) if reason == UPGRADE_OVERTAKEN => {
+                Ok(Some(Upgraded::Unknown))
+            }
             Err(OperatorError::Refused { reason, .. }) => Ok(Some(Upgraded::Refused(reason))),
             Err(error) => Err(error),
         }

@@ -210,3 +210,27 @@ fn a_stalled_restore_cannot_start_its_copy_after_a_forced_close_has_lost_its_rec
         matches!(reply, Err(OperatorError::Refused { reason, .. }) if reason.contains("taken the state over"))
     });
 }
+
+/// Both would then call the service, and one could skip an effect that the other calls later.
+#[test]
+fn a_close_that_stalls_is_waited_for_by_a_restore_and_cannot_begin_after_it() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    service.fail_with(Some(503));
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.ask("EE");
+    client.ask("A");
+    fleet.await_state("job", "suspended");
+    fleet.json("session save job --out saved");
+    let mut operator = fleet.operator();
+    let session = operator.find("job").unwrap().id();
+    let mut ask_source = |request: Request| {
+        let (source, _) = operator.source_of(session)?;
+        operator.call(source, &Call::Node(request))
+    };
+    eventually("the close is announced", || ask_source(Request::AnnounceClose(session)).is_ok());
+
+    if fleet.output("session restore copy --from saved").0 != Some(0) {
+        eventually("the copy starts", || fleet.output("session resume copy").0 == Some(0));
+    }
+    assert!(ask_source(Request::CloseAsAnnounced(session)).is_err(), "both may call the service");
+}

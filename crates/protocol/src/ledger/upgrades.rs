@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::wire::UPGRADE_OVERTAKEN;
 use crate::{BundleHash, Index};
 
 /// An operator's request. Attempts are numbered, so one that is repeated or late is never run a second time.
@@ -32,6 +33,8 @@ impl Upgrades {
         let latest = self.failure.as_ref().map(|(bundle, _)| *bundle).or(self.bundle());
         let is_latest = (self.attempts, latest) == (request.number, Some(request.bundle));
         (self.attempts >= request.number).then(|| match &self.failure {
+            _ if !is_latest && self.bundle() == Some(request.bundle) => Ok(()),
+            _ if self.attempts > request.number => Err(UPGRADE_OVERTAKEN.into()),
             _ if !is_latest => {
                 Err("another upgrade has been tried meanwhile; see what the session runs now".into())
             }
@@ -46,5 +49,20 @@ impl Upgrades {
 
     pub(super) fn failed(&mut self, bundle: BundleHash, why: &str) {
         (self.attempts, self.failure) = (self.attempts + 1, Some((bundle, why.into())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_that_succeeded_is_not_called_refused_because_another_has_been_tried_since() {
+        let (mut upgrades, request) = (Upgrades::default(), Upgrade { number: 1, bundle: [1; 32] });
+        upgrades.succeeded(request.bundle, Index(5));
+        upgrades.failed([2; 32], "it traps");
+        assert_eq!(upgrades.outcome(request), Some(Ok(())));
+        upgrades.succeeded([3; 32], Index(9));
+        assert_eq!(upgrades.outcome(request), Some(Err(UPGRADE_OVERTAKEN.into())));
     }
 }

@@ -6,10 +6,10 @@ use crate::wire::{Caller, OpenCaller, Response};
 use crate::{Closure, Rejected, Seq, SessionId, Time};
 
 impl Node {
-    pub(super) fn callers(&self, origin: SessionId) -> Vec<Caller> {
+    pub(super) fn callers(&self, now: Time, origin: SessionId) -> Vec<Caller> {
         let open = self.replicas.iter().filter_map(|(&session, replica)| {
             let first = replica.member.consensus.spec.origin().unwrap_or(session);
-            (first == origin).then(|| caller(session, replica))?
+            (first == origin).then(|| caller(now, session, replica))?
         });
         let ended = self.tombstones.iter().filter(|(_, it)| it.ending.is_some());
         let closed = ended.filter(|&(&session, it)| it.origin.unwrap_or(session) == origin);
@@ -37,12 +37,14 @@ impl Node {
     }
 }
 
-fn caller(session: SessionId, Replica { member, source, .. }: &Replica) -> Option<Caller> {
+fn caller(now: Time, session: SessionId, Replica { member, source, .. }: &Replica) -> Option<Caller> {
     let (ledger, ancestors) = (member.ledger()?, &member.consensus.spec.ancestors);
     let open = (ledger.closure != Closure::Closed).then(|| OpenCaller {
         ancestors: ancestors.clone(),
         tenure: ledger.ownership.tenure,
         may_call: ledger.may_call(),
+        is_about_to_close: source.as_ref().is_some_and(|it| it.is_about_to_close(now)),
+        has_lease: source.is_some() && member.consensus.has_lease(now),
         answered: source.as_ref().map_or(Seq(0), |it| it.last_answered()).max(ledger.effects.settled()),
         to_call: ledger.effects_to_call().collect(),
     });

@@ -52,7 +52,11 @@ impl Node {
             Request::LogOwner { session, owner } => return self.log_owner(now, session, owner),
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
             Request::NewestOwner(origin) => return Response::Owner(self.newest_owner(origin)),
-            Request::Callers(origin) => return Response::Callers(self.callers(origin)),
+            Request::Callers(origin) => return Response::Callers(self.callers(now, origin)),
+            Request::AnnounceClose(session) => self.source(now, session).map(|it| it.announce_close(now)),
+            Request::CloseAsAnnounced(session) => {
+                self.source(now, session).and_then(|it| it.close_as_announced(now))
+            }
             Request::LogRejections { session, rejections } => {
                 return self.log_rejections(now, session, rejections);
             }

@@ -1,10 +1,15 @@
 //! What an operator can ask of a source, and what the source reports of itself.
 
+use std::time::Duration;
+
 use super::Source;
 use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Resume, Role, State};
 use crate::{ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, Time, Upgrade};
+
+/// Long enough for an operator to ask every host twice. A restore can be held up for this long.
+const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(10);
 
 impl Source {
     pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
@@ -13,6 +18,22 @@ impl Source {
 
     pub fn close(&mut self, force: bool) {
         self.closure = self.closure.max(if force { Closure::Closed } else { Closure::Closing });
+    }
+
+    pub fn announce_close(&mut self, now: Time) {
+        self.close_announced_until = now + ANNOUNCEMENT_TIME;
+    }
+
+    pub fn close_as_announced(&mut self, now: Time) -> Result<(), String> {
+        if !self.is_about_to_close(now) {
+            return Err("the announcement of this close has lapsed".into());
+        }
+        self.close(false);
+        Ok(())
+    }
+
+    pub fn is_about_to_close(&self, now: Time) -> bool {
+        self.closure == Closure::Closing || now < self.close_announced_until
     }
 
     pub fn bar(&mut self, client: ClientId) {

@@ -9,7 +9,7 @@ use serde_json::json;
 use statite_admin::{Call, CallError, Discarded, Liveness, Operator, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State};
-use statite_protocol::{Index, Saving, SessionId};
+use statite_protocol::{HostId, Index, Saving, SessionId};
 
 use super::condition::{numbers, waits_for};
 use super::find;
@@ -125,8 +125,10 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
-        Some(error) => format!("{name} has not begun to close: {}", explain_doubt(error)),
-        None => why_open(name, &session),
+        Some(error) if !matches!(error, CallError::Unlogged) => {
+            format!("{name} has not begun to close: {}", explain_doubt(error))
+        }
+        _ => why_open(name, &session),
     };
     if let Some((directory, is_saved)) = args.save.zip(is_saved) {
         text += &match is_saved {
@@ -264,11 +266,8 @@ impl Closer {
     fn close(&mut self, operator: &mut Operator, session: &mut SessionSurvey) -> bool {
         let (id, force) = (session.id(), self.force);
         let is_closed = operator.within(self.wait, |operator| {
-            if let Some(source) = session.source().filter(|_| session.is_open())
-                && (force || self.may_call_service(operator, session))
-            {
-                // Ignore the reply: the next poll shows the outcome.
-                let _ = operator.call(source, &Call::Node(Request::Close { session: id, force }));
+            if let Some(source) = session.source().filter(|_| session.is_open()) {
+                self.obstacle = self.ask(operator, source, session).err();
             }
             match operator.follow(session) {
                 Some(newer) => *session = newer,
@@ -280,19 +279,22 @@ impl Closer {
         is_closed == Some(true)
     }
 
-    /// A stopped session may have given up its state. It then calls nothing until it closes, and the owner may have called
-    /// the same effects meanwhile.
-    fn may_call_service(&mut self, operator: &mut Operator, session: &SessionSurvey) -> bool {
-        let Some(state) = session.state() else { return false };
-        let is_stopped = matches!(state, State::Suspended { .. }) || state.is_unconfirmed();
-        self.obstacle = None;
-        if is_stopped && session.status().unanswered_effects > 0 {
-            let Ok(survey) = operator.survey() else { return false };
-            let (id, origin) = (session.id(), session.origin());
-            self.obstacle =
-                operator.pass_rejections_to(id, origin, &survey, self.accepts_doubtful_effects).err();
+    /// The source's reply is ignored: the next poll shows the outcome.
+    fn ask(&self, operator: &mut Operator, source: HostId, session: &SessionSurvey) -> Result<(), CallError> {
+        // It may have given up its state. It then calls nothing until it closes, and the owner may call the same effects.
+        let is_stopped = |state: &State| matches!(state, State::Suspended { .. }) || state.is_unconfirmed();
+        match session.state() {
+            None if !self.force => {}
+            Some(state) if !self.force && is_stopped(state) && session.status().unanswered_effects > 0 => {
+                let Ok(survey) = operator.survey() else { return Ok(()) };
+                operator.close_stopped(source, session, &survey, self.accepts_doubtful_effects)?;
+            }
+            _ => {
+                _ = operator
+                    .call(source, &Call::Node(Request::Close { session: session.id(), force: self.force }))
+            }
         }
-        self.obstacle.is_none()
+        Ok(())
     }
 }
 
