@@ -120,6 +120,11 @@ impl Host {
         self.actions.push(action);
     }
 
+    /// Whether other work must wait, to leave this host's cores to a repair.
+    pub fn yields_to_repair(&self, now: Time) -> bool {
+        self.is_overloaded && now < self.repairs_until
+    }
+
     /// The share of a core that a copy needs here.
     pub fn busy_share(&self, needs: &Needs) -> f32 {
         self.speed.as_ref().map_or(needs.cores, |speed| speed.busy_share(needs))

@@ -25,9 +25,13 @@ struct Held {
     known: BTreeSet<Position>,
     /// To be deleted once no transfer could be bringing one of the same name.
     unwanted: BTreeSet<Position>,
-    /// With its donor, unless it is a save.
-    awaited: Option<(TransferId, Option<HostId>)>,
-    /// Whether that donor was asked for a stored base.
+    /// With what was asked of a donor, unless it is a save.
+    awaited: Option<(TransferId, Option<Request>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Request {
+    donor: HostId,
     takes_stored: bool,
 }
 
@@ -44,12 +48,11 @@ impl Transfers {
 
     /// Replaces a transfer in progress, unless that asked the same of the same donor: then it only hurries it.
     pub fn fetch(&mut self, fetch: Fetch, actions: &mut Vec<Action>) {
-        let (held, takes_stored) = (self.held(fetch.session), fetch.stored_from.is_some());
-        let asks_the_same = std::mem::replace(&mut held.takes_stored, takes_stored) == takes_stored;
-        if asks_the_same && held.awaited.is_some_and(|(_, donor)| donor == Some(fetch.donor)) {
+        let request = Some(Request { donor: fetch.donor, takes_stored: fetch.stored_from.is_some() });
+        if self.held(fetch.session).awaited.is_some_and(|(_, asked)| asked == request) {
             return actions.push(Action::HurryFetch(fetch));
         }
-        let transfer = self.begin(fetch.session, Some(fetch.donor), actions);
+        let transfer = self.begin(fetch.session, request, actions);
         actions.push(Action::FetchBase(transfer, fetch));
     }
 
@@ -62,7 +65,7 @@ impl Transfers {
 
     /// A save is abandoned when the copy that it is cut from is dropped.
     pub fn copy_dropped(&mut self, session: SessionId, actions: &mut Vec<Action>) {
-        if self.held(session).awaited.is_some_and(|(_, donor)| donor.is_none()) {
+        if self.held(session).awaited.is_some_and(|(_, request)| request.is_none()) {
             self.abandon(session, actions);
         }
     }
@@ -73,7 +76,7 @@ impl Transfers {
         let held = self.held(session);
         let awaited = held.awaited.take_if(|(awaited, _)| *awaited == transfer);
         if awaited.is_some() { &mut held.known } else { &mut held.unwanted }.extend(base);
-        self.ended_fetches.extend(awaited.and_then(|(_, donor)| donor).map(|_| session));
+        self.ended_fetches.extend(awaited.and_then(|(_, request)| request).map(|_| session));
         awaited.is_some()
     }
 
@@ -120,17 +123,22 @@ impl Transfers {
     }
 
     /// Deletions go first, or they would wait for the whole of this transfer.
-    fn begin(&mut self, session: SessionId, donor: Option<HostId>, actions: &mut Vec<Action>) -> TransferId {
+    fn begin(
+        &mut self,
+        session: SessionId,
+        request: Option<Request>,
+        actions: &mut Vec<Action>,
+    ) -> TransferId {
         self.abandon(session, actions);
         self.delete_unwanted(session, actions);
         self.last.0 += 1;
-        self.held(session).awaited = Some((self.last, donor));
+        self.held(session).awaited = Some((self.last, request));
         self.last
     }
 
     fn abandon(&mut self, session: SessionId, actions: &mut Vec<Action>) {
         self.waiting_saves.retain(|&(other, _)| other != session);
-        let was_fetching = self.held(session).awaited.take().is_some_and(|(_, donor)| donor.is_some());
+        let was_fetching = self.held(session).awaited.take().is_some_and(|(_, request)| request.is_some());
         let had_ended = self.ended_fetches.extract_if(.., |other| *other == session).count() > 0;
         actions.extend((was_fetching || had_ended).then_some(Action::EndFetch { session }));
     }
@@ -181,6 +189,17 @@ mod tests {
             let deletes = |action: &&Action| matches!(action, Action::DropBase { base: BASE, .. });
             assert_eq!(poll(&mut transfers).iter().filter(deletes).count(), deletions);
         }
+    }
+
+    #[test]
+    fn the_first_fetch_of_a_stored_base_is_hurried_and_not_begun_again() {
+        let (mut transfers, mut actions) = (Transfers::default(), Vec::new());
+        for within in [10, 0].map(Duration::from_secs) {
+            let (donor, stored_from) = (HostId(1), Some(BASE.index));
+            let fetch = Fetch { session: A, donor, within, vital: false, is_repair: true, stored_from };
+            transfers.fetch(fetch, &mut actions);
+        }
+        assert!(matches!(actions[..], [Action::FetchBase(..), Action::HurryFetch(_)]), "{actions:?}");
     }
 
     #[test]

@@ -472,28 +472,59 @@ fn a_learner_that_becomes_a_replacement_asks_a_follower_for_a_stored_base_at_onc
     assert_eq!((fetch.map(|(_, donor, _)| donor), stored_from.is_some()), (Some(HostId(1)), true));
 }
 
-/// Host 1 has this many cores, and turns take 300 ms. Returns its lag a few seconds after host 2 has lost its disk, and
-/// again once that repair has had all the time that it should need.
-fn lags_during_a_stalled_repair(cores: f32) -> [Duration; 2] {
+/// Runs two turns a second, while `host` has this many cores.
+fn run_turns(stage: &mut Stage, turns: u32, (host, total): (usize, f32)) {
+    for _ in 0..turns {
+        stage.offer();
+        for _ in 0..50 {
+            stage.hosts[host].inbox.push_back(Input::Trial(Speed::REFERENCE, Cores { total, idle: 0.0 }));
+            stage.run(10);
+        }
+    }
+}
+
+/// Turns take 300 ms, and host 2 has just lost its disk.
+fn stalled_repair(cores: (usize, f32)) -> Stage {
     let mut stage = trimmed();
     stage.client_idle = true;
     stage.run(100);
     stage.hosts[0].turn_cost = Duration::from_millis(300);
-    let lag_after = |stage: &mut Stage, turns| {
-        for _ in 0..turns {
-            stage.offer();
-            for _ in 0..50 {
-                stage.hosts[1]
-                    .inbox
-                    .push_back(Input::Trial(Speed::REFERENCE, Cores { total: cores, idle: 0.0 }));
-                stage.run(10);
-            }
-        }
-        stage.status(1).unwrap().lag.unwrap()
-    };
-    lag_after(&mut stage, 10);
+    run_turns(&mut stage, 10, cores);
     empty(&mut stage, 2);
-    [8, 24].map(|turns| lag_after(&mut stage, turns))
+    stage
+}
+
+/// Host 1's lag a few seconds into the repair, and again once that has had all the time that it should need.
+fn lags_during_a_stalled_repair(cores: f32) -> [Duration; 2] {
+    let mut stage = stalled_repair((1, cores));
+    [8, 24].map(|turns| {
+        run_turns(&mut stage, turns, (1, cores));
+        stage.status(1).unwrap().lag.unwrap()
+    })
+}
+
+#[test]
+fn a_repair_beside_long_turns_is_sent_at_full_speed() {
+    let mut stage = stalled_repair((0, 16.0));
+    (stage.notice_period, stage.hosts[2].fetch_within) = (Duration::from_secs(60), Duration::MAX);
+    stage.run(500);
+    empty(&mut stage, 2);
+    stage.run(500);
+    assert_eq!(stage.hosts[2].fetch_within, Duration::ZERO);
+}
+
+#[test]
+fn an_overloaded_source_puts_off_planned_bases_during_a_repair_but_not_for_ever() {
+    let has_asked = |cores| {
+        let mut stage = stalled_repair((0, cores));
+        (stage.upcoming, stage.hosts[3].transfers_stalled) = (vec![3], true);
+        [8, 24].map(|turns| {
+            run_turns(&mut stage, turns, (0, cores));
+            stage.hosts[3].fetch.is_some()
+        })
+    };
+    assert_eq!(has_asked(0.1), [false, true]);
+    assert_eq!(has_asked(16.0), [true, true]);
 }
 
 #[test]

@@ -106,6 +106,8 @@ pub struct Host {
     /// The donor of the base being fetched, and whether a copy is to be built from it.
     pub fetch: Option<(TransferId, HostId, bool)>,
     pub stored_from: Option<Index>,
+    /// The time that the latest fetch was given.
+    pub fetch_within: Duration,
     /// What that donor cut, and when it will arrive.
     pub in_transit: Option<(Option<Base>, u64)>,
     /// Reports on orders that have been carried out, and when the copy will have had the time for them.
