@@ -25,7 +25,6 @@ def served_throughout():
 
 
 @case("T6", seconds=60, cores=4)
-@expected_to_fail("sessions were refused for good")
 def refused_for_good():
     figures = {draw: scenarios.figure(run.output, "refused for good") for draw, run in dry_runs([77, 100, 165, 189]).items()}
     stranded = {draw: figure for draw, figure in figures.items() if not figure.startswith("0,")}

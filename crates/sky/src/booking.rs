@@ -34,6 +34,8 @@ pub struct BookedBase {
     pub due: SkyTime,
     /// It is the successor's, so the session cannot go on without it.
     pub for_successor: bool,
+    /// Its crew has lost a whole copy, so it waits only for others of its kind.
+    pub is_repair: bool,
     pub status: BaseStatus,
     /// When it joined the queue, by leaving the status `Planned`.
     pub since: SkyTime,

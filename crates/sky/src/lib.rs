@@ -28,7 +28,7 @@ mod sites;
 mod sky;
 mod written;
 
-pub use advice::{Advice, Crossing, Fetching, LogPath, Move, Situation};
+pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation};
 pub use booking::{BaseStatus, BookedBase, Booking, Bookings, LinkId};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};

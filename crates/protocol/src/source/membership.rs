@@ -3,7 +3,7 @@
 //! A wanted host is invited, joins as a learner, and is swapped for an unwanted voter by joint
 //! consensus. A planned swap waits until the learner has its base, and its copy has caught up. One
 //! that replaces a lost voter waits only for the log, so it takes a few round trips, unless that would
-//! leave fewer than two bases.
+//! leave fewer than two bases. So does one that keeps a majority from flying out of reach.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -85,6 +85,7 @@ impl MembershipManager {
         }
 
         let settling = now < self.settled_at
+            && !placement.is_losing_majority(ctx, &crew, tracker)
             && placement.early_cause(ctx).is_none()
             && placement.is_in_range(ctx.host.id, now);
         if settling && !tracker.iter().any(|(_, follower)| follower.is_lost(now)) {
@@ -97,7 +98,7 @@ impl MembershipManager {
         // A host that will be wanted soon is seeded as a learner, and does not vote until then.
         let expected: Vec<_> = wanted.iter().chain(placement.upcoming()).copied().collect();
         self.invite(ctx, member, tracker, placement, &expected);
-        let next = swap(now, member, tracker, placement, &wanted)
+        let next = swap(ctx, member, tracker, placement, &wanted)
             .or_else(|| self.remove_learner(ctx, &crew, tracker, placement, &expected))
             .or_else(|| self.add_learner(&crew, &expected))?;
         self.resend_at = now;
@@ -137,8 +138,10 @@ impl MembershipManager {
         let is_member =
             |host: HostId| tracker.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
         // A host that waits for its base is not sent the log either, unless its vote is needed.
-        let replacement = placement.replacement(now, member.consensus.crew(), tracker);
-        let can_wait = |host| placement.must_wait(host) && Some(host) != replacement;
+        let replacement = placement.replacement(ctx, member.consensus.crew(), tracker);
+        let has_bases = tracker.base_holders(member).len() >= SAFE_BASES;
+        let is_queued = |host| has_bases && placement.is_behind_repairs(now, host);
+        let can_wait = |host| (placement.must_wait(host) && Some(host) != replacement) || is_queued(host);
         let missing: Vec<_> =
             wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {
@@ -276,13 +279,14 @@ fn wanted_hosts(member: &Member, tracker: &FollowerTracker, placement: &Placemen
 }
 
 fn swap(
-    now: Time,
+    ctx: &Context,
     member: &Member,
     tracker: &FollowerTracker,
     placement: &Placement,
     wanted: &[HostId],
 ) -> Option<Crew> {
-    let (crew, holders) = (member.consensus.crew(), tracker.base_holders(member));
+    let (now, crew, holders) = (ctx.now, member.consensus.crew(), tracker.base_holders(member));
+    let is_losing_majority = placement.is_losing_majority(ctx, crew, tracker);
     let wanted = |member: MemberId| wanted.contains(&member.host());
     let voters = || tracker.iter().filter(|(voter, _)| crew.voters.contains(voter));
     // Otherwise a voter that is alive could be removed beside one that has died and is not yet known to have.
@@ -303,11 +307,13 @@ fn swap(
             holders.iter().filter(|&&holder| holder != voter).count() + usize::from(seeded.has_base())
         };
         let is_last_resort = seeded.is_too_slow(now) && !placement.is_excluded(learner.host());
+        let saves_majority = is_losing_majority && !placement.is_leaving(learner.host());
         // Lower goes first. No two voters may share a host, so its own former self leads.
         let priority = |(voter, follower): (MemberId, &Follower)| match () {
             () if voter.host() == learner.host() => Some((0, voter)),
             () if bases_without(voter) < SAFE_BASES || !others_answer(voter) => None,
             () if follower.is_lost(now) => Some((1, voter)),
+            () if saves_majority && placement.is_leaving(voter.host()) => Some((2, voter)),
             () if wanted(voter) || !seeded.has_base() || !seeded.keeps_up(now) => None,
             () if follower.is_draining(now) && is_last_resort => Some((1, voter)),
             () if !follower.has_base() => Some((2, voter)),

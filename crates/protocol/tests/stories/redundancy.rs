@@ -5,7 +5,7 @@ use std::time::Duration;
 use raft::eraftpb::MessageType;
 use statite_protocol::wire::{PeerBody, Reason, Request};
 use statite_protocol::{Cores, Ending, HostId, Input, Notice, Position, Speed, Upgrade};
-use statite_sky::Crossing;
+use statite_sky::{Crossing, QueuedRepair};
 
 use crate::stage::{Disk, Fate, Link, Stage, is_raft};
 
@@ -213,6 +213,58 @@ fn one_lost_voter_lets_only_one_base_jump_the_queue() {
     stage.kill(2);
     stage.run(3000);
     assert_eq!([3, 4].map(|host| has_base(&mut stage, host)), [true, false]);
+}
+
+#[test]
+fn a_repair_waits_behind_other_repairs_for_as_long_as_they_should_take() {
+    let (mut stage, host) = (trimmed(), HostId(3));
+    (stage.wanted, stage.queued) = (vec![0, 1, 2, 3], vec![host]);
+    stage.queued_repair = Some(QueuedRepair { host, longest_wait: Duration::from_secs(5) });
+    stage.kill(2);
+    stage.run(3000);
+    assert!(stage.status(3).is_none(), "it was invited out of turn");
+    stage.expect_service();
+    stage.run(3000);
+    assert!(has_base(&mut stage, 3));
+}
+
+#[test]
+fn only_a_repair_uses_a_donor_that_the_advice_leaves_out() {
+    let mut stage = trimmed();
+    stage.hosts[1].copy_stalled = true;
+    stage.run(500);
+    (stage.wanted, stage.donors) = (vec![1, 3], vec![(HostId(3), vec![HostId(1)])]);
+    stage.run(2000);
+    assert!(!has_base(&mut stage, 3));
+    stage.kill(2);
+    stage.run_until("it has a base", |stage| has_base(stage, 3));
+}
+
+/// Host 3 has a base that it is still replaying from, and host 4 waits to be seeded from it.
+#[test]
+fn a_majority_moves_to_where_the_state_is_before_the_old_hosts_fly_out_of_reach() {
+    let mut stage = trimmed();
+    (stage.wanted, stage.queued, stage.hosts[3].copy_stalled) = (vec![3, 4], vec![HostId(4)], true);
+    stage.run_until("host 3 has a base", |stage| has_base(stage, 3));
+    stage.run(1000);
+    assert_eq!(stage.voters(0), Some(vec![0, 1, 2]));
+    stage.leaving = [0, 1, 2].map(HostId).into();
+    stage.run(1000);
+    assert!(!has_base(&mut stage, 4), "the state crossed twice");
+    (0..3).for_each(|host| stage.kill(host));
+    (stage.queued, stage.hosts[3].copy_stalled) = (Vec::new(), false);
+    stage.run(2000);
+    stage.expect_service();
+}
+
+/// Their votes would be of no use, and their logs would take room from the bases that can still cross.
+#[test]
+fn no_vote_moves_to_hosts_that_stay_until_one_of_them_has_a_base() {
+    let mut stage = trimmed();
+    (stage.wanted, stage.queued, stage.hosts[3].transfers_stalled) = (vec![3, 4], vec![HostId(4)], true);
+    stage.leaving = [0, 1, 2].map(HostId).into();
+    stage.run(2000);
+    assert_eq!((stage.voters(0), stage.status(4).is_some()), (Some(vec![0, 1, 2]), false));
 }
 
 /// Otherwise it would go on fetching its base, over links on which that is no longer booked.

@@ -6,6 +6,8 @@ use crate::geometry::Pass;
 
 /// Seeding one more member.
 pub const BASE: f64 = 4.0;
+/// Sending a state over thin links that it has crossed already. It outweighs a longer hop to the host that has it.
+pub const SECOND_CROSSING: f64 = OUTAGE / 5.0;
 /// The most by which a session's salt changes the price of a plane. It is what spreads sessions:
 /// each keeps to the planes that it prefers. A preference for single hosts would average out over a chain of handovers.
 pub const PLANE_SALT: f64 = 8.0;

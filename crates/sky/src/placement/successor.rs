@@ -211,7 +211,23 @@ impl Planner<'_> {
     fn session_price(&self, situation: &Situation, host: HostId) -> f64 {
         let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
         let advised = if situation.successor == Some(host) { cost::HYSTERESIS } else { 0.0 };
-        self.preference(situation.salt, host) + cost::busy(situation.busy.of(host)) - seeded - advised
+        let wasted = if self.would_cross_twice(situation, host) { cost::SECOND_CROSSING } else { 0.0 };
+        self.preference(situation.salt, host) + cost::busy(situation.busy.of(host)) + wasted
+            - seeded
+            - advised
+    }
+
+    /// Whether a member is across the thin links to `host` already, and could not be its donor: it is not hot yet, or
+    /// `host` would be seeded at once to replace a lost voter.
+    fn would_cross_twice(&self, situation: &Situation, host: HostId) -> bool {
+        let is_across =
+            |it| self.is_known(it) && !self.geometry.parallel_links(situation.source, it).is_empty();
+        let is_wasted = |it: &HostId| {
+            (situation.needs_repair || !situation.hot.contains(it))
+                && !situation.avoid.contains(it)
+                && is_across(*it)
+        };
+        !situation.members.contains(&host) && situation.members.iter().any(is_wasted) && is_across(host)
     }
 
     fn preference(&self, salt: u64, host: HostId) -> f64 {

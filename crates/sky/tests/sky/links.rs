@@ -241,3 +241,74 @@ fn a_learner_keeps_its_base_if_a_voters_crosses_to_another_plane() {
     let advice = sky.advise(&repairing, secs(20.0));
     assert!(advice.crew.contains(&HostId(6)) && advice.upcoming.contains(&HostId(4)), "{advice:?}");
 }
+
+/// Host 2 is lost, and the only others are across the thin links.
+fn repairing(salt: u64, mib: u64) -> Situation {
+    let survivor = vec![HostId(1)];
+    let (members, avoid) = (survivor.clone(), vec![HostId(2)]);
+    Situation { members, hot: survivor, avoid, needs_repair: true, ..session(salt, mib) }
+}
+
+#[test]
+fn repairs_take_turns_ahead_of_planned_bases_if_the_state_may_be_stranded() {
+    let sessions = [repairing(1, 2048), repairing(2, 2048), repairing(3, 2048), session(0, 2048)];
+    let advice = settle(&three_links(), &sessions, 150.0);
+    let has_started = |advice: &Advice| status_of_successor(advice) == BaseStatus::Started;
+    assert_eq!(Vec::from_iter(advice.iter().map(has_started)), [true, false, false, false]);
+    let queued: Vec<_> = advice.iter().map(|it| it.queued_repair.is_some()).collect();
+    assert_eq!(queued, [false, true, true, false]);
+}
+
+#[test]
+fn repairs_start_at_once_if_all_can_cross_long_before_their_plane_is_out_of_reach() {
+    let advice = settle(&three_links(), &[0, 1, 2].map(|salt| repairing(salt, 256)), 150.0);
+    assert!(advice.iter().all(|it| status_of_successor(it) == BaseStatus::Started), "{advice:?}");
+}
+
+#[test]
+fn a_repair_does_not_wait_for_a_planned_base_that_has_started() {
+    let sky = three_links();
+    let planned = settle(&sky, &[session(0, 4000)], 150.0).remove(0);
+    assert_eq!(status_of_successor(&planned), BaseStatus::Started);
+    let mut bookings = Bookings::from_iter([Arc::new(planned.booking)]);
+    let [_, advice] = [152.0, 153.5].map(|now| {
+        let situation = Situation { bookings: Arc::new(bookings.clone()), ..repairing(1, 128) };
+        let advice = sky.advise(&situation, secs(now));
+        bookings.insert(Arc::new(advice.booking.clone()));
+        advice
+    });
+    assert_eq!(status_of_successor(&advice), BaseStatus::Started);
+}
+
+#[test]
+fn a_new_source_keeps_the_successor_whose_base_has_crossed() {
+    for (salt, learner) in (0..12).zip([3, 4, 5].map(HostId).into_iter().cycle()) {
+        let members = vec![HostId(1), learner];
+        let elected = Situation { members, hot: Vec::new(), ..repairing(salt, 256) };
+        assert_eq!(three_links().advise(&elected, secs(150.0)).next.unwrap().to, learner);
+    }
+}
+
+#[test]
+fn no_delta_sync_crosses_links_on_which_a_base_is_late() {
+    let catching_up = Situation { members: [1, 2, 3].map(HostId).into(), ..session(0, 256) };
+    let waits = |mib| {
+        let advice = settle(&three_links(), &[catching_up.clone(), session(1, mib), session(2, mib)], 150.0);
+        advice[0].waiting.contains(&HostId(3))
+    };
+    assert_eq!([64, 512].map(waits), [false, true]);
+}
+
+#[test]
+fn members_are_leaving_in_their_last_seconds_within_reach() {
+    let leaving = |now| three_links().advise(&crossed(0), secs(now)).leaving;
+    assert_eq!([490.0, 495.0].map(leaving), [vec![], [1, 2, 0].map(HostId).to_vec()]);
+}
+
+#[test]
+fn no_donor_across_thin_links_is_offered_while_a_near_one_is_hot() {
+    let (members, hot) = ([1, 2, 3, 4].map(HostId).into(), [1, 2, 3].map(HostId).into());
+    let fetching = vec![Fetching { host: HostId(4), donor: None, bytes_left: None }];
+    let advice = three_links().advise(&Situation { members, hot, fetching, ..crossed(0) }, secs(180.0));
+    assert!(advice.donors.contains(&(HostId(4), vec![HostId(3)])), "{advice:?}");
+}
