@@ -24,11 +24,22 @@ def served_throughout():
     demand(not refused, f"sessions were refused in draws {refused}")
 
 
-@case("T6", seconds=60, cores=4)
-def refused_for_good():
-    figures = {draw: scenarios.figure(run.output, "refused for good") for draw, run in dry_runs([77, 100, 165, 189]).items()}
+def demand_that_all_reopen(draws):
+    figures = {draw: scenarios.figure(run.output, "refused for good") for draw, run in dry_runs(draws).items()}
     stranded = {draw: figure for draw, figure in figures.items() if not figure.startswith("0,")}
     demand(not stranded, f"sessions were refused for good. By draw: {stranded}")
+
+
+@case("T6", seconds=60, cores=4)
+def refused_for_good():
+    demand_that_all_reopen([77, 100, 165, 189])
+
+
+@case("T6", seconds=20, cores=1)
+@expected_to_fail("sessions were refused for good")
+def log_fills_a_link():
+    """The load is 0.87, but one session's log needs all of the widest link."""
+    demand_that_all_reopen([2100])
 
 
 @case("T6", seconds=40, cores=4)

@@ -1,5 +1,5 @@
 Open. **R4: repair waited for the app's turns.** During a long turn or an overload, two disks that were emptied 8 s apart lost the session, with spare hosts free.
-A change of crew no longer waits, and that loss is fixed. Under overload, a third whole copy can still take over 13 s.
+A change of crew no longer waits, and that loss is fixed. Under overload, a third whole copy now comes within 13 s on hosts that have their one core to themselves, but with little to spare, and not always on a busy machine.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -21,11 +21,14 @@ A base could also be cut only in such a gap.
 - A member that has lost only its base, and whose own copy is busy, fetches a stored one instead of saving its own.
 - A stored base is asked of a follower before the source, whose cores the turns keep busy. A learner that becomes a replacement while it waits for a cut asks again at once, for a stored base.
 - While a crew with long turns lacks a base, and for at most 13 s, an overloaded host among its followers replays no long turns of any session, unless the copy is about to take over.
+  The source's host now does the same, and such a host starts no planned base for a session that it leads, unless it is within 26 s of setting.
+- A repair beside long turns is sent at full speed. It was paced to take 7 s, and a donor with a share of one core could not make up for a slow start.
+- The first fetch of a stored base was begun again whenever it was hurried, which wasted 4 s in one trace. The driver had forgotten what it asked for, along with the rest of a session that had no base.
 
 ## Cost
 For a minute after a turn of over 250 ms, a newcomer is sent the log since the oldest of the voters' bases. If the log was never trimmed, it starts from the first turn, and needs a delta sync or a long replay to be hot.
 A repair takes its full share of a core on both hosts. A voter that joins again leaves two votes for a few round trips. On an overloaded host, standbys of sessions with long turns
-fall behind during a repair, so a failover then takes longer. Directives have three new fields, and transfers a new kind of request.
+fall behind during a repair, so a failover then takes longer, and a drain or an operator's move can start 13 s later. Directives have three new fields, and transfers a new kind of request.
 
 ## Tests
 Stories in `redundancy.rs`: `two_lost_disks_are_replaced_during_one_turn` waited in vain "until it votes again" without the fix. `a_replacement_gets_a_base_while_every_copy_is_in_a_long_turn` and
@@ -48,7 +51,19 @@ a debug build on 32 cores that were shared with much other work, as the load ave
 | With replay put off and stored bases asked for at once, and after the fix of T1 | 80 to 150 | From 5.2 to 17.2 s, and over 13 s in 3 of 24 |
 
 One core takes 6 to 7 s over four such bases when no turn runs. In the slow runs that were traced, the votes and logs were there within 2 s, and the bases came one after another at 3 to 9 s each.
-Sources go on running turns meanwhile, and planned bases go on being sent. Left to try: holding those back too during a repair, and spreading one host's repairs over several spare hosts.
+
+These are from `audit/cases/run repair_takes_too_long` on an otherwise idle machine of 32 cores, with a debug build and five runs side by side.
+
+| | Losses | Median | Slowest | Over 13 s |
+|---|---|---|---|---|
+| Before the last three changes | 45 | 8.0 s | 13.5 s | 1 |
+| With them | 45 | 6.7 s | 12.3 s | 0 |
+
+One run with them at a load average of 57 took 11.1, 7.1 and 14.0 s. In its last loss one follower was the donor of three repairs, while it ran turns as a source.
+Left to try: send a stored base's file as it is, where the donor now decodes and encodes it, and spread one host's repairs over several spare hosts. The case has only four hosts, so it cannot show the second.
+Holding back sources' turns was not tried, since their clients are owed an answer within 2 s of the loss.
+
+`the_first_fetch_of_a_stored_base_is_hurried_and_not_begun_again`, `a_repair_beside_long_turns_is_sent_at_full_speed` and `an_overloaded_source_puts_off_planned_bases_during_a_repair_but_not_for_ever` fail without those three changes.
 
 `a_learner_whose_log_began_before_the_first_long_turn_gets_a_base_while_no_copy_is_idle`, `so_does_a_host_that_got_its_vote_before_the_first_long_turn` and
 `a_voter_whose_base_rots_during_its_own_long_turn_gets_a_stored_one` waited in vain without their fixes.

@@ -19,18 +19,23 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 2. The sky says which bases share their links with other sessions', and the time that those should take is added to the 30 s.
 3. Only one host is the replacement. Any other waits for its turn, and is usually seeded from the first.
 4. Such a learner gives up its base, and is seeded from the voter afterwards. At first it went on fetching, since a host that is to be invited again is not released. One that must wait now is.
+5. Where the booked bases need over 10 s, and over half of the time until the source is out of reach, repairs queue among themselves in the order of other bases, and a replacement is invited only in its turn.
+6. A new source keeps the learner whose base has crossed as its successor, so that learner is the replacement ([T6](t6-refused-for-good.md)).
 
-Draw 186 now has no refusal with eight seeds, though some have late successors. With its links 15% thinner the load after the loss is 0.84,
-and all of eight seeds have refusals, two of them for good. Every crew's log crosses from the loss on, and repairs go in the order in which they were asked for.
-Making a new source prefer the learner as its successor changed nothing. Left to try: make that learner the replacement, so that nothing is wasted, and order repairs as the sky orders other bases.
+After the first four, draw 186 had no refusal with eight seeds, though some had late successors. With its links 15% thinner, seeds 1 to 4 had 6, 3, 11 and 2 refusals, two of them for good. They now have 0, 0, 4 and 2, and none for good.
+Its load of 0.84 counts the link of the host that was lost. Bases cannot use that, since a host at each end relays them, and the other two links have two thirds of the room. In seed 3 the donor is lost when 368 of 377 MB have crossed.
+Left to try: send bases over a link whose relay is down, and resume a base from another donor.
+
+Giving the replacement its vote at once and queueing only its base helped less, and made voters wait for up to 46 s, which [R6](r6-voter-waits-for-its-base.md) forbids.
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
 
 ## Cost
+A crew whose repair is queued has two voters until its turn, which took over a minute in draw 126. A second lost disk then costs it its majority, where a third voter without a base would have kept that. Bookings have a new field, in version 4 of the protocol.
 What a learner had of its base is wasted when it gives it up. A voter whose base will never come is replaced later, by the time that the other bases on its links should take. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
 
 ## Tests
 `audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links is expected to fail.
-The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth.
+The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth. T6 lists the tests of the last two.
 
 ## Attacks
 A tester found three holes, each of which could hold up a repair or a successor. They are closed.

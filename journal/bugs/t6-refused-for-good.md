@@ -1,5 +1,5 @@
 Open. **T6: sessions are refused for good, with their state out of reach.** In some drawn skies a session never reopens, and in others overload is not
-contained. Most of it is fixed, and what is left needs a load above 1, or the loss of a host ([T11](t11-repairs-crowd-a-link.md)).
+contained. Most of it is fixed, and what is left needs a load above 1, or a session whose log nearly fills the widest link.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -25,22 +25,28 @@ In draws 69, 77, 100 and 189, one session's log takes a third to two thirds of a
 4. Learners were sent second copies of the log ([T2](t2-donors-flood-a-link.md)), and repairs crowded the links ([T11](t11-repairs-crowd-a-link.md)).
 5. In draw 180 the only standby was replaced 45 s before it would be out of reach, by a host that had not yet risen. The source was then lost.
 
-Two draws have other causes.
+6. In draws 165 and 126 the whole state was on one voter of the new plane, which was still replaying. A second was to be seeded from it once it was hot, so the majority flew out of reach with the old plane.
+7. After the loss of a host, every crew's log and base crossed at once, and in draw 126 no session was saved ([T11](t11-repairs-crowd-a-link.md)).
+8. In draw 61 one copy's delta syncs, which are not booked, shared the links for 38 s while bases were late.
+9. State crossed twice. A new source chose a nearer successor than the learner that had its base. Or a donor on the old plane was asked, because the near one lagged for a moment.
 
-- In draw 30 the links are thinner than one large session's log, which cannot be split over them. The load assumes that it can. All sessions whose logs fit are served, and they hold 40% of the state where just over 40% is asked.
-- In draw 165 a host is lost, the load is then 1.41, and the old plane is out of reach 5 s after it sets. The largest session's copy needs most of a core, so it makes delta syncs that the load does not count and the sky does not book.
-  Repairs go in the order in which they were asked for, and not by what can still be saved. A session can also be handed over in those 5 s with both other voters on the old plane.
+What is left has one more cause. In draws 30 and 2100 no link is much wider than one large session's log, which cannot be split over them. The load assumes that it can.
+In draw 30 all sessions whose logs fit are served, and they hold 40% of the state where just over 40% is asked. In draw 2100 the learner has its base, but the log fills its link, and it never gets a vote.
 
 ## Fix
-The five causes are fixed. A log is announced for as long as it crosses parallel links. The successor feeds the other members on its side. No detour ends at a host that is avoided. A hot standby is kept until another is in range.
+The nine causes are fixed. A log is announced for as long as it crosses parallel links. The successor feeds the other members on its side. No detour ends at a host that is avoided. A hot standby is kept until another is in range.
 
-Making no delta syncs over slow links did not save draw 165. Left to try: book delta syncs on links, split a log over links, and do not hand over until a majority is on the successor's side.
+Once most voters are 8 s from being out of reach and a host that stays has a base, they are replaced as lost ones are, by hosts that need be neither hot nor seeded. Those take their bases from that host later.
+No delta sync starts over a link on which a base is late. The member that is being seeded across thin links stays the successor, and once it is hot only a repair may use a donor on the other side.
+
+Treating the old source's learner as the last advised successor was not enough, since a longer hop outweighed that. Left to try: split a log over links, or stop such a source early enough for its log to cross and move its majority first.
 
 ## Cost
 A process goes on sending its bookings to the near ends of parallel links, every 0.4 s. A standby on a plane that is leaving is replaced later.
+A crew whose majority has moved in this way has one whole copy within reach until that copy is hot. A copy that may not make a delta sync is hot later, and in draw 126 one was refused for that. A successor may be a longer hop away.
 
 ## Tests
-`audit/cases/run T6`. `served_throughout` has draws 77, 100 and 180, and failed before. `refused_for_good` and `not_contained` are expected to fail for as long as any of their draws does, which are now 165 and 30.
+`audit/cases/run T6`. `served_throughout` has draws 77, 100 and 180, and failed before. So did `refused_for_good`, on draw 165. `not_contained` and `log_fills_a_link` are expected to fail, on draws 30 and 2100.
 
 | Cause | Fails without its fix |
 |---|---|
@@ -48,8 +54,22 @@ A process goes on sending its bookings to the near ends of parallel links, every
 | 2 | `the_member_that_feeds_another_does_not_change_when_it_lags_for_a_moment` |
 | 3 | `no_log_is_sent_over_the_link_of_a_host_that_is_down` |
 | 5 | Draw 180 |
+| 6 | `a_majority_moves_to_where_the_state_is_before_the_old_hosts_fly_out_of_reach` |
+| 7 | `repairs_take_turns_ahead_of_planned_bases_if_the_state_may_be_stranded`, `a_repair_waits_behind_other_repairs_for_as_long_as_they_should_take` |
+| 8 | `no_delta_sync_crosses_links_on_which_a_base_is_late` |
+| 9 | `a_new_source_keeps_the_successor_whose_base_has_crossed`, `no_donor_across_thin_links_is_offered_while_a_near_one_is_hot`, `only_a_repair_uses_a_donor_that_the_advice_leaves_out` |
 
-Of draws 0 to 199, those with a load up to 1 now refuse no session, where they refused 18. Overload is not contained in 4, which are 30, 61, 126 and 165, where it was not in 13.
+| Draw | Load | Refused for good, before and after fixes 6 to 9 | State never refused | Contained now |
+|---|---|---|---|---|
+| 165 | 1.41 | 5, 0 | 8%, 100% | Yes |
+| 126 | 1.52 | 12, 4 | 0%, 53% | Yes, though not with one of two other seeds |
+| 61 | 1.20 | 0, 0 | 51%, 62% | Yes |
+| 1118 | 1.69 | 5, 2 | 5%, 20% | No. It kept 82% until unrelated changes shuffled it. Its logs fill links |
+| 30 | 1.75 | 2, 2 | 40%, 40% | No |
+| 2086 | 2.23 | 4, 3 | 24%, 24% | No |
+| 2100 | 0.87 | 1, 1 | 68%, 68% | No |
+
+After the first five fixes, those of draws 0 to 199 with a load up to 1 refuse no session, where they refused 18. Overload is not contained in 4, which are 30, 61, 126 and 165, where it was not in 13.
 Of draws 1000 to 1199, which were not looked at while fixing it, none with a load up to 1 has a refusal or a late successor, and one above 1 is not contained.
 
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.

@@ -18,7 +18,7 @@ None.
 
 ## Tests
 `audit/cases/run successors_are_late` is expected to fail for as long as any of five dry runs at planned loads under 1 has a successor that is not hot when it
-is needed. At `171906a` draw 100 had 5, and draw 165 had 7. Only draw 165 still has any. The runs above are too large for a test, and it is not known whether their late successors
+is needed. At `171906a` draw 100 had 5, and draw 165 had 7. Only draw 165 still has any. It has 2, after the loss of a host that takes its load to 1.41, and no refusal. The runs above are too large for a test, and it is not known whether their late successors
 have the same causes as these.
 
 ## Attacks
