@@ -23,3 +23,17 @@ def of_all_hosts():
 @case("O49", seconds=30)
 def control():
     check(restarted=[0])
+
+
+@case("O49", seconds=15)
+def by_force_while_a_host_stays_down():
+    cluster = Cluster()
+    session, headset, close = stall_during_a_close(cluster)
+    close.wait()
+    before = headset.outputs
+    wait_for(lambda: headset.outputs > before + 50, "more outputs")
+    cluster.kill(*cluster.hosts)
+    cluster.start(0, 1)
+    wait_for(lambda: cluster.state(session) == "closed", "the closed session")
+    cluster.operate("session", "close", session, "--force")
+    demand(wait(lambda: headset.ending, 60) == "discarded", f"the headset was told {headset.ending}")
