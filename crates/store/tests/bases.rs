@@ -246,7 +246,9 @@ fn the_pool_is_kept_within_its_limit() {
         store.bases.save(&Preamble { position, ..preamble.clone() }, &memory).unwrap();
     }
     store.bases.forget(SESSION).unwrap();
-    eventually(|| disk.list(home).unwrap().len() == 2 && files(&disk, home, "scrap").len() == 2);
+    let others =
+        || disk.list(home).unwrap().into_iter().filter(|path| !path.ends_with("statite.bounds")).count();
+    eventually(|| others() == 2 && files(&disk, home, "scrap").len() == 2);
 }
 
 #[test]
