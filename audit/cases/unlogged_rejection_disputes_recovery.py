@@ -235,3 +235,25 @@ def rejected_effects_are_not_counted_as_sent_again():
     cluster.operate("session", "close", session, "--force")
     said = cluster.operate("session", "restore", "copy", "--from", saved)
     demand("It sends 4 unanswered effects again" in said, said)
+
+
+@case("R72", seconds=20)
+def power_cut_after_the_copy_had_a_rejection():
+    """The service rejects effect 2 whoever calls it."""
+    cluster = Cluster()
+    service, saved = Choosy(cluster, "2", None), cluster.directory / "saved"
+    service.available = False
+    session, client = cluster.serve("job", apps.probe(service.url, "suspend_after_failures = 1"))
+    client.must_be_served(*[b"E"] * 5)
+    cluster.operate("session", "save", "job", "--out", saved)
+    client.must_be_served(b"T")
+    wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
+    copy = restore(cluster, "copy", saved)
+    # Its log must be confirmed after the restart, or it could have lost a rejection.
+    cluster.client(copy).must_be_served()
+    deliver_from_the_copy(cluster, service, copy)
+    time.sleep(1)
+    cluster.restart(*cluster.hosts)
+    wait_for(lambda: cluster.state(session) in ("suspended", "disputed"), "the recovery", every=0.2)
+    demand(cluster.state(session) == "suspended", "nothing was lost, and after the restart the original is disputed")
+    cluster.operate("session", "close", session, "--discard-unsaved", "--wait", "60s")

@@ -59,4 +59,4 @@ The limits, and the earlier form of a stored rejection, have unit tests in `past
 
 ## Attacks
 
-The three forms were found by the author of the first fix.
+The three forms were found by the author of the first fix. A tester of the second found [R72](r72-copys-rejection-disputes-its-original.md).
