@@ -16,6 +16,7 @@ from forwarder import FIRST_HOST, FIRST_TERMINAL
 REST_S = 3
 # A large state takes longer to copy, so a run can have the next fault wait for the repair, which is late after this.
 LARGE_MIB, REPAIR_S = 32, 10 + REST_S
+LONGEST_START_S = 30
 
 
 class Faults:
@@ -42,9 +43,20 @@ class Faults:
 
     def keep_old_disks(self):
         for host in self.everyone:
+            if not self.await_directories(host):
+                continue
             shutil.rmtree(self.data / f"{host}.old", ignore_errors=True)
             # Files come and go meanwhile, as under any backup of a running system.
             subprocess.run(["cp", "-r", self.data / str(host), self.data / f"{host}.old"], capture_output=True)
+
+    def await_directories(self, host):
+        """A host that has just started on an emptied disk has nothing to copy yet. If it never has, the last copy stays."""
+        give_up = time.time() + LONGEST_START_S
+        while not any((self.data / str(host)).glob("log/*")):
+            if self.hosts[host].process.poll() is not None or time.time() > give_up:
+                return False
+            time.sleep(0.01)
+        return True
 
     def spoil(self, host, disk):
         directory = self.data / str(host)

@@ -668,7 +668,7 @@ No seeded run had an output with two values, an effect applied twice, a divergen
 | The same | 617047 | **Wrong:** a client was served after its key had been retired. Every host had stored the retirement on a bare mount point |
 | The same | 617052 | **Wrong:** a session stayed suspended, since the operator's commands took up to 60 s each. A host had run out of memory while it printed a panic's backtrace, and lived on without answering them. Small cases caused 6 such panics in 75 tries, and every host died as it should |
 | The same | 617031, 617037, 617039 to 617041 | Late, at load averages of 26 to 106. Clients were refused after single faults, one waited 2.13 s, and one answer was timed out of range. The last three are those at the reference load |
-| `stripes` amid upgrades, and `pauses` | 618011 to 618013 | Nothing wrong. 618011 was late. 618012 broke down, since the audit copied an emptied disk before its host had made the directory again |
+| `stripes` amid upgrades, and `pauses` | 618011 to 618013 | Nothing wrong. 618011 was late. 618012 broke down, since the audit copied an emptied disk before its host had made the directory again. It now waits for that (`audit/test_faults.py`) |
 | Failing file systems | 618003 to 618005 | Nothing wrong, with over 1,000 failed writes through io_uring. 618005 was late |
 | The same | 618001, 618002 | **Inputs were left unserved** by a mistake of the script's: a power cut made directories immutable again, so hosts refused to start |
 | The same, with 256 MiB at the reference load | 618006, twice | **Inputs were left unserved** both times, and clients waited up to 3.9 s. The second run was watched: disks were emptied faster than a recovery was confirmed, and it then waited for an operator, which is a cost of R26's fix |
