@@ -11,6 +11,7 @@ mod output;
 mod progress;
 mod project;
 mod scenario_args;
+mod server;
 mod story;
 
 use std::process::ExitCode;

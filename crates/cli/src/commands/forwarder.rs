@@ -9,6 +9,7 @@ use statite_sky::FarHandovers;
 use statite_terminal::Forwarder;
 
 use crate::cluster_files::{CLUSTER_FILE, load_cluster, read_credential};
+use crate::server;
 
 /// Carry hosts' sealed messages to each other through a site, which shortens the pause of a far handover
 #[derive(clap::Args)]
@@ -31,9 +32,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (cluster, credential) = (load_cluster(&args.cluster)?, read_credential(&args.credential)?);
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
     if cluster.file.sky.far_handovers != FarHandovers::Forwarded {
         eprintln!("warning: hosts will send nothing this way until sky.far_handovers is \"forwarded\"");
     }
-    Forwarder::bind(cluster, credential, args.bind.map(|ip| (ip, 0).into())).into_diagnostic()?.serve()
+    let bind = args.bind.map(|ip| (ip, 0).into());
+    server::run_with_default_log(|| Forwarder::bind(cluster, credential, bind).into_diagnostic()?.serve())
 }

@@ -1,6 +1,5 @@
 //! `statite host`: run a host, or drain one.
 
-use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -12,16 +11,13 @@ use serde_json::json;
 use statite_host::{Host, HostConfig, RealEnvironment};
 use statite_lab::FaultInjector;
 use statite_protocol::wire::SessionStatus;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use crate::exit;
 use crate::operator_args::{HostOrProcess, OperatorArgs};
 use crate::output::list;
+use crate::server::{self, LogFormat};
 
-/// Lines beyond these are dropped, so that a stuck terminal or journal cannot block the live thread.
-const BUFFERED_LINES: usize = 4096;
 /// How long after the end of a drain's wait the host may still answer.
 const LAST_ANSWER_TIME: Duration = Duration::from_millis(500);
 
@@ -59,14 +55,6 @@ pub struct Args {
     action: Option<Action>,
 }
 
-#[derive(Clone, Copy, Default, clap::ValueEnum)]
-enum LogFormat {
-    #[default]
-    Text,
-    /// One object on each line
-    Json,
-}
-
 #[derive(clap::Subcommand)]
 enum Action {
     Drain(Drain),
@@ -102,31 +90,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Action::Schema) => println!("{:#}", HostConfig::json_schema().as_value()),
         None => {
             let config = HostConfig::load(&args.config.expect("clap requires it")).into_diagnostic()?;
-            let _flushed_on_drop = start_logging(args.log_format, args.log);
-            let fault_injector =
-                args.fault_injector.then(FaultInjector::attach).transpose().into_diagnostic()?;
-            let host = match &fault_injector {
-                Some(fault_injector) => {
-                    Host::start(&config, fault_injector.clone()).inspect(|_| fault_injector.listening())
-                }
-                None => Host::start(&config, Arc::new(RealEnvironment)),
-            };
-            host.and_then(Host::serve).into_diagnostic()?;
+            return server::run(args.log_format, args.log, || serve(&config, args.fault_injector));
         }
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn start_logging(format: LogFormat, filter: Targets) -> WorkerGuard {
-    let buffer = NonBlockingBuilder::default().buffered_lines_limit(BUFFERED_LINES).thread_name("logger");
-    let (writer, guard) = buffer.finish(io::stderr());
-    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
-    let lines = match format {
-        LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
-        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+fn serve(config: &HostConfig, injects_faults: bool) -> Result<()> {
+    let fault_injector = injects_faults.then(FaultInjector::attach).transpose().into_diagnostic()?;
+    let host = match &fault_injector {
+        Some(fault_injector) => {
+            Host::start(config, fault_injector.clone()).inspect(|_| fault_injector.listening())
+        }
+        None => Host::start(config, Arc::new(RealEnvironment)),
     };
-    tracing_subscriber::registry().with(lines).with(filter).init();
-    guard
+    host.and_then(Host::serve).into_diagnostic()
 }
 
 fn drain(args: &Drain) -> Result<ExitCode> {

@@ -12,6 +12,7 @@ use statite_cluster::{Cluster, Configuration};
 use statite_terminal::{Origin, Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
+use crate::server;
 
 /// Offer sessions to headsets and browsers at one fixed WebSocket address, and serve the headset page
 #[derive(clap::Args)]
@@ -51,11 +52,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         origins: args.allow_origin,
     };
     let terminal = Terminal::bind(cluster.clone(), settings).into_diagnostic()?;
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
-    reload_on_sighup(cluster, args.cluster)?;
-    let address = terminal.address();
-    println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
-    terminal.serve()
+    server::run_with_default_log(|| {
+        reload_on_sighup(cluster, args.cluster)?;
+        let address = terminal.address();
+        println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
+        terminal.serve()
+    })
 }
 
 /// A terminal learns of a new configuration only over its headsets' connections to hosts, so an idle one must be told
