@@ -144,6 +144,11 @@ impl Driver {
 
     /// Follow it with a poll.
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
+        if self.leaving.is_some() && matches!(request, Request::Drain(false)) {
+            return Response::Refused(
+                "this host is stopping; it takes sessions once it is started again".into(),
+            );
+        }
         self.node.operate(now, request)
     }
 
