@@ -30,6 +30,8 @@ const NEEDS_FILE: &str = "this host's credential is from a key that its configur
 const NEEDS_CREDENTIAL: &str = "other hosts use a key that this one lacks, or have revoked its credential or retired its \
                                 key, so it serves nobody; give it a credential of the current key (`statite keys host`) \
                                 and the current cluster file, and send SIGHUP";
+const NEEDS_CELL: &str = "this process's cell has been removed, so it keeps its sessions and serves no client; stop it, or \
+                          add the cell again with `statite cluster apply`";
 
 pub(crate) struct Gossip {
     /// The version that the live thread uses.
@@ -100,6 +102,15 @@ impl Gossip {
         self.admission.admits() == Admits::Everybody
     }
 
+    /// No command looks for sessions in a cell that has been removed, so none may be served there.
+    pub fn serves_clients(&self) -> bool {
+        self.admits_clients() && self.has_own_cell()
+    }
+
+    fn has_own_cell(&self) -> bool {
+        self.own.cell.0 < self.cluster.file.book.cells()
+    }
+
     pub fn admits_hosts(&self) -> bool {
         self.admission.admits() != Admits::Nobody
     }
@@ -110,6 +121,7 @@ impl Gossip {
             _ if self.lacks_own_issuer() => Some(NEEDS_FILE),
             Some(Invalid::Retired | Invalid::Revoked) => Some(NEEDS_CREDENTIAL),
             _ if self.admission.is_shut_out() => Some(NEEDS_CREDENTIAL),
+            _ if !self.has_own_cell() => Some(NEEDS_CELL),
             _ => (!self.admits_hosts()).then_some(
                 "other hosts have a configuration that this one cannot take, so it serves nobody; give it the current \
                  cluster file and send SIGHUP, or upgrade it",

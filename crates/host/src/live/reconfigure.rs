@@ -16,8 +16,8 @@ const MOST_EARLY_CALLS: usize = 64;
 impl Live {
     pub(super) fn follow_configuration(&mut self, now: Instant) {
         self.gossip.poll(now, &mut self.endpoint);
-        if !self.gossip.admits_clients() {
-            // Any of these may have been revoked.
+        if !self.gossip.serves_clients() {
+            // Any of these may have been revoked, or their cell removed.
             Vec::from_iter(self.clients.values().copied())
                 .into_iter()
                 .for_each(|it| self.drop_client(self.clock.now(), it));
