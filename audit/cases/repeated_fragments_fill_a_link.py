@@ -3,7 +3,7 @@
 import time
 
 from forwarder import FIRST_HOST, OPERATOR
-from harness import Cluster, advisory, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, advisory, apps, case, demand, wait
 
 
 def fade(loss, rate, queue_s):
@@ -28,7 +28,6 @@ def with_a_short_queue():
 
 
 @case("H21", seconds=25)
-@expected_to_fail("the backlog was never worked off")
 def with_a_long_queue():
     fade(0.3, 20, 0.2)
 

@@ -18,7 +18,7 @@ Each file has its own costs. These are the ones that an operator or an author wi
 | | Since `171906a` |
 |---|---|
 | Availability | After a lost majority, a recovery waits for every host that could hold the session ([R1](r1-former-crew-forks-a-session.md)), and for every client that was connected ([R19](r19-unseen-rollback.md)). Nothing is acknowledged while fewer than two disks could rebuild the session ([R5](r5-only-the-source-has-a-base.md)). A host serves nobody while it knows that its trust is out of date ([S2](s2-retired-key-after-empty-disk.md)) |
-| Refusals | A client behind a backlog is refused for a while after a fault, where it used to wait in silence ([T4](t4-no-answer-behind-a-backlog.md)). On a slow link that can happen with no fault ([T12](t12-refused-behind-a-long-queue.md)) |
+| Refusals | A client behind a backlog is refused for a while after a fault, where it used to wait in silence ([T4](t4-no-answer-behind-a-backlog.md)). With large payloads on a slow link that can happen with no fault ([T12](t12-refused-behind-a-long-queue.md)) |
 | Disks | The log, bases and saves are version 2. Earlier ones are refused, and left as they are. Each write to the log takes two syncs ([R22](r22-damage-to-the-last-frame.md)) |
 | Latency | In three pairs of runs of the farm, the median went from 2.6 to 3.2 ms above the floor, **which is over the limit of 3**, and the pause's p95 from 10 ms to between 12 and 18. The likely cause is [the second sync](r22-damage-to-the-last-frame.md#cost) |
 | Hosts | Connections speak only version 4 ([R26](r26-former-crew-confirmed-without-the-later-disks.md)), so all hosts and terminals are upgraded together. Their disks are still read |

@@ -57,5 +57,5 @@ Upgrades to an app of 8 MiB with waits of 0 s and 1 s, also with a fifth of the 
 
 The copies of fragments made congestion feed itself. Inputs of 64 KiB took two fifths of a link with a queue of 50 ms, and after one second of loss their backlog grew for good, where before it had stayed level.
 Each repeat of a large item now halves its stream's window, down to 64 KiB, and the backlog is gone within seconds. So a stream that has repeated large items catches up more slowly, until about 3 MB have got through.
-`fewer_large_items_are_sent_at_once_after_repeats_until_they_get_through_again` pins that, and the case is `repeated_fragments_fill_a_link:with_a_short_queue`. With a longer queue the link stays full, as it always did: [H21](h21-repeats-fill-an-uplink.md).
+`fewer_large_items_are_sent_at_once_after_repeats_until_they_get_through_again` pins that, and the case is `repeated_fragments_fill_a_link:with_a_short_queue`. With a longer queue the link stayed full, as it always had: [H21](h21-repeats-fill-an-uplink.md).
 On real hosts, 30 inputs of 64 KiB, with large outputs, got through 15% of loss each way in 1.5 s, and the same client then kept up with 1 MB a second.

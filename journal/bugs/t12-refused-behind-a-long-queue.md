@@ -1,5 +1,5 @@
 Open. **T12: a client is refused with no fault if its own traffic fills a long queue on a slow link.** Promise 11 forbids that. Nothing is lost, and the refusal ends by itself.
-It could happen before, and the fix of [T4](t4-no-answer-behind-a-backlog.md) has made it more common.
+It could happen before, and the fix of [T4](t4-no-answer-behind-a-backlog.md) made it more common. It is fixed for a steady link that carries each payload within a quarter of a second.
 
 ## How it showed
 Found by a tester of the fix of T4.
@@ -17,22 +17,37 @@ A client offers, or asks for, about 6 s of its link's capacity at once. Each row
 | 4 Mbit/s, either way | 0.1 s | None | None |
 
 ## Cause
-Each end keeps up to 256 KiB in flight, however slow the link (`crates/protocol/src/stream.rs`). Below about 6 Mbit/s, that delays hellos or their answers by over 350 ms.
-The client takes that for a fault, and behind its backlog no new input is served in time. The handovers were not traced.
+Each end kept up to 256 KiB in flight, however slow the link. Below about 6 Mbit/s, that delayed hellos or their answers by over 350 ms.
+The client takes that for a fault, and behind its backlog no new input is served in time.
 
 ## Fix
-None has been tried.
+A stream's window is now what the link has been seen to carry in its shortest round trip plus 100 ms (`protocol/src/stream/window.rs`). It starts at 12 KiB, and on a fast link is whole after two round trips.
+A handover does not start it again: the client keeps its own, and passes the source's on in its hellos.
 
-- Left to try: start with a small window, and let it grow only while round trips stay short. That would slow the first burst after a handover.
-- Not chosen: to count any acknowledgement as an answer, which is T4 again. Nor to have the source advance its echo whenever inputs arrive, since a link that is cut ahead of the queue would then go unanswered for over 2 s.
+That alone left two routes, which runs with other links showed:
 
-T4's fix stays, since a fault that is met with silence breaks the customer's promise, and a needless refusal does not.
+- A source holds a client's inputs while 4 MiB of its outputs are unconfirmed. The client excused that only if it had left them unconfirmed itself, and now does so too while they keep arriving.
+- A hello that a report had overtaken made the source send its whole window again. It now does so only if the hello has no more outputs than the one before.
+
+**Still open:**
+
+- One payload that takes over a quarter of a second on the link, such as 64 KiB at 2 Mbit/s or less, delays a hello by itself. Left to try: have the transport pace a message's fragments, and let hellos pass them.
+- A link that is full both ways was still refused once or twice in 10 s if the session was moved meanwhile, or if it lost 5% of its packets. Those runs were not traced.
+- A link that suddenly becomes slower is sent one window of the old size.
+
+Not chosen: to count any acknowledgement as an answer, which is T4 again. Nor to have the source advance its echo whenever inputs arrive, since a link that is cut ahead of the queue would then go unanswered for over 2 s.
 
 ## Cost
-None.
+One more byte in `Hello` and in `Emit`, in version 4 of the connections. A client's first burst of over 12 KiB takes up to two more round trips, each way. While a path's delay is over 100 ms above the shortest that it has had,
+its streams send as little as 12 KiB in each round trip.
 
 ## Tests
-`audit/cases/run slow_link_with_a_long_queue` is the first row, and is expected to fail. Its control is the last.
+In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each` is expected to fail.
+
+`a_burst_fills_a_link_without_delaying_hellos_as_a_fault_would` runs in virtual time, and fails with a fixed window. `a_client_takes_both_windows_to_the_next_source` and `a_new_source_sends_as_much_at_once_as_the_last_one_did` have the handover.
+The other routes are `a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage` and `a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees`.
+
+The stories in `batches.rs` need 64 KiB of inputs to arrive at once. Their client now sends one large input beforehand, and they expect the same batches.
 
 ## Attacks
-There is no fix to attack.
+Links of 1 to 10 Mbit/s with queues of 1 or 2 s were given 5 s of work in payloads of 1 or 8 kB, upwards, downwards and both ways: seven kinds of run. Without the fix each was refused, and at least four of them also moved the session. With it none was, in two runs of each.

@@ -42,7 +42,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             limits: Limits::default(),
-            datagram_bytes: 1374,
+            datagram_bytes: 1371,
             entry_bytes: 256 << 10,
             prompt_within: Duration::from_millis(5),
             gather_interval: Duration::from_millis(5),

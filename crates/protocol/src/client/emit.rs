@@ -31,14 +31,15 @@ impl Client {
             self.loss.saw_loss(now);
         }
         let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
-        self.outbound.on_received(now, &Received { through, holes: take(&mut emit.inputs.holes) });
+        self.outbound.on_received(now, &Received { through, ..take(&mut emit.inputs) });
 
-        // Silence is no outage if the source has halted, or is waiting for this client to confirm outputs.
-        let expects_no_service = self.halted || (emit.congested && self.may_hold_up_source(emit.confirmed));
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let next = self.inbound.through().next();
         let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
         let outputs_flow = brings_next || emit.produced < next;
+        // Silence is no outage if the source has halted, or is waiting for this client to receive or confirm outputs.
+        let expects_no_service =
+            self.halted || (emit.congested && (brings_next || self.may_hold_up_source(emit.confirmed)));
         let progress = self.outage.take_progress(now, saved > 0, outputs_flow);
         let waits_for_nothing = (outputs_flow && !self.waiting) || expects_no_service;
         self.outage.inputs.on_echo(emit.echo.min(now));
@@ -55,6 +56,7 @@ impl Client {
         }
         self.owes_confirmation = emit.confirmed < self.inbound.through() || !emit.outputs.is_empty();
         self.deliver(now, emit.first, take(&mut emit.outputs));
+        self.inbound.on_probe(now, emit.probe);
         self.has_advanced |= saved > 0 || self.inbound.through() >= next;
 
         self.outage.on_emit(&emit, self.inbound.through());
@@ -83,7 +85,8 @@ impl Client {
     fn follow_source(&mut self, now: Time, from: HostId, emit: &Emit) {
         if (emit.term, emit.since) > (self.term, self.since) {
             // Whatever the source had received and not yet run is gone.
-            (self.outbound, self.since) = (Outbound::after(self.acknowledged), emit.since);
+            self.outbound = Outbound::after(self.acknowledged, self.outbound.window());
+            self.since = emit.since;
         }
         if emit.term > self.term {
             (self.term, self.seal, self.source) = (emit.term, emit.seal, Some(from));
@@ -91,6 +94,7 @@ impl Client {
             self.events.push_back(ClientEvent::Moved { term: emit.term, host: from });
         }
         (self.halted, self.heard_at, self.is_quiet) = (emit.halt.is_some(), now, false);
+        self.source_window = emit.window;
     }
 
     fn on_service(&mut self, now: Time, served_at: Time) {

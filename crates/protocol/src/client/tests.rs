@@ -36,6 +36,8 @@ fn emit(term: u64, saved: u64, produced: u64) -> Emit {
         congested: false,
         first: Seq(1),
         outputs: vec![],
+        probe: 0,
+        window: 0,
     }
 }
 
@@ -133,6 +135,25 @@ fn a_dispute_is_not_reported_once_its_term_has_served() {
     }
 }
 
+#[test]
+fn a_client_takes_both_windows_to_the_next_source() {
+    let at = |ms| Time::at(Duration::from_millis(ms));
+    let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
+    client.set_hosts_in_range(&[HostId(0)]);
+    (0..300).for_each(|_| _ = client.offer(vec![0; 1022].into()).unwrap());
+    let mut answer = |ms, emit| {
+        let mut sent = Vec::new();
+        client.handle(at(ms), HostId(0), HostMessage::Emit(Emit { window: 99, ..emit }));
+        client.poll(at(ms), &mut sent);
+        assert!(sent.iter().all(|(_, it)| !matches!(it, ClientMessage::Hello(hello) if hello.window != 99)));
+        sent.iter().filter(|(_, it)| matches!(it, ClientMessage::Inputs(_))).count()
+    };
+    assert_eq!(
+        [answer(0, emit(1, 0, 0)), answer(10, emit(1, 12, 0)), answer(20, emit(2, 12, 0))],
+        [12, 132, 132]
+    );
+}
+
 /// The simulator met this at a source that ran no turns, and was congested by the inputs that waited.
 #[test]
 fn congestion_excuses_silence_only_to_a_client_that_leaves_much_unconfirmed() {
@@ -145,6 +166,15 @@ fn congestion_excuses_silence_only_to_a_client_that_leaves_much_unconfirmed() {
 }
 
 /// The simulator met this in a client that came back with half a minute of inputs.
+#[test]
+fn a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage() {
+    let held = |congested| {
+        let unacknowledged = move |(ms, emit)| (ms, Emit { acknowledged: Seq(0), congested, ..emit });
+        is_refused(trickle((1..19).map(|tenth| 100 * tenth)).map(unacknowledged))
+    };
+    assert!(held(false) && !held(true));
+}
+
 #[test]
 fn steady_progress_through_a_backlog_is_service() {
     assert!(!is_refused(trickle((200..=1800).step_by(200))));

@@ -84,9 +84,15 @@ impl Harness {
     }
 
     fn receive(&mut self, first: u64, payloads: Vec<Bytes>, (received, confirmed): (u64, u64)) {
-        let outputs = Received { through: Seq(received), holes: Vec::new() };
-        let inputs =
-            Inputs { holder: HOLDER, first: Seq(first), payloads, outputs, confirmed: Seq(confirmed) };
+        let outputs = Received { through: Seq(received), ..Received::default() };
+        let inputs = Inputs {
+            holder: HOLDER,
+            first: Seq(first),
+            payloads,
+            probe: 0,
+            outputs,
+            confirmed: Seq(confirmed),
+        };
         self.connections.on_inputs(ms(self.now), &self.ledger.clients, CLIENT, inputs);
     }
 
@@ -269,6 +275,30 @@ fn a_hello_has_outputs_sent_again_only_if_it_lacks_some_that_were_reported() {
     let resent =
         [4, 3, 2].map(|outputs| it.on_hello(Hello { outputs: Seq(outputs), ..hello() })[0].outputs.len());
     assert_eq!(resent, [0, 0, 2]);
+}
+
+#[test]
+fn a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees() {
+    let mut it = Harness::connected();
+    (0..4).for_each(|_| it.ledger.output(Some(CLIENT), b"output"));
+    it.serve();
+    it.receive(1, Vec::new(), (3, 1));
+    let resent =
+        [2, 2].map(|outputs| it.on_hello(Hello { outputs: Seq(outputs), ..hello() })[0].outputs.len());
+    assert_eq!(resent, [0, 2]);
+}
+
+#[test]
+fn a_new_source_sends_as_much_at_once_as_the_last_one_did() {
+    let burst = |window| {
+        let mut it = Harness::new();
+        it.ledger.then(Step::Joined(CLIENT));
+        it.on_hello(Hello { window, ..hello() });
+        it.commit();
+        (0..300).for_each(|_| it.ledger.output(Some(CLIENT), &[0; 1022]));
+        it.serve().iter().map(|emit| emit.outputs.len()).sum::<usize>()
+    };
+    assert_eq!([0, 99, 255].map(burst), [12, 100, 256]);
 }
 
 #[test]

@@ -17,6 +17,8 @@ fn stalled(turn_cost: Duration) -> (Stage, Pid) {
     let mut stage = Stage::without_clients();
     stage.hosts[0].turn_cost = turn_cost;
     let pid = stage.join(1);
+    // A client sends much at once only after its link has carried something large.
+    stage.send(pid, vec![0; 60_000]);
     stage.run(600);
     stage.hosts[0].copy_stalled = true;
     (stage, pid)

@@ -3,22 +3,22 @@
 //! The protocol retransmits these itself, rather than leaving it to the transport, so that a lease
 //! gates every retransmission and a stream carries on from one host to the next.
 
+#[cfg(test)]
+mod tests;
+mod window;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::window::{InFlight, MOST_BYTES, SendWindow};
 use crate::wire::Received;
 use crate::{Seq, Time};
 
-/// The most that may be sent and not yet received. It paces the burst after an outage.
-const WINDOW_BYTES: usize = 256 << 10;
-/// An item of this size travels in many packets, and is lost with any of them. On a thin link a full window of those
-/// overflows the queue every time, so each repeat halves the window, down to the least.
-const LARGE_BYTES: usize = 16 << 10;
-const LEAST_WINDOW_BYTES: usize = 64 << 10;
-/// The window then grows by a byte for this many that arrive at the first try.
-const BYTES_PER_GROWTH: usize = 16;
+/// A longer item takes several packets. It may be slow only because the link is, and sending it again would then make
+/// that worse. So it is repeated only once the receiver has said that it lacks it.
+const PACKET_BYTES: usize = 1500;
 const WINDOW_ITEMS: u64 = 4096;
 const HOLES_REPORTED: usize = 4;
 /// About what the encoding adds to each item.
@@ -36,11 +36,14 @@ pub(crate) struct Inbound {
     early: BTreeMap<Seq, Bytes>,
     early_bytes: usize,
     report_by: Time,
+    /// See [`Received::probe`].
+    probe: u32,
 }
 
 impl Inbound {
     pub fn after(through: Seq) -> Self {
-        Self { through, announced: through, early: BTreeMap::new(), early_bytes: 0, report_by: Time::NEVER }
+        let early = BTreeMap::new();
+        Self { through, announced: through, early, early_bytes: 0, report_by: Time::NEVER, probe: 0 }
     }
 
     pub fn through(&self) -> Seq {
@@ -76,10 +79,17 @@ impl Inbound {
                     self.through = self.through.next();
                     deliver(self.through, item);
                 }
-            } else if number > self.through && number <= horizon && self.early_bytes < 2 * WINDOW_BYTES {
+            } else if number > self.through && number <= horizon && self.early_bytes < 2 * MOST_BYTES {
                 self.early_bytes += item.len();
                 self.early_bytes -= self.early.insert(number, item).map_or(0, |repeat| repeat.len());
             }
+        }
+    }
+
+    /// Takes the probe number of a message whose items have been accepted. A new one asks for a report.
+    pub fn on_probe(&mut self, now: Time, probe: u32) {
+        if std::mem::replace(&mut self.probe, probe) != probe {
+            self.report_by = now;
         }
     }
 
@@ -105,7 +115,7 @@ impl Inbound {
             }
             expected = present.next();
         }
-        Received { through: self.through, holes }
+        Received { through: self.through, holes, probe: self.probe }
     }
 }
 
@@ -113,9 +123,18 @@ impl Inbound {
 struct Flight {
     sent: Time,
     bytes: usize,
+    in_flight: InFlight,
     repeated: bool,
+    /// If it takes several packets and has been repeated: the probe number that went with it.
+    probe: Option<u32>,
     /// Its next sending is a spare copy, and no sign that it was lost.
     spare: bool,
+}
+
+impl Flight {
+    fn is_one_packet(&self) -> bool {
+        self.bytes <= PACKET_BYTES
+    }
 }
 
 /// The sending end. It holds no items, only which were sent, received or lost.
@@ -125,25 +144,40 @@ pub(crate) struct Outbound {
     /// One for each item after `through` that has been sent.
     flights: VecDeque<Flight>,
     bytes: usize,
-    window: usize,
+    window: SendWindow,
     lost: BTreeSet<Seq>,
     /// Items up to here have had their spare copy, or will never get one.
     spared: Seq,
     round_trip: Duration,
+    /// When items last arrived, or the timer last ran out.
+    timer_from: Time,
+    probe: u32,
 }
 
 impl Outbound {
-    pub fn after(through: Seq) -> Self {
+    /// `window` is the [size](Self::window) that an earlier stream had reached, or zero.
+    pub fn after(through: Seq, window: u8) -> Self {
         let (flights, lost) = Default::default();
         Self {
             through,
             flights,
             bytes: 0,
-            window: WINDOW_BYTES,
+            window: SendWindow::starting_at(window),
             lost,
             spared: through,
             round_trip: FIRST_ROUND_TRIP,
+            timer_from: Time::ZERO,
+            probe: 0,
         }
+    }
+
+    pub fn window(&self) -> u8 {
+        self.window.size()
+    }
+
+    /// For the message that carries the run which was last returned. See [`Received::probe`].
+    pub fn probe(&self) -> u32 {
+        self.probe
     }
 
     pub fn through(&self) -> Seq {
@@ -155,24 +189,12 @@ impl Outbound {
     }
 
     pub fn has_room(&self) -> bool {
-        self.bytes < self.window && (self.flights.len() as u64) < WINDOW_ITEMS
+        self.bytes < self.window.bytes() && (self.flights.len() as u64) < WINDOW_ITEMS
     }
 
     /// The receiver may be ahead of anything sent from here, having had items by another way.
     pub fn on_received(&mut self, now: Time, received: &Received) {
-        let arrived = (received.through.beyond(self.through)).min(self.flights.len() as u64) as usize;
-        let (mut newest, mut clean) = (None, true);
-        for flight in self.flights.drain(..arrived) {
-            self.bytes -= flight.bytes;
-            if !flight.repeated {
-                self.window = (self.window + flight.bytes.div_ceil(BYTES_PER_GROWTH)).min(WINDOW_BYTES);
-            }
-            clean &= !flight.repeated;
-            newest = Some(flight.sent);
-        }
-        if let Some(sent) = newest.filter(|_| clean) {
-            self.round_trip = (self.round_trip * 7 + now.since(sent).min(10 * FIRST_ROUND_TRIP)) / 8;
-        }
+        self.on_arrived(now, received.through.beyond(self.through).min(self.flights.len() as u64) as usize);
         self.through = self.through.max(received.through);
         while self.lost.first().is_some_and(|&number| number <= self.through) {
             self.lost.pop_first();
@@ -184,10 +206,28 @@ impl Outbound {
                 let flight = &self.flights[number.beyond(self.through.next()) as usize];
                 // Reports keep naming a hole until its repair has had time to arrive.
                 let grace = if flight.repeated { self.round_trip * 5 / 4 } else { self.round_trip / 2 };
-                if now.since(flight.sent) >= grace {
+                let is_overtaken = flight.probe.is_none_or(|it| (it..=self.probe).contains(&received.probe));
+                if now.since(flight.sent) >= grace && is_overtaken {
                     self.lost.insert(number);
                 }
             }
+        }
+    }
+
+    fn on_arrived(&mut self, now: Time, count: usize) {
+        let (mut newest, mut has_repair) = (None, false);
+        for flight in self.flights.drain(..count) {
+            (self.bytes, self.timer_from) = (self.bytes - flight.bytes, now);
+            has_repair |= flight.repeated;
+            if !flight.repeated {
+                self.window.on_arrived_at_first_try(flight.bytes);
+                newest = Some(flight);
+            }
+        }
+        let Some(Flight { sent, in_flight, .. }) = newest else { return };
+        self.window.on_round_trip(in_flight, now.since(sent), has_repair);
+        if !has_repair {
+            self.round_trip = (self.round_trip * 7 + now.since(sent).min(10 * FIRST_ROUND_TRIP)) / 8;
         }
     }
 
@@ -199,21 +239,35 @@ impl Outbound {
             self.flights.iter_mut().skip(from.beyond(self.through.next()) as usize).enumerate()
         {
             // A copy that is no sooner than a repair would be is wasted.
-            if now.since(flight.sent) < self.round_trip / 2 {
+            if flight.is_one_packet() && now.since(flight.sent) < self.round_trip / 2 {
                 flight.spare = self.lost.insert(from + offset as u64);
             }
         }
         self.spared = self.next_unsent() - 1;
     }
 
-    /// When the oldest item is sent again if no report about it has arrived.
+    /// When the timer runs out, if nothing more is reported to have arrived.
     pub fn deadline(&self) -> Time {
-        self.flights
-            .front()
-            .map_or(Time::NEVER, |oldest| oldest.sent + self.round_trip * 2 + 2 * REPORT_DELAY)
+        let timeout = self.round_trip * 2 + 2 * REPORT_DELAY;
+        self.flights.front().map_or(Time::NEVER, |oldest| oldest.sent.max(self.timer_from) + timeout)
     }
 
-    /// The next consecutive items to send in one datagram: repairs first, then new ones if `fresh`.
+    /// Repeats the oldest item, and the last so that the receiver learns of every hole between them. Returns whether
+    /// either is too long for that, so that a probe must ask.
+    fn on_timeout(&mut self, now: Time) -> bool {
+        self.timer_from = now;
+        let mut must_ask = false;
+        for offset in [0, self.flights.len() - 1] {
+            if self.flights[offset].is_one_packet() {
+                self.lost.insert(self.through.next() + offset as u64);
+            } else {
+                must_ask = true;
+            }
+        }
+        must_ask
+    }
+
+    /// The next consecutive items to send in one datagram: repairs first, then new ones if `fresh`. A probe has none.
     pub fn next_run<'a>(
         &mut self,
         now: Time,
@@ -221,9 +275,9 @@ impl Outbound {
         fresh: bool,
         item: impl Fn(Seq) -> Option<&'a [u8]>,
     ) -> Option<(Seq, Vec<Bytes>)> {
-        if now >= self.deadline() {
-            // The last item too, so that the receiver learns of every hole between them.
-            self.lost.extend([self.through.next(), self.next_unsent() - 1]);
+        if now >= self.deadline() && self.on_timeout(now) {
+            self.probe = self.probe.wrapping_add(1);
+            return Some((self.next_unsent(), Vec::new()));
         }
         let first = self.lost.first().copied().unwrap_or(self.next_unsent());
         let (mut run, mut run_bytes) = (Vec::new(), 0);
@@ -237,22 +291,38 @@ impl Outbound {
                 break;
             }
             if is_new {
-                self.flights.push_back(Flight { sent: now, bytes, repeated: false, spare: false });
                 self.bytes += bytes;
+                let span = self.flights.front().map_or(Duration::ZERO, |oldest| now.since(oldest.sent));
+                let (in_flight, probe) = (InFlight { bytes: self.bytes, span }, None);
+                self.flights.push_back(Flight {
+                    sent: now,
+                    bytes,
+                    in_flight,
+                    repeated: false,
+                    probe,
+                    spare: false,
+                });
             } else {
-                self.lost.remove(&number);
-                let flight = &mut self.flights[number.beyond(self.through.next()) as usize];
-                if !std::mem::take(&mut flight.spare) {
-                    (flight.sent, flight.repeated) = (now, true);
-                    if bytes >= LARGE_BYTES {
-                        self.window = (self.window / 2).max(LEAST_WINDOW_BYTES);
-                    }
-                }
+                self.on_sent_again(now, number);
             }
             run.push(Bytes::copy_from_slice(payload));
             run_bytes += bytes;
         }
         (!run.is_empty()).then_some((first, run))
+    }
+
+    fn on_sent_again(&mut self, now: Time, number: Seq) {
+        self.lost.remove(&number);
+        let flight = &mut self.flights[number.beyond(self.through.next()) as usize];
+        if std::mem::take(&mut flight.spare) {
+            return;
+        }
+        (flight.sent, flight.repeated) = (now, true);
+        self.window.on_repeated(flight.bytes);
+        if !flight.is_one_packet() {
+            self.probe = self.probe.wrapping_add(1);
+            flight.probe = Some(self.probe);
+        }
     }
 }
 
@@ -284,59 +354,5 @@ impl LossGauge {
 
     pub fn is_lossy(&self, now: Time) -> bool {
         now < self.lossy_until
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn at(ms: u64) -> Time {
-        Time::at(Duration::from_millis(ms))
-    }
-
-    /// Sends one item a millisecond, loses the second datagram, and never reports back.
-    fn delivered(spares: bool) -> Seq {
-        let (mut sender, mut receiver) = (Outbound::after(Seq(0)), Inbound::after(Seq(0)));
-        for ms in 1..=5 {
-            if spares {
-                sender.send_spares(at(ms));
-            }
-            let (first, run) =
-                sender.next_run(at(ms), 1000, true, |n| (n.0 <= ms).then_some(&b"item"[..])).unwrap();
-            assert!(run.len() <= 2);
-            if ms != 2 {
-                receiver.accept(at(ms), first, run, |_, _| {});
-            }
-        }
-        receiver.through()
-    }
-
-    #[test]
-    fn a_spare_copy_repairs_a_loss_without_a_round_trip() {
-        assert_eq!((delivered(false), delivered(true)), (Seq(1), Seq(5)));
-    }
-
-    #[test]
-    fn fewer_large_items_are_sent_at_once_after_repeats_until_they_get_through_again() {
-        let (mut sender, item) = (Outbound::after(Seq(0)), vec![0; 64 << 10]);
-        let burst = |sender: &mut Outbound, ms| {
-            std::iter::from_fn(|| sender.next_run(at(ms), 1000, true, |_| Some(&item[..]))).count()
-        };
-        assert_eq!([0, 100].map(|ms| burst(&mut sender, ms)), [4, 2]);
-        let bursts = Vec::from_iter((101..150).map(|ms| {
-            sender.on_received(at(ms), &Received { through: sender.next_unsent() - 1, holes: Vec::new() });
-            burst(&mut sender, ms)
-        }));
-        assert_eq!((bursts[0], bursts[48]), (2, 4));
-    }
-
-    #[test]
-    fn one_burst_of_loss_does_not_make_a_link_lossy() {
-        let mut gauge = LossGauge::default();
-        (0..250).for_each(|ms| gauge.saw_loss(at(ms)));
-        assert!(!gauge.is_lossy(at(250)));
-        gauge.saw_loss(at(900));
-        assert!(gauge.is_lossy(at(901)));
     }
 }

@@ -1,0 +1,127 @@
+//! Both ends of a stream, and the link between them.
+
+use super::*;
+
+fn at(ms: u64) -> Time {
+    Time::at(Duration::from_millis(ms))
+}
+
+/// Sends one item a millisecond, loses the second datagram, and never reports back.
+fn delivered(spares: bool) -> Seq {
+    let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
+    for ms in 1..=5 {
+        if spares {
+            sender.send_spares(at(ms));
+        }
+        let (first, run) =
+            sender.next_run(at(ms), 1000, true, |n| (n.0 <= ms).then_some(&b"item"[..])).unwrap();
+        assert!(run.len() <= 2);
+        if ms != 2 {
+            receiver.accept(at(ms), first, run, |_, _| {});
+        }
+    }
+    receiver.through()
+}
+
+#[test]
+fn a_spare_copy_repairs_a_loss_without_a_round_trip() {
+    assert_eq!((delivered(false), delivered(true)), (Seq(1), Seq(5)));
+}
+
+#[test]
+fn fewer_large_items_are_sent_at_once_after_repeats_until_they_get_through_again() {
+    let (mut sender, item) = (Outbound::after(Seq(0), u8::MAX), vec![0; 64 << 10]);
+    let burst = |sender: &mut Outbound, ms| {
+        std::iter::from_fn(|| sender.next_run(at(ms), 1000, true, |_| Some(&item[..])))
+            .flat_map(|(_, run)| run)
+            .count()
+    };
+    assert_eq!(burst(&mut sender, 0), 4);
+    let holes = vec![Seq(1)..Seq(2), Seq(4)..Seq(5)];
+    sender.on_received(at(100), &Received { holes, ..Received::default() });
+    assert_eq!(burst(&mut sender, 100), 2);
+    let bursts = Vec::from_iter((101..150).map(|ms| {
+        sender.on_received(at(ms), &Received { through: sender.next_unsent() - 1, ..Received::default() });
+        burst(&mut sender, ms)
+    }));
+    assert_eq!((bursts[0], bursts[48]), (2, 4));
+}
+
+#[test]
+fn one_burst_of_loss_does_not_make_a_link_lossy() {
+    let mut gauge = LossGauge::default();
+    (0..250).for_each(|ms| gauge.saw_loss(at(ms)));
+    assert!(!gauge.is_lossy(at(250)));
+    gauge.saw_loss(at(900));
+    assert!(gauge.is_lossy(at(901)));
+}
+
+/// What it took to get a burst of items across.
+#[derive(Debug, Default)]
+struct Crossing {
+    took_ms: u64,
+    longest_wait_ms: u64,
+    items_sent: u64,
+}
+
+/// The link has a queue that never overflows, and a delay of 5 ms each way. It loses the first `losses` items.
+fn cross(mbit: u64, (count, length): (u64, usize), losses: u64) -> Crossing {
+    const HEADER_BYTES: usize = 80;
+    let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
+    let (mut messages, mut reports) = (VecDeque::new(), VecDeque::new());
+    let (item, mut free_at_us, mut crossing) = (vec![0; length], 0, Crossing::default());
+    while sender.through() < Seq(count) {
+        let (ms, now) = (crossing.took_ms, at(crossing.took_ms));
+        assert!(ms < 60_000, "the stream is stuck: {crossing:?}");
+        while let Some((_, report)) = reports.pop_front_if(|(due, _)| *due <= ms) {
+            sender.on_received(now, &report);
+        }
+        while let Some((first, run)) =
+            sender.next_run(now, 1400, true, |n| (n.0 <= count).then_some(&item[..]))
+        {
+            free_at_us = free_at_us.max(1000 * ms) + 8 * (run.len() * length + HEADER_BYTES) as u64 / mbit;
+            crossing.longest_wait_ms = crossing.longest_wait_ms.max(free_at_us / 1000 - ms);
+            crossing.items_sent += run.len() as u64;
+            if run.is_empty() || crossing.items_sent > losses {
+                messages.push_back((free_at_us / 1000 + 5, first, run, sender.probe()));
+            }
+        }
+        while let Some((_, first, run, probe)) = messages.pop_front_if(|(due, ..)| *due <= ms) {
+            receiver.accept(now, first, run, |_, _| {});
+            receiver.on_probe(now, probe);
+        }
+        if now >= receiver.report_by() {
+            reports.push_back((ms + 5, receiver.report()));
+        }
+        crossing.took_ms += 1;
+    }
+    crossing
+}
+
+#[test]
+fn a_burst_fills_a_link_without_delaying_hellos_as_a_fault_would() {
+    for mbit in [1, 2, 4, 10, 20] {
+        let crossing = cross(mbit, (700 * mbit, 1000), 0);
+        assert!(crossing.longest_wait_ms < 200 && crossing.took_ms < 6300, "{mbit} Mbit/s: {crossing:?}");
+    }
+}
+
+#[test]
+fn an_item_of_several_packets_is_not_repeated_for_being_slow() {
+    for (mbit, length) in [(1, 8 << 10), (1, 64 << 10), (5, 64 << 10), (20, 64 << 10)] {
+        assert_eq!(cross(mbit, (20, length), 0).items_sent, 20, "{length} bytes at {mbit} Mbit/s");
+    }
+}
+
+#[test]
+fn an_item_of_several_packets_is_repeated_once_for_each_loss() {
+    for (mbit, count) in [(1, 1), (20, 1), (1, 20), (20, 20)] {
+        assert_eq!(cross(mbit, (count, 64 << 10), 3).items_sent, count + 3, "{count} at {mbit} Mbit/s");
+    }
+}
+
+#[test]
+fn a_fast_link_has_the_whole_window_after_two_round_trips() {
+    let crossing = cross(1000, (12 + 64 + 256, 1022), 0);
+    assert!(crossing.took_ms < 70, "{crossing:?}");
+}
