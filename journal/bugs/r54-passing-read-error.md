@@ -26,5 +26,9 @@ A running host reclaims no log while a session that cannot be repaired needs ref
 `audit/cases/run R54`. All but the control failed with "the acknowledged note is gone". The store's part is `frames_that_the_disk_refused_at_one_start_are_taken_back_at_the_next` and the three tests after it.
 
 ## Attacks
-Only its author's, before the fix of R56. In 24 runs on real hosts, three sessions went through four power cuts, each with refusals of random length on two or three disks and often a save. Every note was served afterwards, and no kept log was left.
+First its author's, before the fix of R56. In 24 runs on real hosts, three sessions went through four power cuts, each with refusals of random length on two or three disks and often a save. Every note was served afterwards, and no kept log was left.
 A running member whose disk went on refusing a block was healthy again within 2 s of finding it.
+
+Another tester found [R69](r69-kept-log-deleted-for-a-later-term.md), [R70](r70-kept-tombstone-is-deleted.md) and [R71](r71-taking-back-forgets-a-save.md).
+With those fixed, 16 runs on real hosts had three power cuts each, with closes before them. Up to four starts followed each cut, with random blocks refused on any disk, in kept logs too, and half were killed within 120 ms.
+Hosts took back 125 logs and tombstones. Every note was served, after a `resume` if R62 called for one, and no closed session came back. One needless kept log was left at the end of one run. Full disks were not tried.

@@ -94,13 +94,6 @@ impl Stored {
         let Self::Retired { tombstone, .. } = self else { return false };
         wire::decode(tombstone).is_ok_and(|it: Tombstone| it.ending.is_some() || base <= it.crew.since)
     }
-
-    /// Whether its metadata says that the log may have lost its end, as any does that replaced an incomplete one's.
-    #[cfg(feature = "host")]
-    pub fn is_short(&self) -> bool {
-        let Self::Member { metadata, log, .. } = self else { return false };
-        wire::decode(metadata).is_ok_and(|it: ReplicaMetadata| log.end() < it.bounds.whole_from)
-    }
 }
 
 /// The outline of a log without a hole.

@@ -89,12 +89,18 @@ pub(crate) fn take_back(
     let mut wanted = kept.stored();
     wanted.retain(|it| !holds_all_of(&present, it) && may_replace(&present, &kept, it));
     if !wanted.is_empty() && has_room_for(&**disk, directory, &kept) {
+        let with_present = |it: Stored| {
+            let replaced = stored_in(&present, it.session());
+            (it, replaced)
+        };
+        let wanted: Vec<_> = wanted.into_iter().map(with_present).collect();
         let (report, events) = crossbeam_channel::unbounded();
         let report = Box::new(move |event| drop(report.send(event)));
         let log = Log::open(disk.clone(), directory, present, settings, file_pool.clone(), report)?;
         let mut ticket = Ticket(0);
-        let mut write = |writes| {
+        let mut write = |session, writes: Vec<Write>| {
             ticket.0 += 1;
+            let writes = writes.into_iter().map(|write| (session, write)).collect();
             log.submit(ticket, writes, Duration::ZERO).map_err(io::Error::other)?;
             let outcome = events.iter().find_map(|event| match event {
                 LogEvent::Synced(synced) if synced == ticket => Some(Ok(())),
@@ -103,7 +109,10 @@ pub(crate) fn take_back(
             });
             outcome.expect("the log is open")
         };
-        wanted.into_iter().try_for_each(|it| copy_session(&**disk, &kept, it, &mut write)).at(directory)?;
+        for records in wanted {
+            let session = records.0.session();
+            copy_session(&**disk, &kept, records, |writes| write(session, writes)).at(directory)?;
+        }
         drop(log);
         present = crate::with_retries(|| Recovered::read(&**disk, directory))?;
     }
@@ -117,44 +126,67 @@ fn state_in(log: &Recovered, session: SessionId) -> Option<&SessionState> {
     log.catalog.sessions.get(&session)
 }
 
+fn stored_in(log: &Recovered, session: SessionId) -> Option<Stored> {
+    state_in(log, session)?.stored(session)
+}
+
+fn is_damaged_in(log: &Recovered, session: SessionId) -> bool {
+    state_in(log, session).is_some_and(SessionState::is_damaged)
+}
+
 fn holds_all_of(present: &Recovered, kept: &Stored) -> bool {
-    let Some(state) = state_in(present, kept.session()) else { return false };
-    match (state.stored(kept.session()), kept) {
-        (None, _) => false,
-        (Some(_), Stored::Retired { .. }) => true,
-        (Some(ref found @ Stored::Member { ref log, .. }), Stored::Member { log: kept, .. }) => {
-            !state.is_damaged() && !found.is_short() && log.end() >= kept.end()
-        }
-        (Some(retired), Stored::Member { log, .. }) => retired.has_released(log.end()),
-    }
+    let needs_entries = matches!(kept, Stored::Member { .. });
+    stored_in(present, kept.session()).is_some_and(|it| it.holds_all_of(kept))
+        && !(needs_entries && is_damaged_in(present, kept.session()))
 }
 
-/// Only a whole log may, and only one that reaches as far. So nothing that was acknowledged since is undone.
+/// Only a whole log may, and only if nothing that was acknowledged since is undone.
 fn may_replace(present: &Recovered, kept: &Recovered, found: &Stored) -> bool {
-    let end = |log| state_in(log, found.session()).map_or(Position::GENESIS, |state| state.outline().end());
-    state_in(kept, found.session()).is_some_and(|state| !state.is_damaged()) && end(kept) >= end(present)
+    let session = found.session();
+    let may_replace_orphans = |orphans: &SessionState| {
+        let end = orphans.extents.iter().last().map_or(orphans.start(), Extent::last);
+        match found {
+            Stored::Member { log, .. } => log.end() >= orphans.outline().end(),
+            Stored::Retired { .. } => end == Position::GENESIS || found.has_released(end),
+        }
+    };
+    !is_damaged_in(kept, session)
+        && match stored_in(present, session) {
+            Some(present) => found.may_replace(&present),
+            None => state_in(present, session).is_none_or(may_replace_orphans),
+        }
 }
 
-/// If this is cut short, the present log is the shorter, and the next start does it again.
+/// If this is cut short, the present log is the shorter and says so, and a later start does it again.
 fn copy_session(
     disk: &dyn Disk,
     kept: &Recovered,
-    found: Stored,
-    mut write: impl FnMut(Vec<(SessionId, Write)>) -> io::Result<()>,
+    (found, replaced): (Stored, Option<Stored>),
+    mut write: impl FnMut(Vec<Write>) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (session, metadata, log) = match found {
-        Stored::Retired { session, tombstone } => return write(vec![(session, Write::Retire(tombstone))]),
-        Stored::Member { session, metadata, log, .. } => (session, metadata, log),
+    let (session, merged) = (found.session(), found.metadata_in_place_of(replaced.as_ref()));
+    tracing::info!(%session, "taking back what the disk had refused to read");
+    let ([meanwhile, afterwards], start) = match found {
+        Stored::Retired { tombstone, .. } => return write(vec![Write::Retire(tombstone)]),
+        Stored::Member { metadata, log, .. } => (merged.unwrap_or([metadata.clone(), metadata]), log.start),
     };
-    tracing::info!(%session, "taking back a log that the disk had refused to read");
-    write(vec![(session, Write::Metadata(metadata)), (session, Write::Restart(log.start))])?;
-    let extents = kept.catalog.sessions[&session].extents.iter();
-    for extent in extents.filter(|extent| extent.last().index > log.start.index) {
-        let mut entries = read_extent(disk, kept, session, extent)?;
-        entries.retain(|entry| entry.position.index > log.start.index);
-        write(vec![(session, Write::Append(entries))])?;
+    // The entries before the start are those of former logs, which a save may need.
+    let (former, later): (Vec<_>, Vec<_>) =
+        kept.catalog.sessions[&session].extents.iter().partition(|it| it.last().index <= start.index);
+    let restart = Write::Restart(if former.is_empty() { start } else { Position::GENESIS });
+    write(vec![Write::Metadata(meanwhile), restart])?;
+    for extent in &former {
+        write(vec![Write::Append(read_extent(disk, kept, session, extent)?)])?;
     }
-    Ok(())
+    if !former.is_empty() {
+        write(vec![Write::Skip(start)])?;
+    }
+    for extent in later {
+        let mut entries = read_extent(disk, kept, session, extent)?;
+        entries.retain(|entry| entry.position.index > start.index);
+        write(vec![Write::Append(entries)])?;
+    }
+    write(vec![Write::Metadata(afterwards)])
 }
 
 fn read_extent(

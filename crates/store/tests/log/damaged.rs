@@ -394,6 +394,18 @@ fn they_outlast_a_power_cut_at_any_step_of_keeping_them_or_of_taking_them_back()
 }
 
 #[test]
+fn the_entries_of_former_logs_are_taken_back_with_them() {
+    let mut host = host_with(2);
+    host.write(session(0), Write::Skip(at(1, 50)));
+    let mut host = host.lose_power(0);
+    append(&mut host, 0, notes(1, [51]));
+    let host = start_without_entry(&after_a_quiet_moment(host), 51).lose_power(0);
+    assert_eq!((state(&host, 0), host.store.set_aside.len()), ((51, false), 0));
+    let former = host.store.log.read(session(0), Index(1), usize::MAX).ok();
+    assert_eq!(former, Some(notes(1, 1..=2)));
+}
+
+#[test]
 fn a_host_with_no_room_to_keep_them_does_not_start() {
     let disk = disk_with_a_short_last_segment();
     refuse_block_before(&disk, 3);
