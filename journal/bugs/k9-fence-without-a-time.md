@@ -16,4 +16,4 @@ So does one between two hosts whose clocks disagree that way.
 `a_fence_has_a_time_even_if_its_source_was_slow_to_note_it` fails without the fix.
 
 ## Attacks
-None yet.
+Read by another tester. No existing test was changed. The one that failed can no longer notice a fence whose times are the wrong way round.

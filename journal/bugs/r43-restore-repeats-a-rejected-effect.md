@@ -60,3 +60,7 @@ The limits, and the earlier form of a stored rejection, have unit tests in `past
 ## Attacks
 
 The three forms were found by the author of the first fix. A tester of the second found [R72](r72-copys-rejection-disputes-its-original.md).
+
+That tester also tried these. A restore beside a closing original was refused, even with `--accept-doubtful-effects`, and also if that original had given up its state.
+The order held when the build before this fix had made the save and had the rejection, and this one restored it.
+If hosts restart just after the original's close, such a restore is refused until the closed session has been deleted, which took 12 s.

@@ -19,4 +19,5 @@ Restoring such a save needs `--accept-doubtful-effects` if it has an unanswered 
 `audit/cases/run R57`, which failed with "the save lacks the note".
 
 ## Attacks
-None yet.
+Another tester varied the case: with further restarts of every host before the save, with a power cut between the two terms, and with a save from the base's host alone. Each save had the note.
+A base that was never committed was not tried.

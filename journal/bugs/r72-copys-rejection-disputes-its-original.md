@@ -24,4 +24,4 @@ The service shows less of a rollback in one case: the disks go back to a time wh
 
 ## Attacks
 
-None yet.
+Its finder's first case passes too. There the original has a sixth effect of its own and is closed after the restart, and the service applies 1, 3, 4, 5, 6.
