@@ -58,6 +58,7 @@ These are from `audit/cases/run repair_takes_too_long` on an otherwise idle mach
 |---|---|---|---|---|
 | Before the last three changes | 45 | 8.0 s | 13.5 s | 1 |
 | With them | 45 | 6.7 s | 12.3 s | 0 |
+| The same at `0178ba3f` | 60 | 6.8 s | 12.0 s | 0 |
 
 One run with them at a load average of 57 took 11.1, 7.1 and 14.0 s. In its last loss one follower was the donor of three repairs, while it ran turns as a source.
 Left to try: send a stored base's file as it is, where the donor now decodes and encodes it, and spread one host's repairs over several spare hosts. The case has only four hosts, so it cannot show the second.

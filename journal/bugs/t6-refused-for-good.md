@@ -72,6 +72,10 @@ A crew whose majority has moved in this way has one whole copy within reach unti
 After the first five fixes, those of draws 0 to 199 with a load up to 1 refuse no session, where they refused 18. Overload is not contained in 4, which are 30, 61, 126 and 165, where it was not in 13.
 Of draws 1000 to 1199, which were not looked at while fixing it, none with a load up to 1 has a refusal or a late successor, and one above 1 is not contained.
 
+Draws 2000 to 2199 were run with fixes 6 to 9, at a stage when a repair's base also queued where nothing would be stranded. Of the 134 with a load up to 1, only draw 2100 had a refusal or a late successor. Of the 66 above 1,
+only draw 2086 was not contained, and six had a session refused for good, all at loads over 1.5. Dry runs of `slow-sky`, `crossing-faults` and `sparse-shell` still had no refusal, and `overload` was still contained.
+Fixes 6 to 9 have not been tried with real processes on a plane that leaves, nor attacked.
+
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.
 
 ## Attacks
