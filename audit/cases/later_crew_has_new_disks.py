@@ -5,19 +5,24 @@ The session moves from hosts 0 to 2 to hosts 3 to 5, which then start from bare 
 
 import shutil
 import time
+from pathlib import Path
 
 from harness import FormerCrew, case, demand, need, wait, wait_for
 
 
-def is_logged(cluster, host):
-    """Whether host 1's log names this host's disk."""
+def identity(cluster, host):
+    """That of this host's disk, as other hosts store it."""
     *_, pair, since = next((cluster.data(host) / "log").glob("*.owner")).stem.split("-")
     disk = int(pair, 16) ^ int(since)
-    varint = bytes(disk >> shift & 127 | 128 * (disk >> shift > 127) for shift in range(0, disk.bit_length(), 7))
-    return any(varint in segment.read_bytes() for segment in (cluster.data(1) / "log").glob("*.log"))
+    return bytes(disk >> shift & 127 | 128 * (disk >> shift > 127) for shift in range(0, disk.bit_length(), 7))
 
 
-def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_known=True, loses=()):
+def is_logged(cluster, host):
+    """Whether host 1's log names this host's disk."""
+    return any(identity(cluster, host) in segment.read_bytes() for segment in (cluster.data(1) / "log").glob("*.log"))
+
+
+def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_known=True, loses=(), lose=Path.unlink):
     """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came. With `loses`, they
     keep their own, but for the files of the log that match those patterns."""
     load = FormerCrew(keeps_position=False, steppable_clocks=bool(slow_by))
@@ -44,7 +49,7 @@ def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_know
     cluster.kill(1, 2, 3, 4, 5)
     for pattern in loses:
         for path in (path for host in (3, 4, 5) for path in (cluster.data(host) / "log").glob(pattern)):
-            path.unlink()
+            lose(path)
     for host in (1, 2) if loses else (1, 2, 3, 4, 5):
         cluster.data(host).rename(aside("real", host))
         if host < 3 or has_old_disks:
@@ -98,6 +103,12 @@ def that_have_lost_their_segments():
 @case("R26", seconds=45)
 def that_have_lost_all_but_their_marks():
     _, _, client = revive_the_former_crew(has_old_disks=False, loses=["*.log", "*.bounds"])
+    demand(not client.is_served(25), "the former crew serves")
+
+
+@case("R63", seconds=45)
+def whose_files_have_lost_their_contents():
+    _, _, client = revive_the_former_crew(has_old_disks=False, loses=["*.log", "*.bounds"], lose=lambda it: it.write_bytes(b""))
     demand(not client.is_served(25), "the former crew serves")
 
 

@@ -78,6 +78,11 @@ impl Unopened {
         self.log.has_lost_records
     }
 
+    /// Whether nothing shows that the log was ever used. An earlier build left an idle host's like that.
+    pub fn is_blank(&self) -> bool {
+        self.log.is_blank
+    }
+
     pub fn open(
         self,
         base_directory: &Path,

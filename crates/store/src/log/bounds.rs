@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::recovery::unless_done;
 use super::segment::{Header, SegmentNumber};
 use super::{Shared, damage, spares};
-use crate::disk::{Aligned, Disk, File};
+use crate::disk::{Aligned, Disk};
 
 pub(super) const NAME: &str = "statite.bounds";
+/// An empty file that stands in for it until the log has a segment. Empty bounds would not do: used ones can become that.
+const UNUSED: &str = "statite.unused";
 /// How often the log's end is noted. No acknowledgement waits for that.
 pub(super) const INTERVAL: Duration = Duration::from_millis(250);
 const BYTES: usize = 32;
@@ -31,12 +34,12 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
-    /// `None` if the file is missing or unreadable, or neither copy verifies.
+    /// `None` if the file is missing, empty or unreadable, or neither copy verifies.
     pub fn read(disk: &dyn Disk, directory: &Path) -> io::Result<Option<Self>> {
         let mut sector = [0; 512];
         let read = match disk.open(&directory.join(NAME)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            Ok(file) if file.size().is_ok_and(|size| size == 0) => return Ok(Some(Self::default())),
+            Ok(file) if file.size().is_ok_and(|size| size == 0) => return Ok(None),
             file => damage::read_block(&*file?, 0, &mut sector),
         };
         if let Err(error) = read {
@@ -52,9 +55,12 @@ impl Bounds {
         Ok(COPIES.into_iter().find_map(decode))
     }
 
-    /// The file is empty until the log has a segment.
-    pub fn create(disk: &dyn Disk, directory: &Path) -> io::Result<Box<dyn File>> {
-        disk.create(&directory.join(NAME)).and_then(|file| disk.sync_directory(directory).map(|()| file))
+    pub fn is_unused(disk: &dyn Disk, directory: &Path) -> io::Result<bool> {
+        Ok(disk.list(directory)?.contains(&directory.join(UNUSED)))
+    }
+
+    pub fn mark_unused(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+        disk.create(&directory.join(UNUSED)).and_then(|_| disk.sync_directory(directory))
     }
 
     fn encode(self) -> Vec<u8> {
@@ -65,8 +71,11 @@ impl Bounds {
 
     /// It is one sector, overwritten in place, so neither a power cut nor a full disk can spoil it.
     fn write(self, disk: &dyn Disk, directory: &Path) -> io::Result<()> {
-        let file = match disk.open(&directory.join(NAME)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Self::create(disk, directory)?,
+        let path = directory.join(NAME);
+        let file = match disk.open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                disk.create(&path).and_then(|file| disk.sync_directory(directory).map(|()| file))?
+            }
             file => file?,
         };
         let mut sector = Aligned::zeroed(file.sector());
@@ -90,7 +99,7 @@ impl BoundsFile {
         Self { written, earlier_end: written.end }
     }
 
-    /// Fills the file as soon as the log has a segment, while there is still room for it.
+    /// Makes the file as soon as the log has a segment, while there is still room for it.
     pub fn create_if_missing(&mut self, shared: &Shared) {
         if self.written == Bounds::default() {
             self.follow(shared);
@@ -120,6 +129,9 @@ impl BoundsFile {
         let raised =
             Bounds { oldest: to.oldest.max(self.written.oldest), end: to.end.max(self.written.end), ..to };
         if raised != self.written {
+            if self.written == Bounds::default() {
+                unless_done(shared.disk.remove(&shared.directory.join(UNUSED)))?;
+            }
             raised.write(&*shared.disk, &shared.directory)?;
             self.written = raised;
         }

@@ -34,7 +34,7 @@ pub(crate) struct Recovered {
     /// Whether records may be gone, and not only corrected.
     pub has_lost_records: bool,
     /// Nothing shows whether it has ever been used.
-    is_blank: bool,
+    pub is_blank: bool,
     /// Whether frames may be missing after the last that was read.
     lacks_end: bool,
     has_refused_block: bool,
@@ -63,7 +63,8 @@ impl Recovered {
         let bounds = found.unwrap_or_default();
         let mut files = Files::list(disk, directory, bounds)?;
         let segments = std::mem::take(&mut files.segments);
-        let is_blank = found.is_none() && segments.is_empty();
+        let is_blank =
+            found.is_none() && segments.is_empty() && !Bounds::is_unused(disk, directory).at(directory)?;
         let mut log = Self { bounds, files, is_blank, has_lost_records: is_blank, ..Self::default() };
 
         if segments.first().is_some_and(|first| (1..first.header.number).contains(&log.bounds.oldest)) {
@@ -209,9 +210,9 @@ impl Recovered {
         for path in &self.files.duplicates {
             unless_done(disk.rename(path, &path.with_extension("duplicate"))).at(path)?;
         }
-        // A log that is never written must not pass for one that has been deleted. A full disk need not stop the host.
+        // A log that is never written must not pass for one that has been wiped. A full disk need not stop the host.
         if self.is_blank {
-            Bounds::create(disk, directory).ok();
+            Bounds::mark_unused(disk, directory).ok();
         }
         let mut reserve = Vec::new();
         for path in &self.files.blank {
