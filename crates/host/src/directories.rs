@@ -86,6 +86,10 @@ impl Directories {
         (mark.disk(), Duration::from_secs(mark.since))
     }
 
+    pub fn is_log_new(&self) -> bool {
+        self.marks[0].is_none()
+    }
+
     /// Makes the log directory count as a new disk.
     pub fn renew_log_mark(&mut self) -> Result<(), HostError> {
         let (path, Some(old)) = (&self.paths[0], self.marks[0]) else { return Ok(()) };

@@ -1,16 +1,21 @@
 //! Spreads which disk each host of the cell runs on, for sources to log.
 //!
 //! Two hosts compare what they have heard when they connect, and each passes on whatever is news to it. None of it is
-//! stored or dated. A disk that a source has not heard of counts as new in a recovery, which can only cause a wait.
+//! dated. A disk that a source has not heard of counts as new in a recovery, which can only cause a wait.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use statite_cluster::ClusterFile;
+use parking_lot::Mutex;
 use statite_cluster::gossip::{DiskVersion, LANE, Message};
+use statite_cluster::{ClusterFile, replace_file};
 use statite_net::{Endpoint, HostId, Peer, ProcessId};
 use statite_protocol::{DiskId, KnownDisks};
 
 use crate::configuration::neighbours;
+use crate::threads::{Spawner, Worker};
 
 pub(crate) struct DiskGossip {
     own: ProcessId,
@@ -24,6 +29,12 @@ impl DiskGossip {
         Self { own, disks: [(own.host, DiskVersion { generation: 0, disk })].into(), news: [own.host].into() }
     }
 
+    /// Its peers heard of these at the time, and the others learn of them when they connect.
+    pub fn recall(&mut self, stored: &DisksFile, file: &ClusterFile) {
+        self.on_disks(stored.read().unwrap_or_default(), file);
+        self.news = [self.own.host].into();
+    }
+
     pub fn on_connected(&self, peer: Peer, endpoint: &mut Endpoint) {
         if matches!(peer, Peer::Host(_)) {
             let _ = endpoint.send(peer, LANE, Message::HaveDisks(self.hash()).encode());
@@ -32,7 +43,7 @@ impl DiskGossip {
 
     pub fn on_hash(&self, from: HostId, hash: u64, endpoint: &mut Endpoint) {
         if hash != self.hash() {
-            let _ = endpoint.send(from, LANE, self.message(self.disks.keys()));
+            let _ = endpoint.send(from, LANE, self.encode());
         }
     }
 
@@ -83,13 +94,56 @@ impl DiskGossip {
         Some(self.disks.iter().map(|(&host, it)| (host, DiskId(it.disk))).collect())
     }
 
+    pub fn encode(&self) -> Vec<u8> {
+        self.message(self.disks.keys())
+    }
+
     fn message<'a>(&self, hosts: impl Iterator<Item = &'a HostId>) -> Vec<u8> {
         Message::Disks(hosts.map(|&host| (host, self.disks[&host])).collect()).encode()
     }
 
     fn hash(&self) -> u64 {
-        let hash = blake3::hash(&self.message(self.disks.keys()));
+        let hash = blake3::hash(&self.encode());
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// Keeps what has been heard across a restart. Otherwise hosts that are down would be forgotten, and would count as new
+/// for every session that is made before they return.
+pub(crate) struct DisksFile {
+    path: PathBuf,
+    /// Only the latest is written, however slow the disk is.
+    unwritten: Arc<Mutex<Option<Vec<u8>>>>,
+    worker: Worker,
+}
+
+impl DisksFile {
+    pub fn new(directory: &Path, spawner: &Spawner) -> Self {
+        Self {
+            path: directory.join("disks"),
+            unwritten: Arc::default(),
+            worker: Worker::new("disks", spawner),
+        }
+    }
+
+    /// Peers make up for a file that is missing or damaged. A wrong identity is that of no disk, and each host corrects
+    /// its own.
+    fn read(&self) -> Option<Vec<(HostId, DiskVersion)>> {
+        let Message::Disks(disks) = Message::decode(&fs::read(&self.path).ok()?)? else { return None };
+        Some(disks)
+    }
+
+    pub fn write(&mut self, bytes: Vec<u8>) {
+        if self.unwritten.lock().replace(bytes).is_some() {
+            return;
+        }
+        let (path, unwritten) = (self.path.clone(), self.unwritten.clone());
+        self.worker.run(move || {
+            let bytes = unwritten.lock().take().expect("each job has its own");
+            if let Err(error) = replace_file(&path, &bytes, 0o600) {
+                tracing::warn!(%error, "cannot record the other hosts' disks");
+            }
+        });
     }
 }
 

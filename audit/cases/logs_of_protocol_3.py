@@ -1,0 +1,83 @@
+"""Logs that name no disks are recovered after an upgrade, but not on the word of hosts that have lost theirs since.
+
+The archives were written by commit 0a8102b. `session` has a session on hosts 0 to 2 that no client has joined. `recoveries` has one
+that has been through 19 power cuts, and left a tombstone on a drained host after the first.
+"""
+
+import shutil
+
+from harness import Cluster, case, demand, expected_to_fail, machine, sleep_until, wait, wait_for
+
+
+def upgraded(hosts, archive):
+    """No host is running. Every disk is older than the cluster, and one without a session has only its mark, as it had then."""
+    cluster = Cluster(hosts, steppable_clocks=True)
+    cluster.kill(*cluster.hosts)
+    for path in list(cluster.directory.glob("data/*/log/*")):
+        if path.suffix == ".owner":
+            path.rename(path.with_stem(f"{path.stem.rpartition('-')[0]}-{int(cluster.epoch) - 60}"))
+        else:
+            path.unlink()
+    shutil.unpack_archive(machine.FILES / f"protocol-3-{archive}.tar.xz", cluster.directory / "data")
+    return cluster
+
+
+def only_session(cluster):
+    return wait_for(cluster.sessions, "the session to be listed", every=0.2)[0]["id"]
+
+
+def is_served_beside(harm, seconds):
+    """Hosts 3 to 5 may have been a later crew. The log ends about 2 s after the cluster's epoch."""
+    cluster = upgraded(6, "session")
+    sleep_until(cluster.epoch + 15)
+    for host in (3, 4, 5):
+        harm(cluster, host)
+    cluster.start(*cluster.hosts)
+    client = cluster.client(only_session(cluster))
+    return wait(lambda: client.served, seconds)
+
+
+def replace_the_disks_and_lose_the_time(cluster, host):
+    cluster.empty(host)
+    cluster.step_clock(host, -600)
+
+
+def lose_the_segments(cluster, host):
+    shutil.copy(cluster.data(0) / "log/statite.bounds", cluster.data(host) / "log")
+
+
+@case("R65", seconds=45)
+def beside_new_disks_with_slow_clocks():
+    demand(not is_served_beside(replace_the_disks_and_lose_the_time, 25), "the former crew serves")
+
+
+@case("R65", seconds=45)
+def beside_logs_without_their_segments():
+    demand(not is_served_beside(lose_the_segments, 25), "the former crew serves")
+
+
+@case("R65", seconds=45)
+@expected_to_fail("the former crew serves")
+def beside_such_hosts_that_have_restarted():
+    def and_restart(cluster, host):
+        replace_the_disks_and_lose_the_time(cluster, host)
+        cluster.start(host)
+        cluster.kill(host)
+
+    demand(not is_served_beside(and_restart, 60), "the former crew serves")
+
+
+@case("R65", seconds=20)
+def control():
+    demand(is_served_beside(lambda cluster, host: None, 60), "the upgrade has stopped the session")
+
+
+@case("R64", seconds=10)
+@expected_to_fail("went on beyond its recovered log")
+def after_many_recoveries():
+    cluster = upgraded(4, "recoveries")
+    cluster.start(*cluster.hosts)
+    session = only_session(cluster)
+    waits_for = lambda: cluster.show(session).get("waits_for") or ""
+    wait_for(lambda: "client" in waits_for() or "operator" in waits_for(), "the recovery", every=0.3)
+    demand(not wait(lambda: "operator" in waits_for(), 5, every=0.3), waits_for())
