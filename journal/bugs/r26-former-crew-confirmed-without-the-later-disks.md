@@ -26,7 +26,7 @@ That is [R19](r19-unseen-rollback.md), and refusing would mean an operator after
 ## Cost
 New messages between hosts and a new note in the log, so connections speak version 4, and all hosts must be upgraded together. Earlier logs, bases and saves are read, but earlier builds cannot read the new ones.
 An earlier build's log names no disks, so its first recovery still goes by dates. A base has about 11 bytes more for each host, and each session logs an entry when a host gets a new disk.
-Two hosts that a recovery asks make it wait for an operator if they got new disks, lost records or were first started since the crew last served, or had been out of touch until then. One holds it up for 10 s.
+Two hosts that a recovery asks make it wait for an operator if they got new disks, lost records or were first started since the crew last served, or had never been in touch until then. One holds it up for 10 s.
 The dates allowed 5 s of grace for that, and identities allow none. A session that is serving stops if such a disk turns up.
 
 ## Tests
@@ -43,3 +43,8 @@ Fresh simulator seeds, plain and harsh, found no sound crew that was stopped.
 Two earlier fixes dated each disk by its host's clock, and compared that with the crew's last service. Hosts that had lost the time with their disks passed for old ones (`whose_clocks_are_slow`), and two that were first started with
 fast clocks made every later power cut wait for an operator (`audit/cases/disk_first_used_by_a_wrong_clock.py`). Dating a mark again at each correction brought in [R45](r45-wrong-clocks-redate-old-disks.md), and missed a clock that
 only a restart put right. Another tester deleted the later crew's segments and left their marks. Those are why identities have replaced the dates.
+
+A tester of the identities found that [an earlier build's logs](r65-earlier-logs-go-by-dates.md) had lost protection, and that hosts which were [down](r67-hosts-that-were-down-count-as-new.md) or [out of reach](r66-hosts-out-of-reach-count-as-new.md) made a plain power cut need an operator.
+These held: three power cuts of 40 hosts, one of them with an emptied disk, which cost 10 s; a power cut just after a cell was added; and an upgrade from `0a8102b`.
+With four real hosts that had been told of 1,596 more, a session's first entries and each base grew by 18 KB, and it recovered in a second. How news spreads among 1,600 real hosts was not measured.
+The earlier build, started on newer data, keeps loading and reports a divergence, but deletes nothing, and the session serves again with this one.

@@ -22,3 +22,5 @@ See R26.
 
 ## Attacks
 The cases with slow and fast clocks that broke the earlier fixes were run again.
+
+A tester checked that its case still gets the hosts to agree on the wrong time. Without the new dates, [an earlier build's logs](r65-earlier-logs-go-by-dates.md) trusted new disks with slow clocks.

@@ -19,4 +19,4 @@ A disk that fails for a moment, or a host that is out of file descriptors, costs
 `with_the_bases` in `audit/cases/base_disk_dies.py`, which failed with "the acknowledged note is gone". Nothing is now acknowledged until the disks work again.
 
 ## Attacks
-None yet.
+Both followers' base disks failed for 15 s, and the source was killed meanwhile. The session served again once they worked, with its acknowledged note.

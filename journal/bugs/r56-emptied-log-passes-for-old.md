@@ -14,7 +14,7 @@ A census took a disk's age from its directory's mark, which outlives the segment
 A host that finds records missing at its start renames the mark before it opens the log, so its disk has an identity that no session's log knows. It [still counts as the old disk](r62-restored-logs-count-as-new-disks.md) for the sessions
 that it has kept, whose own records say what they may lack. Otherwise damage to a crew's logs would need an operator where it did not before.
 
-A log now has its bounds file from the first start. So one with neither bounds nor segments has been deleted, and is not merely unused.
+A log that has never been written [has a file that says so](r63-truncated-log-passes-for-unused.md). So one without that, bounds or segments has been deleted.
 
 ## Cost
 A host whose log lost records during an outage holds up the recoveries of sessions that it does not hold, as one with a new disk does: for 10 s, or with a second such host until an operator resumes them.
@@ -24,3 +24,5 @@ A host whose log lost records during an outage holds up the recoveries of sessio
 
 ## Attacks
 The cases in which damaged logs are recovered were run again.
+
+A tester got a former crew to serve with [files of no bytes](r63-truncated-log-passes-for-unused.md), [an old tombstone](r68-old-tombstone-hides-a-loss.md), and [backups from an earlier build](r65-earlier-logs-go-by-dates.md).

@@ -20,3 +20,5 @@ A list that an earlier build has merged is taken for exact. A disk from within i
 
 ## Attacks
 R34's stories were run again.
+
+A tester found that an ordinary tombstone is enough for the cost above, so that [a plain upgrade stops such a session](r64-upgrade-misreads-merged-gaps.md).
