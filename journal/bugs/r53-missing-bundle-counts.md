@@ -23,4 +23,4 @@ One listing every 5 s. With no other host to move to, two hosts that cannot stor
 `audit/cases/run R53` has both ways, and each failed with "the acknowledged note is gone". The story is `a_voter_whose_bundle_has_gone_is_not_the_second_disk_until_it_is_back`.
 
 ## Attacks
-None yet.
+Every host's bundle was overwritten in part, or cut to no bytes. Each was written back in 5 s, and a note outlived a power cut. With every base directory gone, nothing was acknowledged.
