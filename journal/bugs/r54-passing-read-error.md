@@ -31,4 +31,5 @@ A running member whose disk went on refusing a block was healthy again within 2 
 
 Another tester found [R69](r69-kept-log-deleted-for-a-later-term.md), [R70](r70-kept-tombstone-is-deleted.md) and [R71](r71-taking-back-forgets-a-save.md).
 With those fixed, 16 runs on real hosts had three power cuts each, with closes before them. Up to four starts followed each cut, with random blocks refused on any disk, in kept logs too, and half were killed within 120 ms.
-Hosts took back 125 logs and tombstones. Every note was served, after a `resume` if R62 called for one, and no closed session came back. One needless kept log was left at the end of one run. Full disks were not tried.
+Hosts took back 125 logs and tombstones. Every note was served, after a `resume` if R62 called for one, and no closed session came back. One needless kept log was left at the end of one run.
+With three full disks, hosts did not start during the refusal. If the disks filled only after it, they started and listed no session. Either way the note was served once they had been restarted with room.
