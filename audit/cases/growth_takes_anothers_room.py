@@ -1,4 +1,4 @@
-"""After a power cut, a session that grows must not take the memory of one that has yet to load.
+"""After a power cut, a session that grows must not keep one that has yet to load from being served.
 
 Each host has `memory_mib = 256`. One session computes for seconds and grows to 100 MiB, and has to replay that after the cut.
 The other is back at once, and asks for 70 MiB, which it would have been refused before the cut.
@@ -6,7 +6,7 @@ The other is back at once, and asks for 70 MiB, which it would have been refused
 
 import time
 
-from harness import Cluster, advisory, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
 
 # Hosts store a session's size with their next record of how far it has committed.
 STORED_WITHIN_S = 5
@@ -22,10 +22,10 @@ def grower(mib, steps):
     return apps.from_text(text, limits='memory_mib = 128\nturn_time = "60s"')
 
 
-def cut_power_and_grow(is_stored, emptied=()):
+def cut_power_and_grow(is_stored, emptied=(), shares_a_source=False):
     cluster = Cluster(tables="[limits]\nmemory_mib = 256")
     large, client = cluster.serve("large", grower(100, 8_000_000_000))
-    _, other = cluster.serve("other", grower(70, 1))
+    session, other = cluster.serve("other", grower(70, 1))
     client.must_be_answered(b"grow")
     if is_stored:
         has_grown = lambda host: cluster.metric(host, "statite_state_bytes") >= 100 << 20
@@ -36,13 +36,15 @@ def cut_power_and_grow(is_stored, emptied=()):
     other.send(b"grow")
     cluster.start(*cluster.hosts)
     other.must_be_served()
-    return cluster, large, client
+    if shares_a_source:
+        cluster.attempt("session", "move", session, "--to", cluster.show(large).get("source"))
+    return cluster, large, client, other
 
 
-def check(is_stored):
-    cluster, large, client = cut_power_and_grow(is_stored)
-    is_served = client.is_served(120 if is_stored else 25)
-    demand(is_served, f"after a power cut, the large session is {cluster.state(large)}: {client}")
+def check(**how):
+    cluster, large, client, other = cut_power_and_grow(**how)
+    demand(client.is_served(120), f"after a power cut, the large session is {cluster.state(large)}: {client}")
+    demand(other.is_served(120), f"the other session is no longer served: {other}")
 
 
 @case("H19", seconds=30, cores=3)
@@ -51,16 +53,35 @@ def after_a_power_cut():
 
 
 @case("H19", seconds=40, cores=3)
-@expected_to_fail("the large session is")
 def just_after_its_growth():
     check(is_stored=False)
 
 
 @case("H19", seconds=40, cores=3)
-@advisory("which host the growth is tried on next is a race")
+def on_the_host_that_serves_the_other():
+    check(is_stored=False, shares_a_source=True)
+
+
+@case("H19", seconds=40, cores=3)
 def with_one_disk_emptied():
     """The hosts that know the size refuse the growth, which is then tried on the one that does not."""
-    cluster, _, client = cut_power_and_grow(is_stored=True, emptied=[1])
-    lacks_room = lambda: all("cannot spare 100 MiB" in cluster.log(host) for host in (0, 2))
-    wait_for(lambda: lacks_room() or client.is_served(1), "the large session to be replayed")
-    demand(not lacks_room() or client.is_served(10), f"neither host with its disk has room for the large session: {client}")
+    check(is_stored=True, emptied=[1])
+
+
+@case("H19", seconds=60, cores=3)
+@expected_to_fail("no host has room")
+def while_every_host_fills_with_a_source():
+    """Each of three others grows on a host of its own, and fits beside no other."""
+    cluster = Cluster(tables="[limits]\nmemory_mib = 256")
+    _, client = cluster.serve("large", grower(100, 8_000_000_000))
+    others = [cluster.serve(f"other{host}", grower(90, 1)) for host in cluster.hosts]
+    client.must_be_answered(b"grow")
+    cluster.restart(*cluster.hosts)
+    for host, (session, other) in enumerate(others):
+        other.must_be_served()
+        cluster.attempt("session", "move", session, "--to", host)
+    for _, other in others:
+        other.send(b"grow")
+    lacks_room = lambda: all("cannot spare 100 MiB" in cluster.log(host) for host in cluster.hosts)
+    wait(lambda: lacks_room() or client.is_served(1), 180)
+    demand(client.is_served(20), f"no host has room for the large session: {client}")

@@ -1,4 +1,4 @@
-Open. **H19: sessions that hosts had served together did not all come back after a power cut.** The largest was refused memory on every host, for good. [H3's fix](h3-memory-limit-only-at-admission.md) brought this in. It is fixed unless some host has not stored that a session has grown, or has lost that with its disk.
+Open. **H19: sessions that hosts had served together did not all come back after a power cut.** The largest was refused memory on every host, for good. [H3's fix](h3-memory-limit-only-at-admission.md) brought this in. It is fixed unless the sessions have grown so far that the hosts cannot hold one copy of each.
 
 ## How it showed
 Found by a tester of the core.
@@ -16,16 +16,23 @@ That alone failed. `session create` declared no memory, so hosts admitted sessio
 A tester of that fix found another route. After the restart, a session that was back sooner grew into the room of one that had yet to load. A member now stores its session's size with its record of commits.
 New growth and admission leave that much room, whether or not the copy is there yet. No room is kept for a session that could never fit.
 
-**Still open:** a power cut within about a second of the growth, before the size is stored. Or one host comes back from the cut with an empty disk: the others refuse the growth, and it is then tried there. Likewise two sessions with different sources can grow at once into the same room. Every host then has more state than fits,
-and the session that loads last waits for a host with room or a higher `memory_mib`. Nothing is lost. A whole fix needs a majority to grant memory before the turn that takes it, which has not been tried.
+That left a power cut within about a second of the growth, before the size is stored, and a host that comes back from the cut with an empty disk. Every host then has more state than fits.
+But a session needs only one copy to be served, and a follower without one keeps its log, its base and its vote. So a host whose source has had no memory for 3 s now makes room (`protocol/src/node/memory.rs`).
+It first moves away other sessions' sources that are in the way, and then drops the copies of followers whose sources are hot. It drops none unless that is enough. After 15 s a follower's host drops such copies too.
+
+**Still open:** in the same second, sessions with different sources can each grow until no host has room for one more copy. The session that loads last then waits for a host with room or a higher `memory_mib`. Nothing is lost.
+It also waits if the copies would fit only after moving sessions to hosts that have no copy of them. A whole fix needs a majority to grant memory before the turn that takes it, which has not been tried.
 
 ## Cost
-One more field in a replica's metadata. A host with fewer than about four large sessions admits less. In the case, four small sessions fit where eight were admitted.
+A session whose follower has given up its copy has one standby fewer, until that member is replaced. A move that makes room is reported as an operator's.
+One more field in a replica's metadata, and one in a directive. A host with fewer than about four large sessions admits less. In the case, four small sessions fit where eight were admitted.
 
 ## Tests
 The first case, which failed with "the host cannot spare 100 MiB". It first demanded that all eight small sessions were admitted, and now creates them for as long as they are. `whether_copies_fit_does_not_depend_on_their_order` has the rule.
 Two unit tests of admission expected hosts to take sessions that left no room for that cut, and now expect them to decline.
-`audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, and `just_after_its_growth` is expected to fail. `with_one_disk_emptied` has failed in every run, but depends on a race and so decides nothing.
+`audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, nor were `just_after_its_growth` and `with_one_disk_emptied` without the making of room.
+Those two now wait as long as the first, and demand that the other session is still served. `on_the_host_that_serves_the_other` needs a move, and `while_every_host_fills_with_a_source` is expected to fail.
+`only_as_many_copies_go_as_must_and_only_if_that_is_enough` has the choice.
 
 ## Attacks
-Growth just after a restart broke the first fix, as above. An emptied disk broke the second, which is open. A host that was down while a large session closed did not go on keeping room for it. Every host holds a closed session's memory for about 10 s, as it did before.
+Growth just after a restart broke the first fix, as above. An emptied disk broke the second. A host that was down while a large session closed did not go on keeping room for it. Every host holds a closed session's memory for about 10 s, as it did before.

@@ -61,7 +61,7 @@ pub(super) struct CopyStatus {
     pub state_bytes: AtomicU64,
     /// What it counts for in the host's [`MemoryBudget`](super::MemoryBudget).
     pub charged_bytes: AtomicU64,
-    /// It has been refused the memory for state that is committed.
-    pub lacked_memory: AtomicBool,
+    /// The most that it has been refused for state that is committed, or zero.
+    pub refused_bytes: AtomicU64,
     pub late_cut: LateCut,
 }

@@ -177,7 +177,7 @@ impl World {
             CopyReport::Ready { .. }
             | CopyReport::Diverged(_)
             | CopyReport::Failed(_)
-            | CopyReport::LacksMemory(_) => us(10),
+            | CopyReport::LacksMemory { .. } => us(10),
         };
         let now = self.agenda.now();
         let Some(live) = self.copy(id, report.session) else { return };

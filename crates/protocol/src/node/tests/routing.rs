@@ -169,6 +169,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
         donors: Vec::new(),
         seed_within: Default::default(),
         waits_to_load: false,
+        is_hot: false,
         needs: Default::default(),
         turn_rate: 0.0,
         is_stopped: false,
