@@ -69,10 +69,11 @@ def is_undone(second):
     (app / "src/main.js").write_text(WAKES_TWO)
     session, client = cluster.serve("job", app)
     client.must_be_served(b"1", second, b"{")
-    if wait(lambda: cluster.state(session) == "suspended", 3, every=0.2):
+    if second == b"watch":
+        wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
         cluster.operate("session", "resume", session)
     client.must_be_served(b"4", b"5")
-    is_told = wait(lambda: b"did 5" in client.outputs() or 5 in client.failed, 40)
+    is_told = wait(lambda: all(b"did %d" % each in client.outputs() or each in client.failed for each in (4, 5)), 15)
     demand(is_told, f"inputs 4 and 5 were neither handled nor reported: {client}, failed {sorted(client.failed)}")
 
 

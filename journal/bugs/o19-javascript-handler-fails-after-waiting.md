@@ -37,7 +37,7 @@ Delaying the acknowledgement was rejected, since a handler may wait for a later 
 If an input's handler fails while the app still holds a `resolve`, that promise is left alone, since the next input may call it. What awaits it is still being handled, as in any app that waits for a later input.
 
 ## Cost
-What a handler did before it failed in a later turn is not undone. While inputs are unfinished, neither is what a callback did before it threw, and an interval that throws is no longer stopped by that.
+What a handler did before it failed in a later turn is not undone. While inputs are unfinished, neither is what a callback did before it threw.
 Two host calls and a handler are new, and ledgers and images' headers have more fields. `Emit` has one more. `jobs.c` depends on the insides of the version of QuickJS that the build pins. An app must be built again to get the fix.
 A promise that failed code could reach is rejected even if other code would have resolved it later. So is one that can never be resolved on purpose. A resumed session runs a few more turns, and two collections.
 An input or a joining that wakes others takes two turns and a third host call. If it throws only after they have run, it fails late and is not undone.
@@ -87,3 +87,7 @@ With a dead loop and 3,100 inputs in its queue, the source was restarted half wa
 
 These are left to the app, since they look the same as a sound one: a loop that catches its own exception and ends, a handler that returns before its work is done, a handler that polls for ever,
 and one that waits for a later input when each such input fails and is undone.
+
+A third tester, on real hosts, found inputs that were reported and then handled ([O71](o71-queued-inputs-failed-and-handled.md), [O72](o72-export-handles-a-failed-input.md)), sound ones that were failed ([O73](o73-watchdog-fails-sound-inputs.md)),
+one that was never reported ([O74](o74-no-report-without-timers.md)), and work that was ended in silence ([O76](o76-work-ends-with-a-failed-handler.md)).
+A session that the earlier build had left suspended on a late failure was resumed, upgraded and saved by this one, and both builds' saves replayed.

@@ -23,3 +23,6 @@ An input that waits for a promise which a loop also waits for is reported after 
 
 ## Attacks
 The first test has ten shapes of loop. A promise that nothing awaits yet is still rejected, so a loop that awaits it only later ends then, with a suspension.
+
+A tester found that the loop which now survives does the work of inputs that were reported as failed ([O71](o71-queued-inputs-failed-and-handled.md)), and that the suspension still searched if no input was waiting ([O75](o75-suspension-rejects-global-promises.md)).
+The third trigger's case had been given 40 s where the original had 15, and a resumption that its control could use too. It has 15 s again, only the trigger resumes, and both later inputs must be accounted for.

@@ -20,3 +20,5 @@ Such an input is not undone, as no late failure is. It is blamed even if the rej
 
 ## Attacks
 The generated loops of [O19](o19-javascript-handler-fails-after-waiting.md) include an input that wakes a handler as well as the loop. By reading, without `timers` a joining's exception on this path shows only as a failed turn in the log.
+
+A tester found that a waking input whose handler was still waiting was not failed ([O77](o77-waiting-waker-hides-an-exception.md)).

@@ -19,3 +19,6 @@ An interval that breaks for good suspends the session three times, and not once.
 
 ## Attacks
 The test has two runs of two failures with a good tick between them, and then three.
+
+A tester found that an interval which goes on can do the work of inputs that its failure had reported ([O71](o71-queued-inputs-failed-and-handled.md)).
+The same tester checked the changed test: it fixes the number of failures exactly and still demands that each is undone, so it is as strict as it was.

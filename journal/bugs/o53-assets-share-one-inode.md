@@ -18,3 +18,5 @@ A tape has a new kind of item. A host of an earlier build cannot replay a turn t
 
 ## Attacks
 The test replays a turn with the new tape and with an empty one. The case also names one file in two ways.
+
+A tester ran a command that sums inodes on the earlier build, restarted every host on this one, and restarted one again. No copy diverged, and saves from before and after replayed on two engines.

@@ -21,3 +21,6 @@ all failed without the fix. `audit/cases/js_upgrade_between_two_steps.py` is the
 
 ## Attacks
 The tests include an `exportData` that is async, that wakes handlers, that awaits them, and that throws. An app that is upgraded while suspended in a step exports its state as of that step.
+
+A tester ran 13 upgrades under 3,412 notes while the source was killed or frozen every few seconds. Each note was either answered and kept, or reported and absent.
+But a handler that `exportData` woke could be both ([O72](o72-export-handles-a-failed-input.md)).

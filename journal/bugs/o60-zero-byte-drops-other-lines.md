@@ -19,3 +19,5 @@ Earlier headers are read as before, and a turn that lacks the byte is replayed a
 
 ## Attacks
 The first test has binary inputs before, after and as the one at fault, with each turn on another engine.
+
+A tester left text and binary inputs waiting on the earlier build, restarted every host on this one, and sent more. Each line ran once and in order, also in a restored save, and both builds' saves replayed.

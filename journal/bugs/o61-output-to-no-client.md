@@ -16,4 +16,4 @@ An app that relied on the conversion now fails its turn.
 `wasm_toolchain_javascript_moves_between_engines_after_every_turn` has `undefined`, 2³² and a key. It failed without the fix.
 
 ## Attacks
-None beyond those.
+None beyond those. A tester read the check and found no way past it.

@@ -16,4 +16,4 @@ None found. The old version must have been built with the fix.
 `wasm_toolchain_the_old_versions_timers_leave_room_for_the_new_ones` failed without the fix.
 
 ## Attacks
-None.
+By reading, the watchdog's timer was left set, and took one of the new version's for up to a second. It is now cancelled too.

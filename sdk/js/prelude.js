@@ -17,7 +17,7 @@
   // After a failure, an input may wait for this many ticks of the watchdog with no sign of progress.
   const MOST_IDLE_TICKS = 10;
   const TICK_MS = 1e3;
-  // The app's timers count from 1.
+  // This timer only makes sure that there is a turn in which to tick. The app's timers count from 1.
   const WATCHDOG = 0;
 
   const timers = new Map();
@@ -31,11 +31,13 @@
   const exhausted = new RangeError("what followed an `await` ran out of memory, time or stack");
   // And this from one that waits for a promise which failed code would have resolved.
   const stranded = new Error("what it was waiting for has failed");
-  // A handler gets this if it wakes after the watchdog has failed its input.
+  // A handler gets this if it wakes after its input has been reported as failed.
   const abandoned = new Error("the app had failed earlier, and this input's handler then made no progress");
-  // The unfinished inputs whose handlers have run in this turn, and when the last timer that it has set is due.
+  // The unfinished inputs whose handlers have run in this turn, when the last timer that it has set is due, and the
+  // last effect that it has made.
   const resumed = new Set();
   let lastDue = 0;
+  let lastEffect = 0;
   // A failure has ended some of the app's work half way. Nothing can tell which inputs, now or later, depend on that.
   let isDamaged = false;
   let nextTick;
@@ -107,6 +109,10 @@
     return id;
   }
 
+  function cancel(id) {
+    if (timers.delete(id)) host.timer_cancel(id);
+  }
+
   function take(map, key) {
     const value = map.get(key);
     map.delete(key);
@@ -127,8 +133,8 @@
       return result;
     },
     effect(path, body = "") {
-      const effect = checked(granted(host.effect, "service")(bytes(path), bytes(body)));
-      return new Promise((resolve) => effects.set(effect, resolve));
+      lastEffect = checked(granted(host.effect, "service")(bytes(path), bytes(body)));
+      return new Promise((resolve) => effects.set(lastEffect, resolve));
     },
   };
 
@@ -141,17 +147,21 @@
     let spareFailures = MOST_FAILED_TICKS - 1;
     function fire() {
       schedule(id, delay, fire);
-      const result = callback(...args);
-      spareFailures = MOST_FAILED_TICKS - 1;
-      return result;
+      let hasFailed = true;
+      try {
+        const result = callback(...args);
+        hasFailed = host.is_rejected(result);
+        return result;
+      } finally {
+        if (!hasFailed) spareFailures = MOST_FAILED_TICKS - 1;
+        else if (spareFailures < 0) cancel(id);
+      }
     }
     // A retry calls this even if it drops the call of `fire`.
     fire.prepare = () => spareFailures-- > 0 && schedule(id, delay, fire);
     return schedule(id, delay, fire);
   };
-  globalThis.clearTimeout = globalThis.clearInterval = (id) => {
-    if (timers.delete(id)) host.timer_cancel(id);
-  };
+  globalThis.clearTimeout = globalThis.clearInterval = cancel;
 
   function required(main, name) {
     if (typeof main[name] !== "function") throw new TypeError(`main.js must export a function \`${name}\``);
@@ -196,7 +206,7 @@
     let failure = "";
     isClientsTurn = true;
     try {
-      await (returned = loaded.input(client, payload));
+      await (returned = handling.result = Promise.resolve(loaded.input(client, payload)));
     } catch (error) {
       if (current === handling) throw error;
       if (!unfinished.has(ticket)) return;
@@ -225,7 +235,7 @@
       // Nobody could be told if it failed later.
       if (host.input_continues(client, ticket) !== 0) throw "too many inputs are waiting for their handlers to finish";
     }
-    unfinished.set(ticket, { client, handling: new WeakRef(handling), idleTicks: 0, busyUntil: lastDue });
+    unfinished.set(ticket, { client, handling: new WeakRef(handling), idleTicks: 0, busyUntil: 0, effect: 0 });
   }
 
   // A handler that has become garbage was waiting for something that failed.
@@ -238,13 +248,14 @@
   // The next job goes on with something that began in the turn `date`, and `handling` waits for it.
   function resuming(handling, date) {
     if (unfinished.has(handling.ticket)) resumed.add(handling.ticket);
-    // Its client has been told that it failed. What is older than the input is not its own work.
-    else if (handling !== current && date >= handling.date) host.reject_next_job(abandoned);
+    // Its client has been told that it failed. What began before the input, or after that report, is others' work.
+    else if (date >= handling.date && date <= handling.abandonedOn) host.reject_next_job(abandoned);
   }
 
-  function abandon(ticket) {
-    hasAbandoned = true;
-    end(ticket, abandoned.message);
+  function abandon(ticket, failure = abandoned.message) {
+    const handling = unfinished.get(ticket).handling.deref();
+    if (handling) [handling.abandonedOn, hasAbandoned] = [host.turns(), true];
+    end(ticket, failure);
   }
 
   // Ticks are counted, and not time, so that a suspension does not use up the wait.
@@ -253,14 +264,18 @@
     const awaitsService = oldestEffect !== undefined && oldestEffect === slowEffect;
     for (const [ticket, input] of unfinished) {
       // It may be in a queue behind the one that has finished.
-      if (ticket > oldestFinished || now < input.busyUntil) input.idleTicks = 0;
+      if (ticket > oldestFinished || now < input.busyUntil || effects.has(input.effect)) input.idleTicks = 0;
       else if (!awaitsService && ++input.idleTicks >= MOST_IDLE_TICKS) abandon(ticket);
     }
-    [slowEffect, oldestFinished] = [oldestEffect, Infinity];
+    [slowEffect, oldestFinished, nextTick] = [oldestEffect, Infinity, undefined];
   }
 
   function endEvent(failure = "") {
-    if (waker?.hasReturned && unfinished.has(waker.ticket)) end(waker.ticket, failure);
+    if (unfinished.has(waker?.ticket)) {
+      if (failure) abandon(waker.ticket, failure);
+      else if (waker.hasReturned) end(waker.ticket, "");
+      else resumed.add(waker.ticket);
+    }
     waker = suspension = undefined;
     watch();
   }
@@ -268,12 +283,17 @@
   function watch() {
     for (const ticket of resumed) {
       const input = unfinished.get(ticket);
-      if (input) [input.idleTicks, input.busyUntil] = [0, Math.max(input.busyUntil, lastDue)];
+      if (!input) continue;
+      input.idleTicks = 0;
+      input.busyUntil = Math.max(input.busyUntil, lastDue);
+      input.effect = Math.max(input.effect, lastEffect);
     }
     resumed.clear();
-    lastDue = 0;
+    lastDue = lastEffect = 0;
+    if (nextTick && host.clock() >= nextTick) tick();
     if (!isDamaged || unfinished.size === 0) return;
-    if (host.timer_set) host.timer_set(WATCHDOG, (nextTick ??= host.clock() + TICK_MS * NANOSECONDS_PER_MS));
+    nextTick ??= host.clock() + TICK_MS * NANOSECONDS_PER_MS;
+    if (host.timer_set) host.timer_set(WATCHDOG, nextTick);
     // Without timers, no event is sure to come after the last answer.
     else if (!oldestUnanswered()) for (const ticket of unfinished.keys()) abandon(ticket);
   }
@@ -281,13 +301,11 @@
   // Nothing waits for a timer that an earlier version set.
   function timer(id) {
     suspension = take(suspensions, id);
-    if (id !== WATCHDOG) {
-      const fire = take(timers, id);
-      fire?.prepare?.();
-      return Promise.resolve().then(fire);
-    }
-    nextTick = undefined;
-    if (isDamaged) tick();
+    const fire = take(timers, id);
+    // A retry would take a job that it drops for the app's failed code, even if that job had no callback.
+    if (!fire) return;
+    fire.prepare?.();
+    return Promise.resolve().then(fire);
   }
 
   async function importData(payload) {
@@ -312,8 +330,12 @@
     if (unhandled.size > 0) throw show(unhandled.values().next().value);
     if (value === undefined) throw "`exportData` must return a string or bytes, and cannot wait for a later turn";
     host.export_data(bytes(value));
+    // No job runs from here on, so `handle` would not end these, and the upgrade would fail them.
+    for (const [ticket, { handling }] of unfinished) {
+      if (host.is_fulfilled(handling.deref()?.result)) end(ticket, "");
+    }
     // The next version has no callbacks for them, and they would count towards its limit.
-    for (const id of [...timers.keys(), ...suspensions.keys()]) host.timer_cancel(id);
+    for (const id of [WATCHDOG, ...timers.keys(), ...suspensions.keys()]) host.timer_cancel?.(id);
   }
 
   // Handlers run inside promises, so what they throw is reported in the same way whether or not they are async.
@@ -342,8 +364,9 @@
     get hasWaiting() {
       return unfinished.size > 0 || hasAbandoned;
     },
-    get hasUnhandled() {
-      return unhandled.size > 0;
+    // A timer or an answer that is still to come may do the work of an input that was failed now, as from a queue.
+    get mayRejectWithinReach() {
+      return unhandled.size > 0 && timers.size === 0 && !oldestUnanswered();
     },
     // An event that has failed already must fail in its own turn, which is then undone.
     get mayYield() {

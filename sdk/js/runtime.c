@@ -175,6 +175,9 @@ HOST_CALL(input_ended) {
 HOST_CALL(is_rejected) { return JS_NewBool(js, JS_PromiseState(js, argv[0]) == JS_PROMISE_REJECTED); }
 
 /* Takes any value. */
+HOST_CALL(is_fulfilled) { return JS_NewBool(js, JS_PromiseState(js, argv[0]) == JS_PROMISE_FULFILLED); }
+
+/* Takes any value. */
 HOST_CALL(reject_next_job) { return reject_next_job(js, JS_DupValue(js, argv[0])), JS_UNDEFINED; }
 
 HOST_CALL(turns) { return JS_NewUint32(js, turns); }
@@ -223,7 +226,8 @@ HOST_CALL(effect) {
 static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
     ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs), ENTRY(inputs_held),
-    ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(reject_next_job), ENTRY(turns),
+    ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(is_fulfilled), ENTRY(reject_next_job),
+    ENTRY(turns),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif
@@ -349,9 +353,13 @@ void statite_export(void) {
     /* Jobs are left only if the session is suspended in one of them, which would fail the upgrade too. */
     while (JS_IsJobPending(JS_GetRuntime(js))) cancel_next_job(js), run_job();
     free_reserve();
+    turns++;
     call("export", 0, NULL);
     JSValue data = get("data");
-    while (JS_PromiseState(js, data) == JS_PROMISE_PENDING && run_job()) continue;
+    while (JS_PromiseState(js, data) == JS_PROMISE_PENDING && JS_IsJobPending(JS_GetRuntime(js))) {
+        resume_handler();
+        run_job();
+    }
     bool is_ready = JS_PromiseState(js, data) == JS_PROMISE_FULFILLED;
     call("exported", 1, (JSValue[]){is_ready ? JS_PromiseResult(js, data) : JS_UNDEFINED});
 }
@@ -359,7 +367,9 @@ void statite_export(void) {
 /* Whatever awaits a promise that the failed code would have resolved must fail too, or it would wait for ever. */
 static void reject_stranded(bool may_search) {
     JSValue error = get("stranded"), private = get("private"), handle = get("handle");
-    if (may_search && JS_ToBool(js, get("hasUnhandled"))) reject_within_reach(js, callbacks, private, handle, error);
+    if (may_search && JS_ToBool(js, get("mayRejectWithinReach"))) {
+        reject_within_reach(js, callbacks, private, handle, error);
+    }
     JS_FreeValue(js, callbacks);
     callbacks = JS_UNDEFINED;
     if (may_search) {

@@ -66,10 +66,12 @@ def command(source):
     return app
 
 
-def javascript():
+def javascript(timers=True, service=None):
     """What `statite new` makes, with QuickJS built. Its code is in src/main.js. The case must be `online`."""
     app = machine.new_directory("app") / "notes"
     machine.run("new", app, "--language", "js")
+    grants = "timers = true\n" * timers + f'service = "{service}"\n' * bool(service)
+    (app / "statite.toml").write_text((app / "statite.toml").read_text().replace("timers = true\n", grants))
     subprocess.run(["sh", "sdk/js/build.sh", "notes"], cwd=app, check=True)
     return app
 

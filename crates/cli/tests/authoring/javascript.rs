@@ -391,12 +391,19 @@ fn wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_whereve
     ] {
         for (vice, reason) in [("null.x", "TypeError"), ("new Uint8Array(1 << 30)", "out of memory")] {
             let start = || Moving::start_on(&program, format!("vice = () => {vice}; {setup}"));
+            // Until an interval has ended, its next tick may still resolve the promise.
+            let spare_ticks = if setup.contains("setInterval") { 2 } else { 0 };
+            let use_spare_ticks = |app: &mut Moving| {
+                (0..spare_ticks).for_each(|_| assert_eq!(app.fail_and_resume(event.clone(), reason), ""))
+            };
             let mut later = start();
+            use_spare_ticks(&mut later);
             assert_eq!(later.fail_and_resume(event.clone(), reason), "");
             assert!(later.run("").is_err(), "a later input was neither handled nor failed: {setup}");
 
             let mut waiting = start();
             waiting.run("").unwrap();
+            use_spare_ticks(&mut waiting);
             let emitted = match waiting.turn(event.clone()) {
                 Ok(emitted) => emitted,
                 Err(_) => waiting.fail_and_resume(event.clone(), reason),

@@ -336,3 +336,28 @@ fn wasm_toolchain_an_interval_goes_on_unless_it_fails_three_times_in_a_row() {
         assert_eq!(app.fire(1), tick, "after {failures} failures");
     }
 }
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_input_in_the_queue_of_a_live_loop_is_not_failed_by_a_timer_that_throws() {
+    for pause in ["sleep(5)", "statite.effect('/a')"] {
+        let mut session = Session::start("setTimeout(() => submit(null.x)); loop()", pause);
+        let queued = ["1", "2"].map(|code| session.send(code));
+        assert!(!session.turn(Event::Timer { id: 1 }));
+        assert_eq!(queued.map(|input| session.run_until_settled(input)), [Fate::Answered; 2], "{pause}");
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_interval_that_keeps_failing_ends_although_an_input_is_unfinished() {
+    for callback in ["() => null.x", "async () => null.x", "down"] {
+        let mut session = Session::start(&format!("setInterval({callback})"), "0");
+        session.send("slow");
+        for _ in 0..5 {
+            session.fire();
+            session.finish_retry();
+        }
+        assert_eq!(session.suspensions, 3, "{callback}");
+    }
+}
