@@ -72,10 +72,14 @@ impl Source {
         if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
     }
 
+    /// How many upgrades the whole log has, committed or not. `None` until the source has replayed it.
+    pub fn upgrades(&self) -> Option<u64> {
+        self.pipeline.as_ref().map(Pipeline::upgrades)
+    }
+
     /// Without the lease, another source may have taken a request.
     pub fn is_version_settled(&self, now: Time, member: &Member) -> bool {
-        let open = self.pipeline.as_ref().zip(member.ledger());
-        open.is_some_and(|(pipeline, committed)| pipeline.upgrades() == committed.upgrades.attempts)
+        member.ledger().is_some_and(|committed| self.upgrades() == Some(committed.upgrades.attempts))
             && !self.upgrader.is_pending(now)
             && member.consensus.has_lease(now)
     }
