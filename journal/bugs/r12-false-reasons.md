@@ -1,4 +1,4 @@
-Open. **R12: false reasons.** Three of its cases are fixed. With no disk left, or no usable base in a crew that has a source, clients are still told to keep trying.
+Open. **R12: false reasons.** Four of its cases are fixed. With no disk left, clients are still told to keep trying.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -12,17 +12,19 @@ Only the host with the most advanced log looked for a base. Any mismatch after a
 - Every host of the crew now finds out whether a base is left.
 - A client is told `lost` only if it has a seal, has been away since a recovery, or is unknown to the log. Otherwise it is out of step. A mistaken client that never joined is still told `lost`: it cannot be told from a restarted headset whose joining was lost, and calling both out of step hid a real loss in the audit.
 - A host says `recovering` only once no majority can be holding an election.
+- A recovered crew's source calls the session lost once every voter has, for 5 s, had no base or only ones that were read and failed their checks (`source/loss.rs`). Every other host must have answered its census, and no former member may be calling.
+  A base that cannot be opened or read, or that there is no memory for, proves nothing. Having the source give up its identity would not do, since the next recovery would find the same files.
 
 With every disk empty, no host can tell the session from one that it never held, and `unreachable` is all that is known. That has no fix. Disks that are only unmounted look the same, and a final refusal would end
-the clients of a session that has lost nothing: `a_client_outlasts_a_time_in_which_no_disk_of_its_session_is_mounted`. Left to try: a source whose crew has no base that loads could give up its identity, and let a recovery
-find the session lost. That needs a way to tell a rotten base from a load that failed for lack of memory.
+the clients of a session that has lost nothing: `a_client_outlasts_a_time_in_which_no_disk_of_its_session_is_mounted`.
 
 ## Cost
-One flag in each client's account.
+One flag in each client's account, and one in a follower's report.
 
 ## Tests
 `every_host_finds_a_session_lost_and_not_only_the_one_with_the_most_advanced_log`, `a_wrong_resume_after_a_recovery_is_not_told_that_anything_was_lost`, `no_recovery_is_needed_while_a_majority_may_be_holding_an_election`.
+`on_every_host` in `audit/cases/every_base_is_corrupt.py` failed with "its client is told to keep trying".
 Expected to fail: `a_session_with_no_disk_left_is_called_lost`.
 
 ## Attacks
-Only the stories and the simulator were run again. Nothing more was tried against what is open.
+The stories and the simulator were run again. In the same file's second case, two bases are corrupt and the third cannot be opened for 12 s, and the client must outlast that.

@@ -169,9 +169,10 @@ impl Process {
     fn report(&mut self, env: &mut Environment, mut report: JobReport) {
         let busy = match &mut report.report {
             CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } => &mut usage.busy,
-            CopyReport::Ready { .. } | CopyReport::Failed(_) | CopyReport::LacksMemory { .. } => {
-                &mut { LEAST_JOB }
-            }
+            CopyReport::Ready { .. }
+            | CopyReport::Failed(_)
+            | CopyReport::CorruptBase(_)
+            | CopyReport::LacksMemory { .. } => &mut { LEAST_JOB },
             CopyReport::Diverged(divergence) => panic!("a copy that only counts its turns {divergence}"),
         };
         let Some(copy) = self.copies.get_mut(&report.session) else { return };

@@ -1,5 +1,6 @@
 //! How a copy gets its state: as a fresh instance, from a base, or by a delta sync from a donor.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -71,7 +72,11 @@ impl Instance {
     }
 
     fn load(&self, position: Position) -> Result<Base, String> {
-        let failed = |error| format!("cannot load the base at {position}: {error}");
+        let failed = |error: io::Error| {
+            let is_corrupt = matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
+            self.status.has_corrupt_base.store(is_corrupt, Ordering::Relaxed);
+            format!("cannot load the base at {position}: {error}")
+        };
         let reader = self.dependencies.bases.load(self.session, position).map_err(failed)?;
         self.reserve(reader.preamble().memory_len)?;
         Base::read(reader).map_err(failed)

@@ -63,5 +63,7 @@ pub(super) struct CopyStatus {
     pub charged_bytes: AtomicU64,
     /// The most that it has been refused for state that is committed, or zero.
     pub refused_bytes: AtomicU64,
+    /// The base that it was to be built from has failed its checks.
+    pub has_corrupt_base: AtomicBool,
     pub late_cut: LateCut,
 }

@@ -21,6 +21,8 @@ pub(crate) struct Bases {
     pub stored: Vec<Position>,
     /// A copy built from this base failed. It is kept, in case nothing better can be had.
     suspect: Option<Position>,
+    /// Those that failed their checks when they were last read.
+    corrupt: Vec<Position>,
     job: Option<BaseJob>,
     /// How much of the state that a fetch is bringing has yet to arrive.
     bytes_left: Option<u64>,
@@ -55,6 +57,15 @@ impl Bases {
 
     pub fn distrust(&mut self, base: Position) {
         self.suspect = Some(base);
+    }
+
+    pub fn note_load(&mut self, base: Position, is_corrupt: bool) {
+        self.corrupt.retain(|&it| it != base);
+        self.corrupt.extend(is_corrupt.then_some(base));
+    }
+
+    pub fn are_all_corrupt(&self, consensus: &Consensus) -> bool {
+        self.usable(consensus).all(|base| self.corrupt.contains(&base))
     }
 
     pub fn trusts(&self, origin: Origin) -> bool {

@@ -10,6 +10,9 @@ use crate::{Closure, Tenure};
 const CLIENTS_NAMED: usize = 64;
 
 pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Option<State> {
+    if source.is_some_and(|it| it.is_lost(ctx.now)) {
+        return Some(State::Lost);
+    }
     let (ledger, unconfirmed) = (member.ledger()?, !member.is_confirmed());
     Some(match (ledger.closure, &ledger.suspension) {
         (Closure::Closed, _) => State::Closed,

@@ -177,6 +177,7 @@ impl World {
             CopyReport::Ready { .. }
             | CopyReport::Diverged(_)
             | CopyReport::Failed(_)
+            | CopyReport::CorruptBase(_)
             | CopyReport::LacksMemory { .. } => us(10),
         };
         let now = self.agenda.now();

@@ -68,6 +68,9 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
                 list(silent)
             )
         }
+        Some(State::Lost) if session.source().is_some() => {
+            "an operator, because every base of it is corrupt".into()
+        }
         Some(State::Lost) => {
             "an operator, because too few of its disks are left to be sure of its log".into()
         }
