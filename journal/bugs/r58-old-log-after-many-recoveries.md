@@ -12,7 +12,7 @@ Gaps are no longer merged, and the exceptions for that are gone. One of those ha
 
 ## Cost
 A crew grows by about 15 bytes with each recovery, without a bound. It is in each member's metadata and tombstone.
-A list that an earlier build has merged is taken for exact. A disk from within its merged gap then stops the session until an operator resumes it.
+A list that an earlier build may have merged keeps that last exception.
 
 ## Tests
 `an_old_disk` in `audit/cases/old_log_after_many_recoveries.py` failed with "never caught up".

@@ -13,6 +13,12 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Tombstone;
 use crate::{Crew, Index, MemberId, Position, Term};
 
+/// An earlier build merged the oldest of a crew's gaps, and its list was then longer than this.
+const SURELY_EXACT: usize = 8;
+/// An entry of the list whose term is zero is no gap. The index of its position says what that position's term is.
+const WAIVER: Index = Index(0);
+const EXACT_FROM: Index = Index(1);
+
 /// What one host can show of a session, from its log or its tombstone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -43,22 +49,35 @@ impl Crew {
 
     /// Its own, and those of the crews that were known when one of its own was given.
     pub(crate) fn waivers(&self) -> BTreeSet<Term> {
-        self.gaps.iter().filter(|&&(_, term)| term == Term(0)).map(|(waiver, _)| waiver.term).collect()
+        self.noted(WAIVER).collect()
+    }
+
+    /// Earlier gaps may have been merged, and then cover work that is in the log.
+    fn exact_from(&self) -> Term {
+        let second = self.recoveries().nth(1).filter(|_| self.recoveries().count() > SURELY_EXACT);
+        self.noted(EXACT_FROM).next().or(second.map(|(_, term)| term)).unwrap_or_default()
+    }
+
+    fn noted(&self, kind: Index) -> impl Iterator<Item = Term> {
+        self.gaps
+            .iter()
+            .filter(move |&&(it, term)| term == Term(0) && it.index == kind)
+            .map(|(it, _)| it.term)
     }
 
     /// The crew once an operator has given up every other history, of which some are known to have these waivers.
     pub(crate) fn overruling(&self, others: impl IntoIterator<Item = Term>) -> Self {
-        let mut waivers = self.waivers();
-        waivers.extend(others.into_iter().chain([self.reformed]));
-        let waivers = waivers.into_iter().map(|term| (Position { term, index: Index(0) }, Term(0)));
+        let new: BTreeSet<_> = others.into_iter().chain([self.reformed]).collect();
+        let waivers =
+            (&new - &self.waivers()).into_iter().map(|term| (Position { term, index: WAIVER }, Term(0)));
         Self {
-            gaps: waivers.chain(self.recoveries()).collect(),
+            gaps: waivers.chain(self.gaps.iter().copied()).collect(),
             loss_accepted: self.reformed,
             ..self.clone()
         }
     }
 
-    /// Its gaps, without its waivers.
+    /// Its gaps, without the other entries of that list.
     pub(crate) fn recoveries(&self) -> impl Iterator<Item = (Position, Term)> {
         self.gaps.iter().copied().filter(|&(_, term)| term > Term(0))
     }
@@ -103,7 +122,7 @@ impl Crew {
 
     /// Whether the evidence is of a commit that this crew's log lacks, and that no operator has given up.
     fn has_lost(&self, Evidence { crew: other, least_end, .. }: &Evidence) -> bool {
-        self.lacks_work_of(other, *least_end)
+        least_end.term >= self.exact_from() && self.lacks_work_of(other, *least_end)
     }
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.
@@ -177,6 +196,9 @@ impl Crew {
         // An earlier recovery whose term the log has not reached has left nothing in it, and has cut nothing off.
         gaps.retain(|&(_, earlier)| earlier <= end.term);
         gaps.push((end, term));
+        if self.recoveries().count() >= SURELY_EXACT && self.noted(EXACT_FROM).next().is_none() {
+            gaps.insert(0, (Position { term: self.exact_from(), index: EXACT_FROM }, Term(0)));
+        }
         gaps
     }
 }
@@ -282,6 +304,21 @@ mod tests {
                 assert!(!crew.lacks_work_of(other, *end), "{end} is not in the log");
                 assert!(crew.serves_without(&evidence(other, Position { index: end.index.next(), ..*end })));
             }
+        }
+    }
+
+    #[test]
+    fn a_tombstone_from_a_gap_that_an_earlier_build_merged_stops_nothing() {
+        let tombstone = evidence(&fork(10), at(10, 7));
+        let later = (4..19).map(|it| (at(10 * it - 10, 20 + it), Term(10 * it)));
+        let gaps = [(at(2, 5), Term(30))].into_iter().chain(later).collect();
+        let mut crew = confirmed(Crew { gaps, reformed: Term(180), ..unrecovered() });
+        for term in [190, 200] {
+            assert!(!crew.serves_without(&tombstone), "a serving crew is stopped");
+            (crew.gaps, crew.reformed) =
+                (crew.gaps_after_recovery(at(term - 10, term), Term(term)), Term(term));
+            assert!(!crew.is_contradicted_by(&tombstone), "the recovery is held up");
+            crew = confirmed(crew);
         }
     }
 
