@@ -12,7 +12,7 @@ A census took a disk's age from its directory's mark, which outlives the segment
 
 ## Fix
 A host that finds records missing at its start renames the mark before it opens the log, so its disk has an identity that no session's log knows. It [still counts as the old disk](r62-restored-logs-count-as-new-disks.md) for the sessions
-that it has kept, whose own records say what they may lack. Otherwise damage to a crew's logs would need an operator where it did not before.
+of which it is a voter, whose recoveries allow for what it may lack. Otherwise damage to a crew's logs would need an operator where it did not before.
 
 A log that has never been written [has a file that says so](r63-truncated-log-passes-for-unused.md). So one without that, bounds or segments has been deleted.
 

@@ -15,12 +15,6 @@ use crate::HostId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskId(pub u64);
 
-impl DiskId {
-    pub(crate) fn is_same_directory(self, other: Self) -> bool {
-        self.0 >> 32 == other.0 >> 32
-    }
-}
-
 /// Cheap to clone, and to compare with a clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownDisks(Arc<BTreeMap<HostId, DiskId>>);
@@ -37,6 +31,13 @@ impl KnownDisks {
     /// Those that `other` lacks.
     pub(crate) fn beyond(&self, other: &Self) -> Self {
         self.iter().filter(|&(host, disk)| other.of(host) != Some(disk)).collect()
+    }
+
+    /// Those of these hosts that are the directories which `other` has, after a loss of records.
+    pub(crate) fn damaged_since(&self, other: &Self, hosts: &[HostId]) -> Self {
+        let is_damaged = |disk: DiskId, before: DiskId| disk != before && disk.0 >> 32 == before.0 >> 32;
+        let disks = hosts.iter().filter_map(|&host| Some((host, self.of(host)?)));
+        disks.filter(|&(host, disk)| other.of(host).is_some_and(|before| is_damaged(disk, before))).collect()
     }
 
     /// Each replaces its host's earlier disk, which has missed whatever the host has done since.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, Index, MemberId, Position, Term};
+use crate::{Crew, HostId, Index, MemberId, Position, Term};
 
 /// An earlier build merged the oldest of a crew's gaps, and its list was then longer than this.
 const SURELY_EXACT: usize = 8;
@@ -45,6 +45,13 @@ impl Crew {
     /// Whether a recovery made this crew. Its members are told of it before its first entry is committed.
     pub(crate) fn is_made_by_recovery(&self) -> bool {
         self.gaps.last().is_some_and(|&(end, term)| self.since == Position { term, index: end.index.next() })
+    }
+
+    /// The hosts of its voters, if it was made by the first recovery since the session served.
+    pub(crate) fn recovered_voters(&self) -> Vec<HostId> {
+        let is_first =
+            self.is_made_by_recovery() && self.served_end() == self.gaps.last().map(|&(end, _)| end);
+        self.electors().map(MemberId::host).filter(|_| is_first).collect()
     }
 
     /// Its own, and those of the crews that were known when one of its own was given.

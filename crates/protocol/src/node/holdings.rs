@@ -16,20 +16,10 @@ impl Node {
             evidence: self.evidence(session),
             copy_epoch: self.copy_epoch(session),
             disk: self.host.disks.of(self.host.id),
-            has_kept_session: self.has_record_of_service(session),
             disk_since: self.host.disk_since,
             sky_time: self.host.sky_time,
             has_just_started: now.since(self.started_at) < CONFIGURED_WITHIN,
         }
-    }
-
-    /// What a host was sent by a crew that is not confirmed does not count.
-    fn has_record_of_service(&self, session: SessionId) -> bool {
-        let joined = self.replicas.get(&session).map(|it| it.member.consensus.log().outline.start);
-        let start = joined.or(self.recovered_replicas.get(&session).map(|it| it.log.start));
-        let has_served_part =
-            |it: Evidence| it.crew.served_end().is_none_or(|end| start.is_some_and(|start| start <= end));
-        self.evidence(session).is_some_and(has_served_part)
     }
 
     fn copy_epoch(&self, session: SessionId) -> Option<u64> {

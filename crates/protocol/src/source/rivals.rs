@@ -9,7 +9,7 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::CensusAnswer;
-use crate::{ClientId, Crew, DiskId, Evidence, HostId, KnownDisks, Tenure, Term};
+use crate::{ClientId, Crew, Evidence, HostId, KnownDisks, Tenure, Term};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
@@ -99,10 +99,7 @@ fn doubtful_new_disks<'a>(
         if logged.is_empty() {
             it.disk_since > stopped_at + STOPPED_WITHIN
         } else {
-            let is_known = |(known, disk): (DiskId, DiskId)| {
-                known == disk || (it.has_kept_session && known.is_same_directory(disk))
-            };
-            !logged.of(host).zip(it.disk).is_some_and(is_known)
+            it.disk != logged.of(host)
         }
     };
     let new: BTreeMap<_, _> = answers.filter(is_new).collect();
