@@ -31,7 +31,7 @@ def conflicts(pairs):
     return sum(len(each) > 1 for each in values.values())
 
 
-def revive_the_former_crew(pause_s, knows_new_hosts=False, keeps_position=False, stays=False):
+def revive_the_former_crew(pause_s, knows_new_hosts=False, keeps_position=False, stays=False, terminal="t1"):
     """The real crew is paused for `pause_s` meanwhile, or for as long as the caller likes if that is `None`."""
     cluster = mixed_cluster(3, sky_of([(-10, 5000 + host) for host in range(3)]), terminals=2)
     load, old_disk = Witness(cluster, keeps_position=keeps_position), cluster.directory / "old-disk"
@@ -60,7 +60,7 @@ def revive_the_former_crew(pause_s, knows_new_hosts=False, keeps_position=False,
     cluster.kill(1, 2)
     cluster.empty(1, 2)
     old_disk.rename(cluster.data(1))
-    returned.terminal = cluster.address("t1")  # It has had no headset, and so still has the first version.
+    returned.terminal = cluster.address(terminal)  # t1 has had no headset, and so still has the first version.
     returned.stream(50)
     # Without the pause it is a race: the new hosts dial their neighbours every 5 s, and so bring the new version.
     paused = () if pause_s == 0 else (3, 4, 5)
@@ -117,6 +117,15 @@ def real_crew_has_no_fault():
 def while_the_added_hosts_are_silent():
     returned = revive_the_former_crew(pause_s=None).clients[1]
     demand(not returned.is_served(40), "the former crew serves")
+
+
+@case("R29", seconds=55)
+def while_they_are_silent_and_the_terminal_has_heard_of_them():
+    load = revive_the_former_crew(pause_s=None, terminal="t0")
+    cluster, returned = load.cluster, load.clients[1]
+    demand(not returned.is_served(20), "the former crew serves")
+    cluster.thaw(3, 4, 5)
+    demand(returned.is_served(40) and returned.source > 2, f"the real crew does not serve: {returned}")
 
 
 @case("R29", seconds=60)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use statite_sky::SkyTime;
 
 use crate::context::Context;
-use crate::wire::{CensusAnswer, PeerBody};
+use crate::wire::{CensusAnswer, Hello, PeerBody};
 use crate::{Action, ClientId, Crew, Evidence, HostId, MemberId, SiteName, Time};
 
 /// How often a host is asked that has not answered yet, at first and later.
@@ -34,7 +34,10 @@ pub(crate) struct Census {
     /// The most by which a client's clock is ahead of this host's, and the clients that have been compared.
     slow_by: Duration,
     compared: BTreeSet<ClientId>,
-    /// How many lists have been asked for and have yet to come, and how many of those predate `slow_by`.
+    /// The version of the configuration that `hosts` is from, and the newest that one of those clients has.
+    listed_from: u64,
+    newest_configuration: u64,
+    /// How many lists have been asked for and have yet to come, and how many of those predate `slow_by` or that version.
     lists_awaited: u32,
     lists_outdated: u32,
     /// Rounds are readings of the clock plus this, which no earlier census will have used.
@@ -58,6 +61,8 @@ impl Census {
             asks_crew: false,
             slow_by: Duration::ZERO,
             compared: BTreeSet::new(),
+            listed_from: ctx.host.configuration,
+            newest_configuration: 0,
             lists_awaited: 0,
             lists_outdated: 0,
             nonce,
@@ -74,14 +79,27 @@ impl Census {
         Self { asks_crew: true, ..self }
     }
 
-    /// If this host's clock is slow, hosts may have risen that it does not list. Only a client's first word counts, so
-    /// that none can keep the census from ending.
-    pub fn compare_clock(&mut self, ctx: &Context, client: ClientId, theirs: SkyTime) {
-        let slow_by = theirs.saturating_sub(ctx.host.sky_time).min(SLOWEST_CLOCK);
-        if self.compared.insert(client) && slow_by > self.slow_by + CLOCKS_AGREE_WITHIN {
-            (self.slow_by, self.hosts) = (slow_by, None);
-            (self.list_at, self.lists_outdated) = (ctx.now, self.lists_awaited);
+    /// If this host's clock is slow, hosts may have risen that it does not list. If its configuration is old, hosts may
+    /// have been added. Only a client's first word counts, so that none can keep the census from ending.
+    pub fn compare_with(&mut self, ctx: &Context, client: ClientId, hello: &Hello) {
+        if !self.compared.insert(client) {
+            return;
         }
+        self.newest_configuration = self.newest_configuration.max(hello.configuration);
+        let theirs = Duration::from_secs(hello.sky_seconds.into());
+        let slow_by = theirs.saturating_sub(ctx.host.sky_time).min(SLOWEST_CLOCK);
+        if slow_by > self.slow_by + CLOCKS_AGREE_WITHIN {
+            self.slow_by = slow_by;
+            self.discard_list(ctx.now);
+        }
+    }
+
+    pub fn lacks_configuration(&self) -> bool {
+        self.listed_from < self.newest_configuration
+    }
+
+    fn discard_list(&mut self, now: Time) {
+        (self.hosts, self.list_at, self.lists_outdated) = (None, now, self.lists_awaited);
     }
 
     pub fn on_hosts(&mut self, now: Time, hosts: Vec<HostId>, own: CensusAnswer) {
@@ -126,6 +144,10 @@ impl Census {
     }
 
     fn list_hosts(&mut self, ctx: &mut Context, crew: &Crew, interval: Duration) {
+        if self.listed_from != ctx.host.configuration {
+            self.listed_from = ctx.host.configuration;
+            self.discard_list(ctx.now);
+        }
         if ctx.now >= self.list_at {
             self.list_at = ctx.now + interval;
             let (session, site, stopped_at) = (ctx.session, self.site, self.stopped_at);

@@ -57,6 +57,8 @@ pub(crate) struct Host {
     pub lacks_a_disk: bool,
     /// See [`CensusAnswer::disk_since`](crate::wire::CensusAnswer::disk_since).
     pub disk_since: statite_sky::SkyTime,
+    /// The version of its configuration, from which the hosts that a recovery asks are listed.
+    pub configuration: u64,
     /// The disks that it has heard of, and its own.
     pub disks: KnownDisks,
     /// How many sessions it is a member of, as of the last poll.
@@ -94,6 +96,7 @@ impl Host {
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
             disk_since: Duration::ZERO,
+            configuration: 0,
             disks: KnownDisks::default(),
             replicas: 0,
             sync_times: SyncTimes::default(),

@@ -223,6 +223,11 @@ impl Driver {
         self.node.note_lacking_disk();
     }
 
+    /// Call it once [`Action::ListHosts`] is answered from this version of the configuration.
+    pub fn set_configuration(&mut self, version: u64) {
+        self.node.set_configuration(version);
+    }
+
     /// Says which disks this host has heard of, with its own. A new disk then cannot vouch for what came before it.
     pub fn set_disks(&mut self, disks: crate::KnownDisks) {
         self.node.set_disks(disks);

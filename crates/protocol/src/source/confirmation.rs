@@ -68,8 +68,11 @@ impl Confirmation {
 
     /// The other hosts, if they are what the session waits for.
     pub fn awaited_rivals(&self) -> Option<&Rivals> {
-        let Rivals { silent, ahead, emptied, running, is_early, .. } = &self.rivals;
-        let is_in_doubt = !ahead.is_empty() || !emptied.is_empty() || (!silent.is_empty() && !is_early);
+        let Rivals { silent, ahead, emptied, running, lacks_configuration, is_early, .. } = &self.rivals;
+        let is_in_doubt = *lacks_configuration
+            || !ahead.is_empty()
+            || !emptied.is_empty()
+            || (!silent.is_empty() && !is_early);
         (running.is_some() || (is_in_doubt && self.waiver.is_none())).then_some(&self.rivals)
     }
 

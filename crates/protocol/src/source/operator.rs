@@ -126,7 +126,11 @@ impl Source {
     pub fn awaits_hosts(&self) -> Option<State> {
         let rivals = self.pipeline.as_ref()?.awaited_rivals()?;
         if rivals.silent.is_empty() && rivals.ahead.is_empty() {
-            return Some(State::NewDisks(rivals.emptied.clone()));
+            return Some(if rivals.lacks_configuration {
+                State::OldConfiguration
+            } else {
+                State::NewDisks(rivals.emptied.clone())
+            });
         }
         Some(State::AwaitsHosts { silent: rivals.silent.clone(), ahead: rivals.ahead.clone() })
     }

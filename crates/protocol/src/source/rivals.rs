@@ -8,7 +8,7 @@ use statite_sky::SkyTime;
 use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
-use crate::wire::CensusAnswer;
+use crate::wire::{CensusAnswer, Hello};
 use crate::{ClientId, Crew, Evidence, HostId, KnownDisks, Tenure, Term};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
@@ -29,6 +29,8 @@ pub(super) struct Rivals {
     pub running: Option<HostId>,
     /// `Some` if any host has shown work that the log lacks, with the waivers of all that have.
     pub waivers: Option<BTreeSet<Term>>,
+    /// A client has a newer configuration, which may list other hosts.
+    pub lacks_configuration: bool,
     /// Some hosts have not had time to answer.
     pub is_early: bool,
 }
@@ -66,13 +68,18 @@ impl Rivals {
             emptied: member
                 .ledger()
                 .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), &it.disks, crew.stopped_at)),
+            lacks_configuration: census.lacks_configuration(),
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
             silent,
         }
     }
 
     pub fn are_ruled_out(&self) -> bool {
-        !self.is_early && self.silent.is_empty() && self.ahead.is_empty() && self.emptied.is_empty()
+        !self.is_early
+            && !self.lacks_configuration
+            && self.silent.is_empty()
+            && self.ahead.is_empty()
+            && self.emptied.is_empty()
     }
 }
 
@@ -106,11 +113,11 @@ fn doubtful_new_disks<'a>(
     new.iter().filter(|(_, it)| new.len() > 1 || it.has_just_started).map(|(&host, _)| host).collect()
 }
 
-/// The time by each client that could confirm the log. A stranger's word must not hold a recovery up.
-pub(super) fn clocks_of_clients(member: &Member) -> impl Iterator<Item = (ClientId, SkyTime)> {
+/// Those of the clients that could confirm the log. A stranger's word must not hold a recovery up.
+pub(super) fn hellos_of_known_clients(member: &Member) -> impl Iterator<Item = (ClientId, &Hello)> {
     let could_confirm = |client| {
         member.ledger().is_some_and(|it| it.clients.get(client).is_some() || it.clients.iter().count() == 0)
     };
     let clients = member.local_clients().iter().filter(move |&(&client, _)| could_confirm(client));
-    clients.map(|(&client, it)| (client, Duration::from_secs(it.hello.sky_seconds.into())))
+    clients.map(|(&client, it)| (client, &it.hello))
 }

@@ -40,6 +40,9 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             "{} to confirm its recovered log, since whoever was connected when that ended may have seen more",
             numbers(clients)
         ),
+        Some(State::OldConfiguration) => {
+            "the configuration that a client has, since it may have gone on at hosts which its own do not know of".into()
+        }
         Some(State::NewDisks(hosts)) if hosts.len() == 1 => {
             format!("{}, which has a new disk, to hear of any hosts that have been added", list(hosts))
         }
@@ -117,6 +120,9 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         }
         State::AwaitsClients(_) => {
             "have them connect again; if one is gone for good, `session resume` says what carrying on would risk"
+        }
+        State::OldConfiguration => {
+            "give its hosts the current cluster file and send SIGHUP; `session resume` says what carrying on would risk"
         }
         State::NewDisks(hosts) if hosts.len() == 1 => "that takes up to 10 s",
         State::NewDisks(_) => {
