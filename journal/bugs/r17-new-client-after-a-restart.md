@@ -14,7 +14,8 @@ from old disks. Every host, the service and the new client see the same in both,
 `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`, and [six shortcuts](../confirming-a-recovery.md) with survivors.
 
 A record outside the hosts, such as the terminal keeping the last hello of each client that has left, would not settle it. In the second history the client can come back through another terminal, or through none,
-and the first terminal's record is then the same in both. Nor can a client's leaving be final, since it may return for an hour. This was reasoned, and not built.
+and the first terminal's record is then the same in both. Nor can a client's leaving be final, since it may return for an hour. Nor do the [identities of disks](r26-former-crew-confirmed-without-the-later-disks.md) help, since a copy has its original's.
+[R51](r51-one-client-never-returns.md) has the other evidence that was considered. This was reasoned, and not built.
 
 A session with two hosts gone for good now gets advice from `session show`.
 

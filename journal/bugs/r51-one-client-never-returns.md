@@ -10,7 +10,21 @@ Promise 11 says that a session whose data survives reopens by itself, so the wai
 A recovered log must be confirmed by every client that it has as connected, since the absent one may have seen more.
 
 ## Fix
-None has been tried. Serving without that client would undo the fix of R19, and lose acknowledged inputs after a rollback, which is worse. As in [R17](r17-new-client-after-a-restart.md), the hosts cannot tell the two histories apart.
+None is possible without losing acknowledged inputs elsewhere. Take a log that has clients A and B as connected.
+
+1. The power is cut, and B dies with it.
+2. The disks are copied. A and B's terminal are cut off from the hosts, and B goes on through another terminal, which acknowledges an input. B and that terminal die. The copies are put back.
+
+Every disk, A, and B's first terminal are the same in both, so serving A in the first serves it in the second. The model compares the disks and clients of these two in `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`.
+Refusing in both is the present wait. These ways round it were reasoned through, and not built:
+
+| Evidence | Why it fails |
+|---|---|
+| B's terminal keeps its last hello, and speaks for it | That terminal saw service stop and B leave, in both |
+| Disks count their starts or writes, and peers remember the counts | Every peer that is put back forgets, and one that was cut off like A has the count at the copy |
+| A was served until the last moment | It cannot tell the last moment from being cut off |
+
+What would settle it is a counter on each host that cannot be put back, or a record outside the hosts that every acknowledgement waits for. Statite assumes neither.
 
 ## Cost
 The wait.
@@ -19,4 +33,4 @@ The wait.
 Expected to fail: `after_a_power_cut` in `audit/cases/one_client_never_returns.py`. Its control passes.
 
 ## Attacks
-None, since there is no fix.
+The three rows above.
