@@ -73,7 +73,6 @@ def control():
 
 
 @case("R64", seconds=10)
-@expected_to_fail("went on beyond its recovered log")
 def after_many_recoveries():
     cluster = upgraded(4, "recoveries")
     cluster.start(*cluster.hosts)

@@ -8,7 +8,7 @@ import os
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, disks, need, wait_for
 
 FIRST, SECOND = [0, 1, 2], [3, 4, 5]
 
@@ -56,7 +56,6 @@ def check(has_stayed_before):
 
 
 @case("R68", seconds=45)
-@expected_to_fail("the former crew serves")
 def from_an_earlier_stay():
     check(has_stayed_before=True)
 
