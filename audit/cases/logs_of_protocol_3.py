@@ -57,7 +57,6 @@ def beside_logs_without_their_segments():
 
 
 @case("R65", seconds=45)
-@expected_to_fail("the former crew serves")
 def beside_such_hosts_that_have_restarted():
     def and_restart(cluster, host):
         replace_the_disks_and_lose_the_time(cluster, host)
@@ -65,6 +64,13 @@ def beside_such_hosts_that_have_restarted():
         cluster.kill(host)
 
     demand(not is_served_beside(and_restart, 60), "the former crew serves")
+
+
+@case("R65", seconds=45)
+@expected_to_fail("the former crew serves")
+def beside_logs_that_have_lost_all_but_their_marks():
+    """Those are just what the earlier build left of a host that never had a session, so this is the control."""
+    demand(not is_served_beside(lambda cluster, host: None, 25), "the former crew serves")
 
 
 @case("R65", seconds=20)

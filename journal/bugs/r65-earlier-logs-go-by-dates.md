@@ -1,4 +1,4 @@
-Open. **R65: a former crew whose backups are from an earlier build can serve on the word of hosts that have lost their logs.** It carries on without acknowledged inputs. That now takes a restart of those hosts, or logs that have lost their bounds too.
+Open. **R65: a former crew whose backups are from an earlier build can serve on the word of hosts that have lost their logs.** It carries on without acknowledged inputs. That now takes logs which have lost every file but a mark of that build.
 
 ## How it showed
 Found by a tester of the fixes of [R26](r26-former-crew-confirmed-without-the-later-disks.md) and [R56](r56-emptied-log-passes-for-old.md).
@@ -12,15 +12,18 @@ A log that names no disks goes by their dates. A new disk's date no longer follo
 ## Fix
 A process that finds its log new, or short of records, gives its own start as the date, by the corrected time.
 
-That is not stored, since the date is part of the disk's identity, so a restart brings the mark's date back. A log with neither segments nor bounds keeps its date too: the earlier build left every idle host's like that.
-A whole fix has not been tried. Any disk that this build has marked is newer than every log of the earlier one, whatever its date. Marks would have to say so, and the rule must spare a session that is too young to have logged any disks.
+A restart undid that. So a mark now says if this build has made it, or has found its log short of records. Such a disk is newer than every log of the earlier build, whatever its date.
+A source logs disks before its first turn, so a log that has served and names none is sure to be one of those. Only a session that has never served still goes by dates alone.
+
+What is left has no fix. A log with neither segments nor bounds, under a mark of the earlier build, is byte for byte what that build left on every idle host. Counting it as new would stop every session of an upgraded cluster that has two.
 
 ## Cost
-If two hosts that a recovery asks find records missing at the start that upgrades them, the session waits for an operator.
+If two hosts that a recovery asks find records missing at the start that upgrades them, the session waits for an operator. So it does if two hosts are first started with the upgrade. A first turn waits for the source's lease.
 
 ## Tests
 `beside_new_disks_with_slow_clocks` and `beside_logs_without_their_segments` in `audit/cases/logs_of_protocol_3.py` failed with "the former crew serves". Its `control` is a plain upgrade.
-Expected to fail: `beside_such_hosts_that_have_restarted`.
+So did `beside_such_hosts_that_have_restarted`.
+Expected to fail: `beside_logs_that_have_lost_all_but_their_marks`, which is that control with the opposite demand.
 
 ## Attacks
 None yet.

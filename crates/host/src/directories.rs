@@ -15,6 +15,10 @@ use crate::{HostConfig, HostError};
 /// What the two directories hold, in the order in which they are listed here.
 const USES: [&str; 2] = ["log", "bases"];
 
+/// Added to the time of a mark that this build has made, or whose log it has found short of records. Such a disk is
+/// newer than any log of protocol 3, whatever clock has dated it.
+const NEWER_THAN_PROTOCOL_3: u64 = 1 << 31;
+
 /// The name of an empty file, which says whose a directory is. Unlike contents, a name cannot be half written.
 #[derive(Clone, Copy, PartialEq)]
 struct Mark {
@@ -83,17 +87,23 @@ impl Directories {
     /// Which log directory this is, and the Unix time of its first use. Call it once that has been marked.
     pub fn log_disk(&self) -> (DiskId, Duration) {
         let mark = self.marks[0].or(self.new_log_mark).expect("it has been marked");
-        (mark.disk(), Duration::from_secs(mark.since))
+        (mark.disk(), Duration::from_secs(mark.since & !NEWER_THAN_PROTOCOL_3))
+    }
+
+    /// Call it once the log directory has been marked.
+    pub fn is_log_newer_than_protocol_3(&self) -> bool {
+        self.marks[0].or(self.new_log_mark).is_some_and(|mark| mark.since & NEWER_THAN_PROTOCOL_3 != 0)
     }
 
     pub fn is_log_new(&self) -> bool {
         self.marks[0].is_none()
     }
 
-    /// Makes the log directory count as a new disk.
-    pub fn renew_log_mark(&mut self) -> Result<(), HostError> {
+    /// Makes the log directory count as a new disk. One that `is_blank` may only be an idle host's of protocol 3.
+    pub fn renew_log_mark(&mut self, is_blank: bool) -> Result<(), HostError> {
         let (path, Some(old)) = (&self.paths[0], self.marks[0]) else { return Ok(()) };
-        let new = Mark { since: old.since.wrapping_add(1), ..old };
+        let flag = if is_blank { 0 } else { NEWER_THAN_PROTOCOL_3 };
+        let new = Mark { since: old.since.wrapping_add(1) | flag, ..old };
         on_disk(path, || RealDisk.rename(&path.join(old.to_string()), &path.join(new.to_string())))?;
         on_disk(path, || RealDisk.sync_directory(path))?;
         self.marks[0] = Some(new);
@@ -132,7 +142,7 @@ impl Directories {
     /// directory, any earlier log would be accepted.
     pub fn mark(&mut self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
-        let since = unix_seconds();
+        let since = unix_seconds() | NEWER_THAN_PROTOCOL_3;
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random(), since };
         let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
         for (n, path) in self.paths.iter().enumerate().rev().filter(|&(n, _)| self.marks[n].is_none()) {

@@ -57,6 +57,7 @@ pub(crate) struct Host {
     pub lacks_a_disk: bool,
     /// See [`CensusAnswer::disk_since`](crate::wire::CensusAnswer::disk_since).
     pub disk_since: statite_sky::SkyTime,
+    pub is_disk_newer_than_protocol_3: bool,
     /// The version of its configuration, from which the hosts that a recovery asks are listed.
     pub configuration: u64,
     /// The disks that it has heard of, and its own.
@@ -96,6 +97,7 @@ impl Host {
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
             disk_since: Duration::ZERO,
+            is_disk_newer_than_protocol_3: false,
             configuration: 0,
             disks: KnownDisks::default(),
             replicas: 0,

@@ -16,6 +16,7 @@ impl Node {
             evidence: self.evidence(session),
             copy_epoch: self.copy_epoch(session),
             disk: self.host.disks.of(self.host.id),
+            is_newer_than_protocol_3: self.host.is_disk_newer_than_protocol_3,
             disk_since: self.host.disk_since,
             sky_time: self.host.sky_time,
             has_just_started: now.since(self.started_at) < CONFIGURED_WITHIN,

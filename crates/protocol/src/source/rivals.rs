@@ -9,7 +9,7 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::{CensusAnswer, Hello};
-use crate::{ClientId, Crew, Evidence, HostId, KnownDisks, Tenure, Term};
+use crate::{ClientId, Crew, Evidence, HostId, Ledger, Tenure, Term};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
@@ -67,7 +67,7 @@ impl Rivals {
             ahead: answers().filter(is_ahead).map(|(host, _)| host).collect(),
             emptied: member
                 .ledger()
-                .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), &it.disks, crew.stopped_at)),
+                .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), it, crew.stopped_at)),
             lacks_configuration: census.lacks_configuration(),
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
             silent,
@@ -98,15 +98,16 @@ fn is_contradicted(crew: &Crew, evidence: &Evidence, census: &Census, me: HostId
 /// cannot hide that, unless the configuration that lists the others was lost with it.
 fn doubtful_new_disks<'a>(
     answers: impl Iterator<Item = (HostId, &'a CensusAnswer)>,
-    logged: &KnownDisks,
+    ledger: &Ledger,
     stopped_at: SkyTime,
 ) -> Vec<HostId> {
+    // This build logs disks before it runs a turn, so a log that has served without any is an earlier one's.
+    let is_of_protocol_3 = ledger.started && ledger.ownership.tenure != Tenure::Never;
     let is_new = |&(host, it): &(HostId, &CensusAnswer)| {
-        // An earlier build logged no disks.
-        if logged.is_empty() {
-            it.disk_since > stopped_at + STOPPED_WITHIN
+        if ledger.disks.is_empty() {
+            it.disk_since > stopped_at + STOPPED_WITHIN || (is_of_protocol_3 && it.is_newer_than_protocol_3)
         } else {
-            it.disk != logged.of(host)
+            it.disk != ledger.disks.of(host)
         }
     };
     let new: BTreeMap<_, _> = answers.filter(is_new).collect();
