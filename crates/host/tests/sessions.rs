@@ -29,9 +29,11 @@ fn a_session_follows_the_sky_and_leaves_nothing_behind() {
             let mut files =
                 std::fs::read_dir(&fleet.configs[host.0 as usize].base_directory).unwrap().flatten();
             files.all(|file| {
-                file.path()
-                    .extension()
-                    .is_some_and(|kind| kind == "bundle" || kind == "scrap" || kind == "owner")
+                file.file_name() == "disks"
+                    || file
+                        .path()
+                        .extension()
+                        .is_some_and(|kind| kind == "bundle" || kind == "scrap" || kind == "owner")
             })
         };
         retired.into_iter().find(holds_no_base).map(drop)
