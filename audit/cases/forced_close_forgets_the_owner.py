@@ -1,6 +1,7 @@
-"""Of a session's restored copies only one runs, whichever hosts are out of reach. Nothing is asserted."""
+"""Of a session's restored copies only one runs, whichever hosts are out of reach. Nothing untrue is asserted."""
 
 import json
+import time
 
 from harness import Cluster, apps, case, changes, demand, need, say, wait_for
 
@@ -75,3 +76,33 @@ def the_owner_is_lost_for_a_while():
     need("--original-will-never-run" in done.text, done.text)
     cluster.operate("session", "close", "first", "--force")
     cluster.operate("session", "restore", "second", "--from", earlier)
+
+
+@case("O79", seconds=30)
+def restored_while_the_closed_original_awaits_a_host():
+    """The original owes outputs to a client that is away, and one of its disks is destroyed in a power cut."""
+    cluster = Cluster()
+    changes.add_cell(cluster)
+    saved = cluster.directory / "saved"
+    original, client = cluster.serve("original", apps.probe(), "--cell", 0)
+    away = cluster.client(original, 1)
+    away.must_be_served()
+    away.leave()
+    client.must_be_served(apps.broadcast(5, 100))
+    cluster.operate("session", "close", "original", "--save", saved)
+    time.sleep(1)
+    cluster.kill(*FIRST)
+    cluster.empty(2)
+    cluster.start(0, 1)
+    need(cluster.state(original) == "closed", "the original did not outlast the power cut")
+    restored = cluster.operate("session", "restore", "first", "--from", saved, "--json", "--original-will-never-run")
+    first = cluster.client(json.loads(restored)["id"])
+    first.must_be_served()
+    cluster.start(2)
+    wait_for(lambda: not cluster.show(original).get("holders"), "the deletion", every=0.5)
+
+    cluster.freeze(*SECOND)
+    done = cluster.attempt("session", "restore", "second", "--from", saved)
+    say(done.text)
+    cluster.thaw(*SECOND)
+    demand(done.status or not (first.is_served(10) and cluster.client("second").is_served(10)), "two copies of one state serve")

@@ -11,7 +11,7 @@ use statite_protocol::wire::{Request, Response, State, Tombstone, Trace};
 use statite_protocol::{Crew, MemberId, Owner, SessionId};
 use statite_sky::ProcessId;
 
-use super::{Call, CallError, Operator, OperatorError, Reply, Survey};
+use super::{Call, CallError, Operator, OperatorError, Reply, SessionSurvey, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SURVEY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -85,7 +85,7 @@ impl Operator {
     /// Once this succeeds, no other session with the state runs a turn until `new_owner` has given it up in turn.
     /// After a failure or a crash halfway, nobody may own it, and any session can still take it.
     pub fn take_ownership(&mut self, search: &Search, new_owner: SessionId) -> Result<(), OwnerError> {
-        let (give_up, mut asked_for) = (self.give_up_after(DECISION_TIME), None);
+        let (give_up, mut asked_for, mut discarded) = (self.give_up_after(DECISION_TIME), None, None);
         loop {
             let (owner, record) = self.find_owner(search, Some(new_owner))?;
             let is_owner_already = owner.session == new_owner;
@@ -97,6 +97,14 @@ impl Operator {
             // Commands that asked again could take the state from each other for ever.
             if !is_owner_already && *asked_for.get_or_insert(next.epoch) < next.epoch {
                 return Err(OwnerError::Overtaken(owner.session));
+            }
+            // A closed session that awaits a recovery has no source, but the tombstones that it leaves can record this.
+            let is_closed = |it: &SessionSurvey| !it.is_open() && matches!(record.arbiter, Arbiter::Nobody);
+            if let Some(closed) = search.survey.get(record.session).filter(is_closed)
+                && discarded.replace(record.session) != Some(record.session)
+            {
+                self.discard(&closed).map_err(|cause| OwnerError::Kept { session: record.session, cause })?;
+                continue;
             }
             // If no host can record it, the search succeeded only because the operator vouched that the owner
             // will never run.

@@ -11,9 +11,8 @@ impl Node {
             let first = replica.member.consensus.spec.origin().unwrap_or(session);
             (first == origin).then(|| caller(now, session, replica))?
         });
-        let ended = self.tombstones.iter().filter(|(_, it)| it.ending.is_some());
-        let closed = ended.filter(|&(&session, it)| it.origin.unwrap_or(session) == origin);
-        let closed = closed.map(|(&session, it)| Caller {
+        let closed = self.endings().filter(|&(session, it)| it.origin.unwrap_or(session) == origin);
+        let closed = closed.map(|(session, it)| Caller {
             session,
             owner: it.owner,
             is_confirmed: it.progress.is_some(),

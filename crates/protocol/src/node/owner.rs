@@ -16,7 +16,7 @@ impl Node {
         let open = self.replicas.iter().map(|(&session, replica)| {
             (session, replica.member.consensus.spec.origin(), self.logged_owner(session))
         });
-        let closed = self.tombstones.iter().map(|(&session, it)| (session, it.origin, it.owner));
+        let closed = self.endings().map(|(session, it)| (session, it.origin, it.owner));
         let copies = open.chain(closed).filter(|&(session, first, _)| first.unwrap_or(session) == origin);
         let records = copies.filter_map(|(session, _, owner)| Some((session, owner?)));
         records.max_by_key(|&(session, owner)| (owner.epoch, owner.session == session))

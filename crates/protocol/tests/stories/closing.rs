@@ -650,3 +650,14 @@ fn discarding_a_closed_session_that_awaits_a_host_keeps_what_its_close_recorded(
     let trace = stage.operate(0, Request::Inspect(stage.spec.id()));
     assert!(matches!(trace, Response::Trace(Trace::Retired(it)) if it.progress.is_some()));
 }
+
+#[test]
+fn a_closed_session_that_awaits_a_host_tells_a_restore_what_its_tombstone_would() {
+    let (mut stage, _) = closed_with_outputs_owed();
+    stage.cut_power();
+    stage.kill(2);
+    let id = stage.spec.id();
+    let before = stage.operate(0, Request::Callers(id));
+    stage.operate(0, Request::Discard(id));
+    assert_eq!(before, stage.operate(0, Request::Callers(id)));
+}
