@@ -3,7 +3,7 @@
 import json
 import time
 
-from harness import Cluster, apps, case, demand, say, wait_for
+from harness import Cluster, apps, case, demand, machine, need, say, wait, wait_for
 
 
 def check(overlaps):
@@ -35,3 +35,19 @@ def while_it_copies():
 @case("O57", memory_gib=4)
 def control():
     check(False)
+
+
+@case("O80", seconds=15)
+def after_a_last_save_has_failed():
+    """A restored session that has taken no input yet holds the only copy of its state. Both saves find their disk full."""
+    cluster = Cluster()
+    first, small = cluster.directory / "first", cluster.directory / "small"
+    _, client = cluster.serve("job", apps.notes(8))
+    client.must_be_answered(apps.note("x"))
+    cluster.operate("session", "close", "job", "--save", first)
+    restored = json.loads(cluster.operate("session", "restore", "job", "--from", first, "--json"))["id"]
+    machine.mount(small, 1)
+    need(cluster.attempt("session", "close", restored, "--save", small / "last").status, "the last save fitted")
+    need(cluster.attempt("session", "save", restored, "--out", small / "again").status, "the second save fitted")
+    is_closed = wait(lambda: cluster.state(restored) != "unsaved", 3, 0.2)
+    demand(not is_closed, "`close --save` has closed a session that no save holds")

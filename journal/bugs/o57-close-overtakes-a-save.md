@@ -24,4 +24,4 @@ One more entry for a first save. After a save that has failed while copying, a c
 
 ## Attacks
 
-None yet.
+A tester found [O80](o80-failed-save-ends-a-close.md). Overlapping saves, and a close that commits while the save is announced, were only read, with nothing found.
