@@ -32,8 +32,7 @@ def control():
     check(0)
 
 
-@case("O58")
-def resumed_original():
+def resume_after_a_copy(*waits):
     cluster = Cluster()
     saved = cluster.directory / "saved"
     session, client = cluster.serve("job", apps.probe())
@@ -43,5 +42,15 @@ def resumed_original():
     cluster.operate("session", "restore", "copy", "--from", saved)
     cluster.client("copy").must_be_served(*[b"x"] * 7)
     cluster.operate("session", "close", "copy")
-    said = cluster.attempt("session", "resume", "job").text
+    said = "".join(cluster.attempt("session", "resume", "job", *wait).text for wait in waits)
     demand("acknowledged 7 inputs" in said, f"7 acknowledged inputs are left behind, and the resumption says: {said}")
+
+
+@case("O58")
+def resumed_original():
+    resume_after_a_copy(())
+
+
+@case("O58")
+def resumed_after_attempts_that_ran_out_of_time():
+    resume_after_a_copy(*[("--wait", "0s")] * 5, ())

@@ -25,4 +25,4 @@ With a short `--wait`, a slow host may be taken for a silent one. A resumption t
 
 ## Attacks
 
-None yet.
+With `--wait 0s`, taking a state back from a closed copy took a tester five attempts, where it used to take one. None of them named that copy's inputs, which is fixed under [O58](o58-restore-hides-a-copys-inputs.md).

@@ -26,4 +26,5 @@ In `audit/cases/restore_hides_a_copys_inputs.py`, `second_restore` read 0 inputs
 
 ## Attacks
 
-None yet.
+A tester found that a resumption which ran out of time after it had taken the state over named nobody, and neither did its repeat. It now names them before it takes the state
+(`resumed_after_attempts_that_ran_out_of_time`, which failed without that). Only the output of the first attempt is sure to have them.

@@ -98,10 +98,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     if needs.is_none() {
         if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
-            for owner in take_over(operator, &survey, &session, &args)? {
+            ensure_no_other_copy_runs(&survey, session.id(), session.origin())?;
+            // First, since the state may be taken over although this command fails, and then a repeat finds none.
+            for owner in later_owners(operator, &survey, &session) {
                 out.say(&owner.to_string());
                 risks.push(owner.to_string());
             }
+            take_over(operator, &survey, &session, &args)?;
         }
         session = ask_until_changed(operator, session, &resume, args.wait)?;
     }
@@ -133,24 +136,23 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(is_running))
 }
 
-/// Returns those that have had the state since this session gave it up.
-fn take_over(
-    operator: &mut Operator,
-    survey: &Survey,
-    session: &SessionSurvey,
-    args: &Args,
-) -> Result<Vec<LaterOwner>> {
-    let (id, origin) = (session.id(), session.origin());
-    ensure_no_other_copy_runs(survey, id, origin)?;
+/// Those that have had the state since this session gave it up.
+fn later_owners(operator: &mut Operator, survey: &Survey, session: &SessionSurvey) -> Vec<LaterOwner> {
+    let id = session.id();
+    let next = operator.callers(survey, session.origin()).owner_known_to(id).filter(|it| it.session != id);
+    next.map_or_else(Vec::new, |_| LaterOwner::all(operator, survey, &session.lineage(), next, id))
+}
+
+fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, args: &Args) -> Result<()> {
     let search = Search {
         survey,
         lineage: session.lineage(),
         is_vouched_for: args.copy_will_never_run,
         accepts_doubtful_effects: args.accept_doubtful_effects,
     };
-    let next = operator.callers(survey, origin).owner_known_to(id).filter(|it| it.session != id);
-    operator.take_ownership(&search, id).map_err(|error| explain_refusal(error, "--copy-will-never-run"))?;
-    Ok(next.map_or_else(Vec::new, |_| LaterOwner::all(operator, survey, &search.lineage, next, id)))
+    operator
+        .take_ownership(&search, session.id())
+        .map_err(|error| explain_refusal(error, "--copy-will-never-run"))
 }
 
 fn awaits_confirmation(session: &SessionSurvey) -> bool {
