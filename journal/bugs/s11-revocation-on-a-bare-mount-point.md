@@ -16,4 +16,5 @@ A second small file, in the log directory. A host whose log disk is full puts a 
 `on_every_host` in `audit/cases/revocation_on_a_bare_mount_point.py` fails without the fix. Two tests that delete or damage the file now do so to both.
 
 ## Attacks
-None yet.
+A key that a tester retired on bare mount points stayed retired on the real disks (`of_a_key`). The older copy was not brought up to date, which is [S12](s12-one-copy-of-the-configuration.md).
+The two tests that were changed were checked, and are as strict as they were.

@@ -52,6 +52,15 @@ impl Stored {
         Ok(())
     }
 
+    /// Otherwise a directory that lacks what the other has would get it only with the next change. A file that cannot
+    /// be read now may be the newer one, so nothing is written then.
+    pub fn save_if_copies_differ(&mut self, configuration: &Configuration) -> Result<(), FileError> {
+        let read = |path: &PathBuf| fs::read(path).map_err(|error| error.kind());
+        let copies: Vec<_> = self.configuration_paths().iter().map(read).collect();
+        let are_readable = copies.iter().all(|it| matches!(it, Ok(_) | Err(io::ErrorKind::NotFound)));
+        if are_readable && copies.first() != copies.last() { self.save(configuration) } else { Ok(()) }
+    }
+
     fn configuration_paths(&self) -> Vec<PathBuf> {
         let mut paths = Vec::from_iter(self.directories.iter().map(|it| it.join(CONFIGURATION)));
         paths.dedup();
