@@ -125,7 +125,11 @@ impl<'a> Change<'a> {
         let old = self.operator.cluster().clone();
         // Versions under a retired key do not count, so its holder gains nothing by using up the numbers.
         let is_renumbered = file.authority != old.file.authority && old.file.version > u32::MAX.into();
-        file.version = if is_renumbered { 1 << 32 } else { old.file.version.saturating_add(1) };
+        // A revocation counts under any number. One that no host has seen takes none, or its sky and addresses could
+        // replace those that another operator has applied meanwhile.
+        let keeps_number = !self.may_publish && file.trust().authorities == old.file.trust().authorities;
+        let next = old.file.version.saturating_add((!keeps_number).into());
+        file.version = if is_renumbered { 1 << 32 } else { next };
         let is_trusted = |file: &ClusterFile| file.trust().authorities.contains(&self.key.authority());
         ensure!(
             is_trusted(&old.file) && is_trusted(&file),
@@ -152,7 +156,7 @@ impl<'a> Change<'a> {
 
         catch_up(&mut self.operator)?;
         let winner = &self.operator.cluster().configuration;
-        if winner.stamp.version == file.version && winner.offer().first() != Some(&signed) {
+        if !keeps_number && winner.stamp.version == file.version && winner.offer().first() != Some(&signed) {
             outcome.problems.push(
                 "another operator signed this version at the same time, and theirs won. Your revocations apply all \
                  the same; for anything else, run `statite cluster pull` and make the change again"
