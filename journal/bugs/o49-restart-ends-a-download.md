@@ -25,4 +25,10 @@ It is then loaded once more, and stays for 10 s. No stored type has changed. A s
 `of_all_hosts` in `audit/cases/restart_ends_a_download.py`, and the story `a_closed_session_keeps_its_outputs_through_power_cuts_however_late_a_host_returns`. Both fail without the fix.
 
 ## Attacks
-The case's `by_force_while_a_host_stays_down`, and the stories `a_closed_session_that_cannot_be_recovered_is_deleted` and `discarding_a_closed_session_that_awaits_a_host_keeps_what_its_close_recorded`. No tester has tried it yet.
+The case's `by_force_while_a_host_stays_down`, and the stories `a_closed_session_that_cannot_be_recovered_is_deleted` and `discarding_a_closed_session_that_awaits_a_host_keeps_what_its_close_recorded`.
+
+A tester found [O79](o79-restore-beside-a-closed-session-is-not-recorded.md), which this brought in, and the older [R73](r73-voter-returns-with-more.md). These held, on real hosts:
+- A power cut of 20 s under a moving sky. A client that had been away got all its outputs, and the session was deleted.
+- Old disks on two voters beside the one with the close, with and without a flipped bit in its log.
+- Old disks on a crew that the session had left, while the closed session awaited a host.
+- A forced close that was recovered beside its restored copy. It did not call the service. Its clients may be told `discarded`, which is what `--force` asks for.

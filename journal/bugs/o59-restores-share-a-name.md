@@ -23,4 +23,4 @@ One more call to each host that answered the first survey.
 
 ## Attacks
 
-None yet.
+A tester read it, with a `create` and an earlier attempt as rivals, and found nothing.

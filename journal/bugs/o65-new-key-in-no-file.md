@@ -16,4 +16,4 @@ An edit has to be applied or discarded before the key is replaced.
 `with_an_edit` in `audit/cases/new_key_in_no_file.py`, and `adding_a_key_that_another_operator_has_added_writes_it_into_the_cluster_file`. Both fail without the fix.
 
 ## Attacks
-None yet.
+A tester read it, and found nothing.

@@ -16,4 +16,4 @@ Two syncs for each key or credential.
 `a_credential_that_is_being_replaced_is_whole_at_every_moment` fails without the fix. No test observes the syncs.
 
 ## Attacks
-None yet.
+A tester read it, and found nothing.

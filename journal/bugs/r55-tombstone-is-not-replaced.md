@@ -24,4 +24,8 @@ Three new messages between hosts. An idle host sends two small ones a minute for
 `on_a_new_disk` in `audit/cases/tombstone_is_not_replaced.py`, and the stories in `tombstones.rs`. All but the last story fail without the fix.
 
 ## Attacks
-Each of the three disks was emptied in turn, with no news of it, and a forced close was made to reach one voter only (both in `tombstones.rs`). No tester has tried it yet.
+Each of the three disks was emptied in turn, with no news of it, and a forced close was made to reach one voter only (both in `tombstones.rs`).
+
+A tester emptied the three disks in turn on real hosts, and then gave old disks to a crew that the session had left. Its client was told `closed`.
+With one, two and three copies among the tombstones, no second restore passed a first whose hosts were frozen. With three copies and no restored session, a restore needs `--original-will-never-run`, and its refusal says that no host saw the close.
+A tombstone that returns only after old disks have been confirmed stops nothing: [R73](r73-voter-returns-with-more.md).

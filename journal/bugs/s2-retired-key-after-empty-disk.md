@@ -65,3 +65,5 @@ Three holes were found. Each has a test in `leak.rs` that failed before its fix,
   (`a_peer_that_has_been_revoked_does_not_count_among_those_that_shut_a_host_out`).
 
 Restarting every host at once, with one, two, three and all four renewed, reopened the session each time. Rival chains of keys were only read, and nothing was found.
+
+A tester read `--other-changes` and found nothing, and checked that `retiring_a_key_undoes_what_its_holder_had_changed` demands all that it did before. A retirement on bare mount points held ([S11](s11-revocation-on-a-bare-mount-point.md)).

@@ -1,0 +1,72 @@
+"""Once a voter's real disk is back, a crew that was recovered from old disks must stop serving without what that holds.
+
+Two hosts get old disks and the third an empty one, and a client that saw nothing later confirms the log, as in R19.
+The third is then given its real disk, which has inputs that were acknowledged to another client, or the session's close.
+"""
+
+import shutil
+import time
+
+from harness import Cluster, apps, case, demand, expected_to_fail, say, wait_for
+
+
+def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
+    cluster = Cluster()
+    session, early = cluster.serve("job", apps.probe())
+    early.must_be_served()
+    early.leave()
+    for host in (0, 1):
+        cluster.freeze(host)
+        shutil.copytree(cluster.data(host), cluster.directory / f"old-{host}")
+        cluster.thaw(host)
+    late = cluster.client(session, 1)
+    late.must_be_served(apps.broadcast(5, 100))
+    if is_closed:
+        cluster.operate("session", "close", session)
+    if is_deleted:
+        wait_for(lambda: not cluster.show(session).get("holders"), "the deletion", every=0.5)
+    # Long enough for every member to write down what is committed.
+    time.sleep(4)
+    late.leave()
+    cluster.kill(*cluster.hosts)
+    cluster.empty(0, 1)
+    for host in (0, 1):
+        (cluster.directory / f"old-{host}").rename(cluster.data(host))
+    cluster.data(2).rename(cluster.directory / "real")
+    cluster.start(*cluster.hosts)
+    if serves_meanwhile:
+        early.come_back()
+        early.must_be_served()
+        cluster.wait_until_whole(session)
+    cluster.kill(2)
+    cluster.empty(2)
+    (cluster.directory / "real").rename(cluster.data(2))
+    cluster.start(2)
+    time.sleep(5)
+    early.come_back()
+    is_served = early.is_served(25)
+    say(early, cluster.attempt("session", "show", session).text)
+    demand(not is_served, f"it serves beside a voter's disk that holds more, and is shown as {cluster.state(session)}")
+
+
+@case("R73", seconds=50)
+@expected_to_fail("it serves beside")
+def with_more_inputs():
+    check()
+
+
+@case("R73", seconds=50)
+@expected_to_fail("it serves beside")
+def with_the_close():
+    check(is_closed=True)
+
+
+@case("R73", seconds=60)
+@expected_to_fail("it serves beside")
+def with_a_tombstone():
+    check(is_closed=True, is_deleted=True)
+
+
+@case("R73", seconds=40)
+def control():
+    check(serves_meanwhile=False)
