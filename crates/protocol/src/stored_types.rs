@@ -8,9 +8,7 @@ use crate::member::ReplicaMetadata;
 use crate::wire::{self, Tombstone};
 use crate::{Ancestor, BaseMetadata, Crew, Entry, Ledger, Note, Recording};
 
-/// The version, and the fingerprint of the types as that version has them. One variant has been added since its release,
-/// at the end of a stored rejection, and `past_rejections.rs` tests that the earlier ones are read as before. So has the
-/// last note, with the disks at the very end of a base's metadata, and the stories in `new_disks.rs` read one without.
+/// The version, and the fingerprint of the types as the newest formats on disk have them.
 const KNOWN: (u8, &str) = (3, "fe3aa0c670119feb");
 
 /// Notes how far the type reads into each of many fixed strings of bytes. That depends on every field and variant
@@ -51,7 +49,7 @@ fn stored_types_change_only_with_the_version() {
         (wire::VERSION, &fingerprint.finalize().to_hex()[..16]),
         KNOWN,
         "the bytes of metadata, tombstones, entries or bases have changed. Unless no build with the present versions \
-         has been released, raise `wire::VERSION` and the store's `LOG_VERSION` and `BASE_VERSION`, and update \
-         docs/formats.md. Then put the left value into `KNOWN`"
+         has been released, raise the versions of the log, of bases and of saves, and update docs/formats.md. Raise \
+         `wire::VERSION` too, unless the earlier bytes are still read as they were. Then put the left value into `KNOWN`"
     );
 }

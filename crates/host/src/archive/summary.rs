@@ -7,7 +7,9 @@ use statite_protocol::wire;
 use super::{Archive, ArchiveError, SUMMARY, Saved};
 
 const MAGIC: &[u8; 8] = b"STATSAVE";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// Later versions have only added to what this one can hold.
+const OLDEST_VERSION: u32 = 2;
 
 type Hashes = BTreeMap<String, [u8; 32]>;
 
@@ -39,7 +41,9 @@ impl Archive {
         // The first version had neither of these.
         let versioned = rest.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk());
         match versioned.map_or((1, rest), |(version, body)| (u32::from_le_bytes(*version), body)) {
-            (VERSION, body) => wire::decode(body).map_err(|problem| self.damaged(SUMMARY, problem)),
+            (OLDEST_VERSION..=VERSION, body) => {
+                wire::decode(body).map_err(|problem| self.damaged(SUMMARY, problem))
+            }
             (found, _) => Err(ArchiveError::Version { path: self.directory.clone(), found, wanted: VERSION }),
         }
     }

@@ -40,6 +40,7 @@ pub(super) enum Returned {
 
 /// Who may write the log.
 #[derive(Default)]
+#[allow(clippy::large_enum_variant, reason = "a log has one, and a box would be allocated for every write")]
 enum Loan {
     /// The writer has the head.
     #[default]

@@ -17,7 +17,9 @@ use crate::disk::{ALIGNMENT, Aligned, File, PIECE, random_name};
 pub(super) const EXTENSION: &str = "log";
 const MAGIC: u64 = u64::from_le_bytes(*b"STATLOG\n");
 /// It covers the records' contents too: metadata, tombstones and entries.
-pub const VERSION: u64 = 2;
+pub const VERSION: u64 = 3;
+/// Later versions have only added to what this one can hold.
+const OLDEST_VERSION: u64 = 2;
 /// The header is there twice, so that damage to one copy costs nothing.
 const HEADER_COPY: usize = 256;
 pub(super) const HEADER_BYTES: usize = 2 * HEADER_COPY;
@@ -46,6 +48,7 @@ pub(super) struct Segment {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Header {
+    pub version: u64,
     pub number: SegmentNumber,
     pub salt: u64,
     pub sector: u64,
@@ -116,7 +119,7 @@ impl Header {
         let mut copy = Vec::new();
         // The first eight words are laid out alike in every version, so that any build can tell which it has met.
         for words in
-            [&[MAGIC, VERSION, self.number, self.salt, self.sector, salt, end][..], &[self.allocated]]
+            [&[MAGIC, self.version, self.number, self.salt, self.sector, salt, end][..], &[self.allocated]]
         {
             copy.extend(words.iter().flat_map(|word| word.to_le_bytes()));
             copy.extend(xxh3_64(&copy).to_le_bytes());
@@ -145,13 +148,13 @@ impl Header {
             Err(NoHeader::Blank)
         } else if magic != MAGIC || !is_checksum(7) {
             Err(NoHeader::Damaged)
-        } else if version != VERSION {
+        } else if !(OLDEST_VERSION..=VERSION).contains(&version) {
             Err(NoHeader::Version(version))
         } else if !is_checksum(9) || !sector.is_power_of_two() || !(512..=ALIGNMENT as u64).contains(&sector)
         {
             Err(NoHeader::Damaged)
         } else {
-            Ok(Self { number, salt, sector, previous: (previous_salt, previous_end), allocated })
+            Ok(Self { version, number, salt, sector, previous: (previous_salt, previous_end), allocated })
         }
     }
 
