@@ -246,8 +246,8 @@ fn the_pool_is_kept_within_its_limit() {
         store.bases.save(&Preamble { position, ..preamble.clone() }, &memory).unwrap();
     }
     store.bases.forget(SESSION).unwrap();
-    let others =
-        || disk.list(home).unwrap().into_iter().filter(|path| !path.ends_with("statite.bounds")).count();
+    let is_the_logs = |path: &PathBuf| path.ends_with("statite.bounds") || path.ends_with("statite.unused");
+    let others = || disk.list(home).unwrap().into_iter().filter(|path| !is_the_logs(path)).count();
     eventually(|| others() == 2 && files(&disk, home, "scrap").len() == 2);
 }
 
