@@ -41,6 +41,8 @@ Not chosen: to count any acknowledgement as an answer, which is T4 again. Nor to
 One more byte in `Hello` and in `Emit`, in version 4 of the connections. A client's first burst of over 12 KiB takes up to two more round trips, each way. While a path's delay is over 100 ms above the shortest that it has had,
 its streams send as little as 12 KiB in each round trip.
 
+The pause was compared only on an overloaded machine, with debug builds at the reference rate. Over 33 handovers each, its median was 13 ms before and 15 ms after, and its p95 63 ms and 40 ms.
+
 ## Tests
 In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each` is expected to fail.
 
