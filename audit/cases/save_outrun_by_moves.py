@@ -1,9 +1,11 @@
 """A save over a slow ground link must finish, although the session's crew moves on meanwhile."""
 
+import json
+import os
 import time
 
 from forwarder import FIRST_HOST, OPERATOR
-from harness import Cluster, apps, case, demand, moving_sky, say, still_sky
+from harness import Cluster, apps, case, demand, moving_sky, say, still_sky, wait_for
 
 
 def check(sky):
@@ -30,3 +32,22 @@ def moving():
 @case("O68", cores=1, seconds=100)
 def control():
     check(still_sky(6))
+
+
+@case("O83", cores=1, seconds=100)
+def with_a_log_that_is_trimmed_meanwhile():
+    """The session writes twice as fast as the link carries."""
+    cluster = Cluster(has_network=True)
+    _, client = cluster.serve("job", apps.notes(8))
+    client.stream(400, b"h" + os.urandom(1000))
+    wait_for(lambda: client.acknowledged > 5000, "a long log")
+    client.must_be_served(apps.note("before the save"))
+    cluster.network.impose([(FIRST_HOST + host, OPERATOR) for host in cluster.hosts], mbit=1.5, queue_s=0.2)
+    save = cluster.attempt("session", "save", "job", "--out", cluster.directory / "saved")
+    demand(save.status == 0, save.text)
+    client.leave()
+    cluster.lose(0)
+    cluster.operate("session", "close", "job", "--force")
+    copy = json.loads(cluster.operate("session", "restore", "copy", "--from", cluster.directory / "saved", "--json"))["id"]
+    answer = cluster.client(copy).must_be_answered(apps.read_note(1))
+    demand(apps.note_text(answer) == "before the save", "the save lacks what was acknowledged before it")

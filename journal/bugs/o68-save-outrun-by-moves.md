@@ -17,7 +17,7 @@ Having the protocol keep the base and the log would have meant holding up releas
 
 ## Cost
 
-Up to eight deleted bases can take up room on a host, and their files are freed at once instead of being reused. A log that itself takes longer to copy than its host keeps it still fails the attempt.
+Up to eight deleted bases can take up room on a host, and their files are freed at once instead of being reused.
 
 ## Tests
 
@@ -25,4 +25,5 @@ Up to eight deleted bases can take up room on a host, and their files are freed 
 
 ## Attacks
 
-None yet.
+These held over 1.5 Mbit/s under a moving sky: fourteen hosts, so that none came round again, and a save and a close under 400 KB of inputs a second. So did two saves at once over 3 Mbit/s.
+Under a still sky that load kept every attempt from ending, which was [O83](o83-log-outruns-a-save.md).

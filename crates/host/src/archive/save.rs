@@ -66,9 +66,12 @@ impl Archive {
         will_do: fn(End) -> bool,
     ) -> Result<Saved, ArchiveError> {
         operator.set_cell(session.cell);
-        let mut outcome = Err(ArchiveError::NoHolder);
+        let (mut outcome, mut confirmed_end) = (Err(ArchiveError::NoHolder), None);
         for attempt in 1..=ATTEMPTS {
-            let end = newest_end(operator, &mut session);
+            // A session can write its log faster than a slow link carries it. The base that has had it trimmed will do
+            // for an earlier end, with no log at all.
+            let end = confirmed_end.unwrap_or_else(|| newest_end(operator, &mut session));
+            confirmed_end = Some(end).filter(|&end| end.confirmed && will_do(end));
             session = operator.resurvey(&session).unwrap_or(session);
             let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
             if !will_do(end) {
