@@ -23,3 +23,5 @@ In `audit/cases/given_up_crew_serves_again.py`, `after_an_operator_did_without_a
 
 ## Attacks
 Fresh simulator seeds, plain and harsh. By reading, a waiver still gives up a later history that began from disks older than the waiver and was confirmed without an operator. That needs [R26](r26-former-crew-confirmed-without-the-later-disks.md) first.
+A given-up crew that was paused, and not down, stopped. One that was cut off ran on, which was [R76](r76-given-up-crew-runs-on.md).
+With two waivers and both crews in reach, `session resume` speaks to the crew with the higher term, and says what that one would lose. To choose the other, an operator must stop this one's hosts first.

@@ -117,9 +117,9 @@ impl Crew {
         !is_settled && !is_behind && self.lacks(other, *committed)
     }
 
-    /// Whether it comes from a recovery that no operator has answered for.
-    pub(crate) fn may_be_contradicted(&self) -> bool {
-        self.loss_accepted < self.reformed
+    /// Whether it comes from a recovery, so that another crew may be running. An operator's word stops no such crew.
+    pub(crate) fn may_have_rivals(&self) -> bool {
+        self.reformed > Term(0)
     }
 
     /// Whether this crew may serve, although a host with this evidence shows that it should not.

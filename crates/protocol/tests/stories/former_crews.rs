@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{self, Reason, Request, Response, Resume, State, Tombstone};
+use statite_protocol::wire::{self, PeerBody, Reason, Request, Response, Resume, State, Tombstone};
 use statite_protocol::{Ending, HostId, Notice, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
@@ -130,6 +130,32 @@ fn a_former_crew_serves_nobody_and_leaves_the_service_alone_while_the_later_one_
         story.stage.send(present, "effect");
         story.stage.run_until("the effect is applied", |stage| stage.applied.len() == 6);
     }
+}
+
+/// The first words that would stop it are lost.
+#[test]
+fn a_crew_that_was_only_cut_off_when_an_operator_gave_it_up_stops_once_it_can_be_reached() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    story.stage.wanted.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    let Story { mut stage, .. } = story;
+    let leads = |stage: &mut Stage, host| stage.status(host).is_some_and(|it| it.has_lease);
+    stage.run(3000);
+    let founder = (0..3).find(|&host| leads(&mut stage, host)).unwrap();
+    let resume = Resume { accept_loss: true, without_service: true, ..Resume::default() };
+    assert_eq!(stage.operate(founder, Request::Resume { session: stage.spec.id(), resume }), Response::Done);
+    stage.run(1000);
+
+    let is_lost = |body: &PeerBody| matches!(body, PeerBody::Contradiction { .. });
+    stage.intercept(move |_, _, body| if is_lost(body) { Fate::Lose } else { Fate::Deliver });
+    stage.run(6000);
+    assert!(REAL.into_iter().any(|host| leads(&mut stage, host)));
+    stage.heal();
+    stage.run(8000);
+    assert!(!REAL.into_iter().any(|host| leads(&mut stage, host)), "both crews serve");
+    assert!((0..3).any(|host| leads(&mut stage, host)));
 }
 
 #[test]
