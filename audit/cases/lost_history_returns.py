@@ -5,6 +5,7 @@ backups while host 3 is down, and an operator resumes with `--accept-loss`. Late
 """
 
 import json
+import shutil
 
 from harness import Cluster, apps, case, demand, wait, wait_for
 from harness.histories import FIRST, back_up, carry_on_from_the_backups, cut_the_power, send_away
@@ -68,3 +69,41 @@ def and_is_needed():
     votes = lambda: any(voter.startswith("3.") for voter in cluster.voters(client.source) or ())
     has_joined = lambda: cluster.state(session) == "serving" and votes() and 3 in cluster.with_a_base(session)
     demand(wait(lambda: client.is_served(5) and has_joined(), 40, 0.5), f"host 3 never joins, and the session is {cluster.state(session)}")
+
+
+def on_a_voters_host(others_return):
+    """Host 1 is in both crews. Its own disk is mounted again in a power cut."""
+    cluster = Cluster(5, start=False)
+    session, client = back_up(cluster)
+    writer = cluster.client(session, 1)
+    writer.must_be_answered(apps.note("given up"))
+    crew = (1, 3, 4) if others_return else FIRST
+    cluster.start(3, 4)
+    for host in set(cluster.hosts) - set(crew):
+        cluster.operate("host", "drain", host)
+    for _ in range(5):
+        cut_the_power(cluster, session, writer, crew)
+    send_away(writer)
+    cluster.kill(1)
+    shutil.copytree(cluster.data(1), cluster.directory / "own")
+    carry_on_from_the_backups(cluster, session, client)
+
+    cluster.kill(*FIRST)
+    cluster.empty(1)
+    shutil.copytree(cluster.directory / "own", cluster.data(1))
+    cluster.start(1, 3, 4)
+    if others_return:
+        wait_for(lambda: cluster.state(session) == "unconfirmed", "the other crew to be re-formed", 0.3)
+    cluster.start(0, 2)
+    answer = client.answer_to(40, apps.read_note(31))
+    demand(answer and apps.note_text(answer) == "after the loss", f"one old disk stops the session: {client}")
+
+
+@case("R77", seconds=45)
+def on_the_host_of_a_voter():
+    on_a_voters_host(others_return=False)
+
+
+@case("R77", seconds=45)
+def and_is_recovered_there_first():
+    on_a_voters_host(others_return=True)

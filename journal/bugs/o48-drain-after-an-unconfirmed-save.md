@@ -22,4 +22,4 @@ A new message between hosts. Each host that such a session leaves keeps its file
 `a_crew_that_is_not_confirmed_takes_a_save_over_from_a_host_that_it_leaves` failed too. It empties the hosts that were left, and a close must still keep the later inputs.
 
 ## Attacks
-Only those tests and fresh simulator seeds.
+Fresh simulator seeds. All three hosts were drained after such a save, and the new crew and two of those were restarted. After the confirmation the three were released, and a close kept a later input.

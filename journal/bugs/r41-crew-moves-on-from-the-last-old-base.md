@@ -29,3 +29,4 @@ The simulator demanded that every former member delete its files. It now lets on
 ## Attacks
 After the disputed crew had moved on, every host was restarted. In another run it was moved back to the two hosts with the old base, and away again. Both times the later entries could still be saved.
 A drain that went on waiting after a save was [O48](o48-drain-after-an-unconfirmed-save.md).
+A saved session stayed unconfirmed for 70 s under a moving sky of eight hosts, and through a second power cut. It served once its client was back.

@@ -19,3 +19,5 @@ The four cases in `audit/cases/lost_history_returns.py` failed, with "the save h
 ## Attacks
 The tester's fourth way, with nine more recoveries, went with the merging of gaps ([R58](r58-old-log-after-many-recoveries.md)).
 By reading, a base of the lost history is kept if the session has been recovered again before its host returns, since a base does not name its recoveries. That host then waits for another `resume --accept-loss` to be released.
+With the lost history on three other hosts, one, two or all of them returned while the session served. It could be moved to them, and outlasted a power cut. After a close, one or all three returned and the session stayed closed.
+A voter's host that returned with the lost history rejoined a running crew. In a power cut that was [R77](r77-given-up-log-on-a-voters-host.md).

@@ -63,6 +63,8 @@ pub(super) struct Recovery {
     answers: BTreeMap<HostId, (Holding, Time)>,
     /// The hosts that last said that they lack a disk.
     lacking: BTreeSet<HostId>,
+    /// The hosts whose last answer was of a history that the crew has given up.
+    given_up: BTreeSet<HostId>,
     /// Since when every host has answered and none has had a leader.
     stalemate_since: Option<Time>,
     ended: Option<Tombstone>,
@@ -84,6 +86,7 @@ impl Recovery {
             ask_at: ctx.now,
             answers: BTreeMap::new(),
             lacking: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             stalemate_since: None,
             ended: None,
         }
@@ -125,7 +128,7 @@ impl Recovery {
     pub fn left_out_of(&self, crew: &Crew) -> Vec<MemberId> {
         let is_left_out = |member: &MemberId| match self.answer(member.host()) {
             Some(Holding::Recovered { log, .. }) => crew.may_lack(log.end, crew.since.term),
-            _ => false,
+            _ => self.given_up.contains(&member.host()),
         };
         crew.electors().filter(is_left_out).collect()
     }
@@ -151,9 +154,27 @@ impl Recovery {
         if let Some(newer) = crew.filter(|crew| self.may_follow(crew)) {
             self.follow(now, newer.clone());
         } else if self.answers.get(&from).is_none_or(|&(_, earlier)| earlier <= asked_at) {
-            self.answers.insert(from, (reply.holding, asked_at));
+            let spare = self.spare_if_given_up(from, &reply.holding);
+            self.given_up.remove(&from);
+            self.given_up.extend(spare.map(|_| from));
+            let holding = spare.map_or(reply.holding, |spare| Holding::Nothing { spare });
+            self.answers.insert(from, (holding, asked_at));
             self.lacking.remove(&from);
             self.lacking.extend(reply.lacks_a_disk.then_some(from));
+        }
+    }
+
+    /// A history that an operator has given up counts as an empty disk, or its term would make it the best log. Its host
+    /// joins only once the crew runs, so one that is live in that history is given an identity that nobody takes.
+    fn spare_if_given_up(&self, host: HostId, holding: &Holding) -> Option<MemberId> {
+        match holding {
+            Holding::Recovered { log, stored, spare, .. } if log.end > self.crew.since => {
+                self.crew.has_given_up(&stored.0, log.end).then_some(*spare)
+            }
+            Holding::Replica { crew, .. } => {
+                self.crew.has_given_up(crew, crew.since).then(|| MemberId::new(host, self.nonce))
+            }
+            _ => None,
         }
     }
 
