@@ -1,9 +1,11 @@
 """A service that leaves its 500s out of its position, as operating.md allows, must not dispute a harmless restart."""
 
 import json
+import shutil
 import time
 
 from harness import Cluster, Service, apps, case, demand, need, say, wait, wait_for
+from harness.histories import send_away
 
 
 class Choosy(Service):
@@ -257,3 +259,41 @@ def power_cut_after_the_copy_had_a_rejection():
     wait_for(lambda: cluster.state(session) in ("suspended", "disputed"), "the recovery", every=0.2)
     demand(cluster.state(session) == "suspended", "nothing was lost, and after the restart the original is disputed")
     cluster.operate("session", "close", session, "--discard-unsaved", "--wait", "60s")
+
+
+class RejectingTwo(Service):
+    def apply(self, headers, body):
+        return (500, b"", {}) if self.available and headers["Statite-Effect"] in ("2", "3") else super().apply(headers, body)
+
+
+@case("R75", seconds=20)
+def rollback_to_when_a_copy_had_the_state():
+    """Only the service has seen the sixth effect, and its record is still shorter than the log."""
+    cluster = Cluster()
+    service, saved = RejectingTwo(cluster, keeps_position=True), cluster.directory / "saved"
+    service.available = False
+    session, client = cluster.serve("job", apps.probe(service.url, "suspend_after_failures = 1"))
+    client.must_be_served(*[b"E"] * 5)
+    cluster.operate("session", "save", "job", "--out", saved)
+    client.must_be_served(b"T")
+    wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
+    copy = restore(cluster, "copy", saved)
+    deliver_from_the_copy(cluster, service, copy)
+    cluster.operate("session", "close", copy, "--wait", "60s")
+    send_away(client)
+    cluster.freeze(*cluster.hosts)
+    shutil.copytree(cluster.directory / "data", cluster.directory / "backup")
+    cluster.thaw(*cluster.hosts)
+
+    cluster.operate("session", "resume", session, "--wait", "60s")
+    visitor = cluster.client(session, 1)
+    visitor.must_be_served(b"E")
+    wait_for(lambda: service.applied(session) == 4, "the sixth effect")
+    visitor.leave()
+    cluster.kill(*cluster.hosts)
+    cluster.empty(*cluster.hosts)
+    shutil.copytree(cluster.directory / "backup", cluster.directory / "data", dirs_exist_ok=True)
+    cluster.start(*cluster.hosts)
+    client.come_back()
+    wait_for(lambda: cluster.state(session) in ("suspended", "disputed"), "the recovery", every=0.2)
+    demand(cluster.state(session) == "disputed", "the log was confirmed without an effect that the service has applied")

@@ -135,6 +135,7 @@ impl Confirmation {
             }
         }
         if let Some(seen) = effects.position.flatten()
+            && self.dispute.service != Some((seen.effects, ledger.effects.last()))
             && !ledger.accounts_for(seen)
         {
             self.dispute.service = Some((seen.effects, ledger.effects.last()));
