@@ -7,7 +7,7 @@ The third is then given its real disk, which has inputs that were acknowledged t
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait_for
+from harness import Cluster, apps, case, demand, say, wait_for
 
 
 def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
@@ -47,22 +47,22 @@ def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
     is_served = early.is_served(25)
     say(early, cluster.attempt("session", "show", session).text)
     demand(not is_served, f"it serves beside a voter's disk that holds more, and is shown as {cluster.state(session)}")
+    if serves_meanwhile and not is_closed:
+        cluster.operate("session", "resume", session, "--accept-loss")
+        demand(early.is_served(30), f"the loss was accepted, and it does not serve: {early}")
 
 
 @case("R73", seconds=50)
-@expected_to_fail("it serves beside")
 def with_more_inputs():
     check()
 
 
 @case("R73", seconds=50)
-@expected_to_fail("it serves beside")
 def with_the_close():
     check(is_closed=True)
 
 
 @case("R73", seconds=60)
-@expected_to_fail("it serves beside")
 def with_a_tombstone():
     check(is_closed=True, is_deleted=True)
 

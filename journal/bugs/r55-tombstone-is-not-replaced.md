@@ -28,4 +28,4 @@ Each of the three disks was emptied in turn, with no news of it, and a forced cl
 
 A tester emptied the three disks in turn on real hosts, and then gave old disks to a crew that the session had left. Its client was told `closed`.
 With one, two and three copies among the tombstones, no second restore passed a first whose hosts were frozen. With three copies and no restored session, a restore needs `--original-will-never-run`, and its refusal says that no host saw the close.
-A tombstone that returns only after old disks have been confirmed stops nothing: [R73](r73-voter-returns-with-more.md).
+A tombstone that returns only after old disks have been confirmed stopped nothing: [R73](r73-voter-returns-with-more.md).

@@ -1,4 +1,4 @@
-Open. **R73: a crew from old disks serves on after a voter's real disk has come back with more.** That disk may hold acknowledged inputs, or the session's close.
+Fixed. **R73: a crew from old disks served on after a voter's real disk had come back with more.** That disk held acknowledged inputs, or the session's close.
 
 ## How it showed
 Found by a tester of the fix of [O49](o49-restart-ends-a-download.md), on three real hosts. It is older than that fix.
@@ -7,17 +7,21 @@ Two hosts were given old disks and the third an empty one, and a client that had
 The crew stopped, was recovered and confirmed again, and acknowledged another input. With the close on that disk, `session show` said `closed` meanwhile. If the disk is back before the first confirmation, the session waits.
 
 ## Cause
-The disk contradicts the crew, which counts on the next census to hold it for an operator. But `Rivals::found_by` leaves out the voters, since their logs were weighed when the crew was re-formed.
+The disk contradicts the crew, which counts on the next census to hold it for an operator. But `Rivals::found_by` left out the voters, since their logs were weighed when the crew was re-formed.
 That goes by position, and the old log has the later term from its first recovery.
+A tombstone contradicted nothing, since it shows only where its crew began.
 
 ## Fix
-None has been tried yet. The census should count a voter whose commits are of another history, or whose tombstone has the log's totals.
+The census counts any host that shows a commit which the recovered log lacks, voter or not. The session then waits for an operator.
+
+A tombstone that has the log's totals is such proof against a crew whose confirmed recovery it does not list (`Crew::has_lost_close`), unless an operator has accepted a loss that it does not know of. Its host declines to join that crew.
 
 ## Cost
-None.
+A crew that a voter's tombstone stops is deleted, as it would be at its next recovery, with whatever it has acknowledged since it came back.
+If the voter has the close and not yet a tombstone, the session shows as `closed` and keeps its data until `session close --force`.
 
 ## Tests
-Expected to fail: `with_more_inputs`, `with_the_close` and `with_a_tombstone` in `audit/cases/voter_returns_with_more.py`.
+`with_more_inputs`, `with_the_close` and `with_a_tombstone` in `audit/cases/voter_returns_with_more.py`. All three fail without the fix.
 
 ## Attacks
 None yet.

@@ -128,8 +128,18 @@ impl Crew {
     }
 
     /// Whether the evidence is of a commit that this crew's log lacks, and that no operator has given up.
-    fn has_lost(&self, Evidence { crew: other, least_end, .. }: &Evidence) -> bool {
-        least_end.term >= self.exact_from() && self.lacks_work_of(other, *least_end)
+    pub(crate) fn has_lost(&self, evidence: &Evidence) -> bool {
+        let Evidence { crew: other, least_end, .. } = evidence;
+        (least_end.term >= self.exact_from() && self.lacks_work_of(other, *least_end))
+            || self.has_lost_close(evidence)
+    }
+
+    /// A tombstone does not say where the close was logged. But a log that was closed never serves again, so a
+    /// confirmed recovery that it does not list began from an older one. Only a close that has the totals was committed.
+    pub(crate) fn has_lost_close(&self, Evidence { crew: other, ended, .. }: &Evidence) -> bool {
+        ended.as_ref().is_some_and(|it| it.progress.is_some())
+            && !other.has_recovery(self.confirmed)
+            && self.waivers().is_subset(&other.waivers())
     }
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.

@@ -59,6 +59,9 @@ impl Node {
     /// and forgets it when it restarts.
     pub(super) fn has_more_log_than(&self, crew: &Crew, session: SessionId) -> bool {
         let Some(evidence) = self.evidence(session) else { return false };
+        if crew.has_lost_close(&evidence) {
+            return true;
+        }
         let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
         let end = joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end));
         // A tombstone is worth keeping only as proof.

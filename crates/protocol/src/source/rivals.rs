@@ -41,10 +41,11 @@ impl Rivals {
         let Some(silent) = census.silent(ctx, crew) else {
             return Self { is_early: true, ..Self::default() };
         };
-        // The voters' logs were weighed when the crew was re-formed.
+        // The voters' logs were weighed when the crew was re-formed, but by position, which does not show a commit of
+        // another history.
         let contradicts = |host, it: &Evidence| {
-            crew.electors().all(|voter| voter.host() != host)
-                && is_contradicted(crew, it, census, ctx.host.id)
+            let is_voter = crew.electors().any(|voter| voter.host() == host);
+            crew.has_lost(it) || (!is_voter && is_contradicted(crew, it, census, ctx.host.id))
         };
         let running = census.evidence().find(|&(host, it)| {
             let may_serve = it.is_running && it.crew.is_confirmed();
