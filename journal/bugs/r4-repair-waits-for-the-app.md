@@ -83,3 +83,6 @@ Both first scripts lost no session.
 The later fixes were attacked with one session of 32 MiB on three to six real hosts, under still and moving skies. Disks were emptied one after another, just before or during turns of 2 to 6 s.
 In the two runs that went to their end, each of 21 third copies came within 3 s. Hosts with cores to spare were used, so this says nothing of overload. Turns of 0.35 s under a moving sky, with no fault, caused no refusal.
 The third run showed what stored bases can cost. Once every copy had been rebuilt from one old base, the loss of the source left the session refused for 39 s, while a follower replayed long turns.
+
+The last three changes were read, and the cases in `repair_waits_for_a_turn` run again. Nothing was found. One lead was not tried: repairs of several crews, one after another, can put off an overloaded source's planned bases
+until 26 s before it sets, and a large base may need longer than that on a thin link.

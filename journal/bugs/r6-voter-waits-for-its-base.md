@@ -12,7 +12,7 @@ A donor also sent a planned base that it had already cut before any other that w
 ## Fix
 A base that a voter lacks, or a learner that is to replace a lost voter, is a *repair*. A voter with no base counts as lost here if it drains, or if its base does not come.
 
-- It is never postponed or queued. If clients are waiting for it, it is not paced either.
+- It is never postponed, and queues only behind other repairs, on links that may not carry them all ([T14](t14-queued-repair-has-no-vote.md)). If clients are waiting for it, it is not paced either.
 - A donor sends it before every planned base, even a successor's that is late.
 - A member that has a copy and no base saves one before any other session does, and no longer waits for that copy to be hot.
 

@@ -19,18 +19,18 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 2. The sky says which bases share their links with other sessions', and the time that those should take is added to the 30 s.
 3. Only one host is the replacement. Any other waits for its turn, and is usually seeded from the first.
 4. Such a learner gives up its base, and is seeded from the voter afterwards. At first it went on fetching, since a host that is to be invited again is not released. One that must wait now is.
-5. Where the booked bases need over 10 s, and over half of the time until the source is out of reach, repairs queue among themselves in the order of other bases, and a replacement is invited only in its turn.
+5. Where the booked bases need over 10 s, and over half of the time until the source is out of reach, repairs queue among themselves in the order of other bases. At first a replacement was also invited only in its turn, which caused [T14](t14-queued-repair-has-no-vote.md).
 6. A new source keeps the learner whose base has crossed as its successor, so that learner is the replacement ([T6](t6-refused-for-good.md)).
 
-After the first four, draw 186 had no refusal with eight seeds, though some had late successors. With its links 15% thinner, seeds 1 to 4 had 6, 3, 11 and 2 refusals, two of them for good. They now have 0, 0, 4 and 2, and none for good.
+After the first four, draw 186 had no refusal with eight seeds, though some had late successors. With its links 15% thinner, seeds 1 to 4 had 6, 3, 11 and 2 refusals, two of them for good. They had 0, 0, 4 and 2 with the last two fixes, and none for good. Since T14's fix, seed 1 has 3.
 Its load of 0.84 counts the link of the host that was lost. Bases cannot use that, since a host at each end relays them, and the other two links have two thirds of the room. In seed 3 the donor is lost when 368 of 377 MB have crossed.
 Left to try: send bases over a link whose relay is down, and resume a base from another donor.
 
-Giving the replacement its vote at once and queueing only its base helped less, and made voters wait for up to 46 s, which [R6](r6-voter-waits-for-its-base.md) forbids.
+Giving the replacement its vote at once and queueing only its base helps less than queueing both, and made voters wait for up to 46 s. It is done all the same, because of T14.
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
 
 ## Cost
-A crew whose repair is queued has two voters until its turn, which took over a minute in draw 126. A second lost disk then costs it its majority, where a third voter without a base would have kept that. Bookings have a new field, in version 4 of the protocol.
+A crew whose repair is queued has two whole copies until its turn, which took over a minute in draw 126. Bookings have a new field, in version 4 of the protocol.
 What a learner had of its base is wasted when it gives it up. A voter whose base will never come is replaced later, by the time that the other bases on its links should take. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
 
 ## Tests
@@ -49,3 +49,7 @@ A tester found three holes, each of which could hold up a repair or a successor.
 The audit's plan `stripes` with seeds 418001 and 418003, which once had waits of 24 s, had nothing wrong or late, and no wait over 2.9 s. Its faults are aimed by the traffic, so they were not the same ones, and the earlier waits remain untraced.
 
 The first of those changes was then attacked on five real hosts, with three sessions whose voter and one of two spares could get no base. All had three whole copies after 37 s. The other two changes were only read, and nothing was found.
+
+The queue of repairs was attacked with real processes. A restart during the wait stranded six of eight sessions, which is [T14](t14-queued-repair-has-no-vote.md).
+A hung receiver showed no clear harm from the queue. With one receiver's bulk port cut off, 3 of 8 states had crossed when the plane left, both before and after T14's fix, and 4 with no queue.
+With its syncs taking 30 s, four sessions were left behind before T14's fix, and three with no queue. Those two were run once each.

@@ -74,9 +74,13 @@ Of draws 1000 to 1199, which were not looked at while fixing it, none with a loa
 
 Draws 2000 to 2199 were run with fixes 6 to 9, at a stage when a repair's base also queued where nothing would be stranded. Of the 134 with a load up to 1, only draw 2100 had a refusal or a late successor. Of the 66 above 1,
 only draw 2086 was not contained, and six had a session refused for good, all at loads over 1.5. Dry runs of `slow-sky`, `crossing-faults` and `sparse-shell` still had no refusal, and `overload` was still contained.
-Fixes 6 to 9 have not been tried with real processes on a plane that leaves, nor attacked.
+Those figures are from before the fix of [T14](t14-queued-repair-has-no-vote.md). With it, draw 165 still has no session refused for good, but only 46% of its state is never refused, and draw 126 has 11 refused for good.
 
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.
 
 ## Attacks
 A tester read the changes, and ran the audit's plan `stripes` twice with nothing wrong or late. What was found is in [T11](t11-repairs-crowd-a-link.md).
+
+The sixth fix was attacked on six real hosts, with one session of 8 MiB whose base could reach only one host of the new plane until the old one had gone. A host without a base got its vote in time in all six runs.
+Five seconds before the old plane left, the host with the base was restarted or emptied, the last old voter was killed or emptied, or the voter without a base was killed. Each time the session reopened on the new plane with every input.
+The host with the base was already the source in those runs, so one that is still replaying is covered only by the story. The seventh fix caused [T14](t14-queued-repair-has-no-vote.md). The eighth and ninth were only read.

@@ -139,9 +139,7 @@ impl MembershipManager {
             |host: HostId| tracker.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
         // A host that waits for its base is not sent the log either, unless its vote is needed.
         let replacement = placement.replacement(ctx, member.consensus.crew(), tracker);
-        let has_bases = tracker.base_holders(member).len() >= SAFE_BASES;
-        let is_queued = |host| has_bases && placement.is_behind_repairs(now, host);
-        let can_wait = |host| (placement.must_wait(host) && Some(host) != replacement) || is_queued(host);
+        let can_wait = |host| placement.must_wait(host) && Some(host) != replacement;
         let missing: Vec<_> =
             wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {

@@ -215,17 +215,35 @@ fn one_lost_voter_lets_only_one_base_jump_the_queue() {
     assert_eq!([3, 4].map(|host| has_base(&mut stage, host)), [true, false]);
 }
 
-#[test]
-fn a_repair_waits_behind_other_repairs_for_as_long_as_they_should_take() {
+/// Host 2 has been lost for this long, and all the while the repairs ahead of host 3's have been moving.
+fn queued_repair(seconds: u64) -> Stage {
     let (mut stage, host) = (trimmed(), HostId(3));
     (stage.wanted, stage.queued) = (vec![0, 1, 2, 3], vec![host]);
-    stage.queued_repair = Some(QueuedRepair { host, longest_wait: Duration::from_secs(5) });
     stage.kill(2);
-    stage.run(3000);
-    assert!(stage.status(3).is_none(), "it was invited out of turn");
+    for bytes_ahead in (0..seconds).rev() {
+        stage.queued_repair = Some(QueuedRepair { host, bytes_ahead });
+        stage.run(1000);
+    }
+    stage
+}
+
+#[test]
+fn a_repair_waits_behind_other_repairs_for_as_long_as_they_should_take() {
+    let mut stage = queued_repair(12);
+    stage.run(2000);
+    assert!(!has_base(&mut stage, 3), "it was seeded out of turn");
     stage.expect_service();
     stage.run(3000);
-    assert!(has_base(&mut stage, 3));
+    assert!(has_base(&mut stage, 3), "it waits for repairs that are stuck");
+}
+
+#[test]
+fn a_crew_whose_repair_is_queued_outlives_a_restart() {
+    let mut stage = queued_repair(3);
+    stage.kill(1);
+    stage.start(1);
+    stage.run(2000);
+    stage.expect_service();
 }
 
 #[test]

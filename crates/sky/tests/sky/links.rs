@@ -266,6 +266,13 @@ fn repairs_start_at_once_if_all_can_cross_long_before_their_plane_is_out_of_reac
 }
 
 #[test]
+fn a_queued_repair_is_not_held_back_for_its_log_which_crosses_anyway() {
+    let heavy = |salt| Situation { log_bytes_per_second: 7_000_000, ..repairing(salt, 4096) };
+    let advice = settle(&three_links(), &[1, 2].map(heavy), 150.0);
+    assert!(advice.iter().any(|it| status_of_successor(it) == BaseStatus::Started), "{advice:?}");
+}
+
+#[test]
 fn a_repair_does_not_wait_for_a_planned_base_that_has_started() {
     let sky = three_links();
     let planned = settle(&sky, &[session(0, 4000)], 150.0).remove(0);
