@@ -241,3 +241,29 @@ impl Operator {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::wire;
+
+    use super::*;
+
+    const ORIGINAL: SessionId = SessionId([1; 16]);
+
+    /// The original has had effects 3 and 4 rejected, and has forgotten its rejections up to effect 2.
+    #[test]
+    fn only_the_effects_that_a_save_awaits_are_given_rejections_or_leave_it_in_doubt() {
+        let kept = BTreeMap::from([3, 4].map(|effect| (Seq(effect), (500u16, 500u16, Some(vec![0u8; 0])))));
+        let rejections = wire::decode(&wire::encode(&(kept, Seq(2)))).unwrap();
+        let rejected = Rejected { status: 500, body: Default::default(), original: 500 };
+        let original = Caller { session: ORIGINAL, owner: None, is_confirmed: true, rejections, open: None };
+        let callers = Callers { all: vec![original], have_all_answered: true };
+        let awaiting = |numbers: &[Seq]| Awaited::in_save_of(ORIGINAL, &[], numbers);
+
+        assert_eq!(callers.rejections(&awaiting(&[Seq(2), Seq(3)])), [(Seq(3), rejected)]);
+        assert!(matches!(callers.check_complete(&awaiting(&[Seq(2)])), Err(CallError::Forgotten(ORIGINAL))));
+        assert!(
+            [&[][..], &[Seq(3)]].iter().all(|numbers| callers.check_complete(&awaiting(numbers)).is_ok())
+        );
+    }
+}
