@@ -24,7 +24,7 @@ While a recovery is unconfirmed, the hosts that had a base before it keep the se
 ## Tests
 Both cases in `audit/cases/disputed_crew_moves_on.py` failed with "the later entries cannot be saved".
 `former_members_keep_their_old_state_until_a_recovery_is_confirmed_and_hold_up_no_drain` failed with "the old state is deleted", and `a_member_that_stays_keeps_its_old_base_until_a_recovery_is_confirmed` with "the old base is replaced".
-The simulator demanded that every former member delete its files. It now lets one keep a base from before an unconfirmed recovery, if that holds up no drain.
+The simulator demanded that every former member delete its files. It now lets one keep a base from before an unconfirmed recovery, if that holds up no drain. It must still delete them if the recovery is then confirmed.
 
 ## Attacks
 After the disputed crew had moved on, every host was restarted. In another run it was moved back to the two hosts with the old base, and away again. Both times the later entries could still be saved.

@@ -28,3 +28,4 @@ That of R75.
 
 Its finder's first case passes too. There the original has a sixth effect of its own and is closed after the restart, and the service applies 1, 3, 4, 5, 6.
 A rollback to when the copy had the state was R75.
+With every second effect rejected, the original was confirmed if it had 14 unanswered, and disputed if it had 100.

@@ -57,20 +57,21 @@ impl Survey {
             .map(|voter| format!("voter {voter:?} lacks the current crew, the log, a base or a copy"))
     }
 
-    /// Hosts outside the crew that still keep the session. Until a recovery is confirmed they must keep the state from
-    /// before it, but only as files that hold up no drain.
+    /// Hosts outside the crew that still keep the session.
     pub fn stragglers(&self) -> Vec<HostId> {
         let crew = self.source().map(|(_, source)| source.crew.hosts()).unwrap_or_default();
+        self.0.iter().map(|(host, _)| *host).filter(|host| !crew.contains(host)).collect()
+    }
+
+    /// Until a recovery is confirmed a straggler must keep the state from before it, but only as files that hold up no
+    /// drain.
+    pub fn keeps_old_state(&self, straggler: HostId) -> bool {
         let served_end =
             self.source().and_then(|(_, it)| it.crew.gaps.iter().find(|gap| gap.1 > it.crew.confirmed));
-        let is_precaution = |held: &SessionStatus| {
-            held.is_released && held.base.zip(served_end).is_some_and(|(base, &(end, _))| base <= end)
-        };
-        self.0
-            .iter()
-            .filter(|(host, held)| !crew.contains(host) && !is_precaution(held))
-            .map(|(host, _)| *host)
-            .collect()
+        self.0.iter().any(|(host, held)| {
+            let is_old = held.base.zip(served_end).is_some_and(|(base, &(end, _))| base <= end);
+            *host == straggler && held.is_released && is_old
+        })
     }
 }
 
