@@ -401,6 +401,15 @@ fn wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_whereve
             assert_eq!(later.fail_and_resume(event.clone(), reason), "");
             assert!(later.run("").is_err(), "a later input was neither handled nor failed: {setup}");
 
+            for failures_before in 1..=spare_ticks {
+                let mut between = start();
+                (0..failures_before).for_each(|_| _ = between.fail_and_resume(event.clone(), reason));
+                between.run("").unwrap();
+                (failures_before..spare_ticks)
+                    .for_each(|_| _ = between.fail_and_resume(event.clone(), reason));
+                assert_eq!(between.fail_and_resume(event.clone(), reason), "1 failed", "{setup}");
+            }
+
             let mut waiting = start();
             waiting.run("").unwrap();
             use_spare_ticks(&mut waiting);
