@@ -26,3 +26,6 @@ The interval in `wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_
 
 ## Attacks
 The loop waits for a timer or for an answer. The interval throws, rejects or runs out of stack.
+
+A tester had a later input empty the queue, and the reported input was done ([O87](o87-failed-and-done-all-the-same.md)).
+That tester also checked the interval's changed test. Its old demand was the bug, and the new one fixes the turn of the report as exactly. But an input that comes between two failures was no longer covered, and now is.

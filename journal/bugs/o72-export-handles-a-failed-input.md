@@ -20,3 +20,5 @@ None found. The old version must have been built with the fix.
 
 ## Attacks
 By reading, a handler that is part of the way through when the data is ready is still reported as failed, and what it has done is kept, as with any late failure. The docs now say so.
+
+A tester put two more `await`s between the handler and its work. It was answered, kept and reported as failed ([O89](o89-upgrade-fails-a-done-input.md)).

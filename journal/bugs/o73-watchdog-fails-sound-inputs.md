@@ -19,3 +19,6 @@ An input in a dead queue is reported only after such effects have been answered.
 
 ## Attacks
 The generated loops of [O19](o19-javascript-handler-fails-after-waiting.md) still have every input answered or reported.
+
+A tester found that shared work counted for only one of its inputs ([O85](o85-shared-work-counts-for-one-input.md)), that any long timer puts off the report ([O90](o90-neither-done-nor-reported.md)),
+and that an input is failed while it waits for a lock, which is then never released ([O91](o91-failed-handler-keeps-a-lock.md)).

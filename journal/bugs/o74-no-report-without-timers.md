@@ -19,3 +19,5 @@ None found.
 
 ## Attacks
 By reading, an app that has all 1,024 timers set, and so none for the watchdog, now gets its ticks in the same way.
+
+A tester read the change, and found no way round it.

@@ -18,4 +18,4 @@ None found.
 `a_late_failure_while_no_input_waits` in `audit/cases/js_reports_are_true.py` failed without the fix.
 
 ## Attacks
-None beyond that.
+A tester read the change, and found no way round it.

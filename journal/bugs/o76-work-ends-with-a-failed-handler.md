@@ -19,3 +19,5 @@ A handler that catches that exception can go on to call new async functions.
 
 ## Attacks
 By reading, work that a failed input began and that a later one shares, such as a batch, is still ended. The later input is then reported too, if it awaits that work.
+
+A tester passed the work on before the report, and it was still ended ([O86](o86-work-ends-with-a-handler-that-fails-later.md)). An input that does not await a failed one's batch is lost ([O90](o90-neither-done-nor-reported.md)).

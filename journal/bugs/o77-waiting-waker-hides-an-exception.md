@@ -19,3 +19,5 @@ None found.
 
 ## Attacks
 The case also demands that the failed handler does not go on.
+
+A tester had the woken handler's work throw, and the sound waking input was reported ([O88](o88-waking-input-is-blamed.md)).

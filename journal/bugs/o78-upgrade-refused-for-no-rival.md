@@ -19,3 +19,5 @@ An upgrade that is asked for while another is logged and not yet committed now f
 
 ## Attacks
 None beyond the simulator's, whose operators race each other's upgrades under faults.
+
+A tester read each use of the count. A request keeps its number once it is sent, and an operator that gets no count asks again until its time is up.

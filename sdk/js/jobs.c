@@ -151,16 +151,24 @@ static JSValueConst follow(JSRuntime *rt, JSValueConst function, JSValueConst ha
     return JS_UNDEFINED;
 }
 
+/* Moves what a search has found to the array `all`, if there is one, so that the search goes on. */
+static JSValueConst collect(JSContext *js, JSValueConst all, JSValueConst found) {
+    if (JS_IsUndefined(all) || JS_IsUndefined(found)) return found;
+    return push(js, all, found), JS_UNDEFINED;
+}
+
 /* The first argument of the nearest call of `function` that waits for a reaction. Undefined if none does. */
-static JSValueConst find_call(JSRuntime *rt, JSValueConst function, JSValueConst handler, JSValueConst resolve) {
+static JSValueConst find_call(JSContext *js, JSValueConst function, JSValueConst handler, JSValueConst resolve,
+                              JSValueConst all) {
+    JSRuntime *rt = js->rt;
     init_list_head(&reached);
-    JSValueConst found = follow(rt, function, handler, resolve);
+    JSValueConst found = collect(js, all, follow(rt, function, handler, resolve));
     for (struct list_head *link = reached.next; link != &reached && JS_IsUndefined(found); link = link->next) {
         JSPromiseData *promise = JS_GetOpaque(as_object(link), JS_CLASS_PROMISE);
         struct list_head *each;
         list_for_each(each, &promise->promise_reactions[RESOLVE]) {
             JSPromiseReactionData *next = list_entry(each, JSPromiseReactionData, link);
-            found = follow(rt, function, next->handler, next->resolving_funcs[RESOLVE]);
+            found = collect(js, all, follow(rt, function, next->handler, next->resolving_funcs[RESOLVE]));
             if (!JS_IsUndefined(found)) break;
         }
     }
@@ -170,15 +178,23 @@ static JSValueConst find_call(JSRuntime *rt, JSValueConst function, JSValueConst
 
 /* The same for the next job, which must be a promise's. */
 JSValue find_waiting_call(JSContext *js, JSValueConst function) {
-    return js_dup(find_call(js->rt, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE]));
+    return js_dup(find_call(js, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE], JS_UNDEFINED));
+}
+
+/* An array of the same for every call that waits. */
+JSValue find_waiting_calls(JSContext *js, JSValueConst function) {
+    JSValue all = JS_NewArray(js);
+    find_call(js, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE], all);
+    return all;
 }
 
 /* Whether nothing but calls of `function` waits for `promise`. */
-static bool is_awaited_only_by(JSRuntime *rt, JSValueConst function, JSValueConst promise) {
+static bool is_awaited_only_by(JSContext *js, JSValueConst function, JSValueConst promise) {
     struct list_head *link;
     list_for_each(link, &((JSPromiseData *)JS_GetOpaque(promise, JS_CLASS_PROMISE))->promise_reactions[RESOLVE]) {
         JSPromiseReactionData *next = list_entry(link, JSPromiseReactionData, link);
-        if (JS_IsUndefined(find_call(rt, function, next->handler, next->resolving_funcs[RESOLVE]))) return false;
+        JSValueConst found = find_call(js, function, next->handler, next->resolving_funcs[RESOLVE], JS_UNDEFINED);
+        if (JS_IsUndefined(found)) return false;
     }
     return true;
 }
@@ -206,7 +222,7 @@ void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst pri
     JSObject *array = JS_VALUE_GET_OBJ(resolvers);
     for (uint32_t i = 0; i < array->u.array.count; i++) {
         JSPromiseFunctionData *resolver = unused_resolver(array->u.array.u.values[i]);
-        if (!resolver || !is_awaited_only_by(js->rt, function, resolver->promise)) continue;
+        if (!resolver || !is_awaited_only_by(js, function, resolver->promise)) continue;
         resolver->presolved->already_resolved = true;
         fulfill_or_reject_promise(js, resolver->promise, error, true);
     }

@@ -19,6 +19,8 @@
   const TICK_MS = 1e3;
   // This timer only makes sure that there is a turn in which to tick. The app's timers count from 1.
   const WATCHDOG = 0;
+  // The host's limit.
+  const MOST_UNFINISHED = 16384;
 
   const timers = new Map();
   const effects = new Map();
@@ -245,16 +247,22 @@
     }
   }
 
-  // The next job goes on with something that began in the turn `date`, and `handling` waits for it.
-  function resuming(handling, date) {
-    if (unfinished.has(handling.ticket)) resumed.add(handling.ticket);
-    // Its client has been told that it failed. What began before the input, or after that report, is others' work.
-    else if (date >= handling.date && date <= handling.abandonedOn) host.reject_next_job(abandoned);
+  // What began before an input, or after its handler last ran, is others' work.
+  const isOwnWork = (handling, date) => date >= handling.date && date <= handling.lastRan;
+
+  // The next job goes on with something that began in the turn `date`, and `nearest` waits for it.
+  function resuming(nearest, date) {
+    // Its client has been told that it failed.
+    if (!unfinished.has(nearest.ticket) && isOwnWork(nearest, date)) host.reject_next_job(abandoned);
+    // Only the watchdog needs the others that wait for it. Finding them for each job of a queue would take too long.
+    for (const handling of isDamaged && !resumed.has(nearest.ticket) ? host.waiting_calls(handle) : [nearest]) {
+      if (unfinished.has(handling.ticket) && isOwnWork(handling, date)) handling.lastRan = host.turns();
+      resumed.add(handling.ticket);
+    }
   }
 
   function abandon(ticket, failure = abandoned.message) {
-    const handling = unfinished.get(ticket).handling.deref();
-    if (handling) [handling.abandonedOn, hasAbandoned] = [host.turns(), true];
+    hasAbandoned = true;
     end(ticket, failure);
   }
 
@@ -348,7 +356,8 @@
       return data;
     },
     joined,
-    input: (client, payload) => handle({ client, ticket: ++lastTicket, date: host.turns() }, payload),
+    input: (client, payload) =>
+      handle({ client, ticket: ++lastTicket, date: host.turns(), lastRan: host.turns() }, payload),
     handle,
     resuming,
     timer,
@@ -370,6 +379,8 @@
     },
     // An event that has failed already must fail in its own turn, which is then undone.
     get mayYield() {
+      // The waking input would be one too many, and its failure would keep all the others waiting.
+      if (waker && unfinished.size >= MOST_UNFINISHED) return false;
       return isClientsTurn && unfinished.size > 0 && unhandled.size === 0 && !host.is_rejected(returned);
     },
     // The app's code cannot resolve a promise through these.

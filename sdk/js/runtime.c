@@ -29,6 +29,7 @@ uint32_t count_jobs(JSContext *js);
 JSPromiseHook date_promise;
 uint32_t date_of_next_job(JSContext *js);
 JSValue find_waiting_call(JSContext *js, JSValueConst function);
+JSValue find_waiting_calls(JSContext *js, JSValueConst function);
 void note_next_job(JSContext *js, JSValueConst callbacks);
 void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst function,
                          JSValueConst error);
@@ -180,6 +181,9 @@ HOST_CALL(is_fulfilled) { return JS_NewBool(js, JS_PromiseState(js, argv[0]) == 
 /* Takes any value. */
 HOST_CALL(reject_next_job) { return reject_next_job(js, JS_DupValue(js, argv[0])), JS_UNDEFINED; }
 
+/* Takes a function. */
+HOST_CALL(waiting_calls) { return find_waiting_calls(js, argv[0]); }
+
 HOST_CALL(turns) { return JS_NewUint32(js, turns); }
 
 HOST_CALL(clock) { return JS_NewFloat64(js, statite_clock()); }
@@ -227,7 +231,7 @@ static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
     ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs), ENTRY(inputs_held),
     ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(is_fulfilled), ENTRY(reject_next_job),
-    ENTRY(turns),
+    ENTRY(waiting_calls), ENTRY(turns),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif

@@ -361,3 +361,14 @@ fn wasm_toolchain_an_interval_that_keeps_failing_ends_although_an_input_is_unfin
         assert_eq!(session.suspensions, 3, "{callback}");
     }
 }
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_work_that_makes_progress_counts_for_every_input_that_awaits_it() {
+    let mut session = Session::start("submit = (code) => eval(code)", "0");
+    session.fail_late();
+    let slow = "tail = (async () => { for (let i = 0; i < 30; i++) await sleep(900) })()";
+    let waiting = [slow, "tail", "Promise.all([tail])", "tail = tail.then(() => 1)", "gate"];
+    let fates = waiting.map(|code| session.send(code)).map(|input| session.run_until_settled(input));
+    assert_eq!(fates, [Fate::Answered, Fate::Answered, Fate::Answered, Fate::Answered, Fate::Failed]);
+}

@@ -1,0 +1,195 @@
+"""More ways in which a JavaScript input can be reported as failed and done all the same, or be neither."""
+
+from harness import case, demand, expected_to_fail, wait, wait_for
+from js_reports_are_true import Session
+
+MOST_UNFINISHED = 16_384
+LOOP = """async () => { for (;;) {
+    while (!queue.length) await new Promise((it) => (wake = it));
+    JSON.parse(queue[0][0]), flush(1);
+} }"""
+LOCK = """let last; globalThis.locked = async (work) => {
+    let release;
+    const earlier = last;
+    last = new Promise((it) => (release = it));
+    await earlier;
+    try { await work() } finally { release() }
+}; 0"""
+
+
+def damaged():
+    session = Session()
+    session.fail_late()
+    return session
+
+
+def is_stored(session, note):
+    return any(note in each for each in session.client.outputs())
+
+
+def demand_not_both(session, number, note):
+    """Waits for what earlier inputs have set off."""
+    session.send("statite.broadcast('end')")
+    wait_for(lambda: session.client.last_output == b"end", "the last answer")
+    is_both = is_stored(session, note) and number in session.client.failed
+    demand(not is_both, f"input {number} was reported as failed and done: {session}")
+
+
+def demand_either(session, number, note):
+    is_either = wait(lambda: is_stored(session, note) or number in session.client.failed, 25)
+    demand(is_either, f"input {number} was neither done nor reported: {session}")
+
+
+def wakes(count, first="gate"):
+    session = Session()
+    session.send(first)
+    for sent in range(1, count, 1024):
+        session.send(*["gate"] * min(1024, count - sent))
+    session.demand_handled(session.send("open(), store('A')"), b"A")
+
+
+@case("O84", seconds=90, online=True)
+def an_input_wakes_the_most_that_can_wait():
+    wakes(MOST_UNFINISHED)
+
+
+@case("O84", seconds=90, online=True)
+@expected_to_fail("[16385] were reported as failed")
+def the_first_of_them_runs_out_of_memory():
+    wakes(MOST_UNFINISHED, first="gate.then(() => new Uint8Array(1 << 30))")
+
+
+@case("O84", seconds=90, online=True)
+def control_one_fewer_waits():
+    wakes(MOST_UNFINISHED - 1)
+
+
+def shares_slow_work(session):
+    work = "(async () => { for (let i = 0; i < 15; i++) await sleep(1e3); store('A and B') })()"
+    session.demand_handled(session.send(f"globalThis.batch = {work}", "batch"), b"B")
+
+
+@case("O85", seconds=80, online=True)
+def two_inputs_await_the_same_work():
+    shares_slow_work(damaged())
+
+
+@case("O85", seconds=60, online=True)
+def control_nothing_has_failed():
+    shares_slow_work(Session())
+
+
+@case("O86", seconds=80, online=True)
+def its_work_is_passed_to_a_handler_whose_input_fails_later():
+    session = damaged()
+    session.send("gate")
+    session.demand_handled(session.send("open(storeAfter(sleep(15e3), 'A'))"), b"A")
+
+
+@case("O87", seconds=70, online=True)
+@expected_to_fail("reported as failed and done")
+def a_later_input_empties_the_queue():
+    session = damaged()
+    number = session.send("submit('A')")
+    wait(lambda: number in session.client.failed, 25)
+    session.send("flush(1)")
+    demand_not_both(session, number, b"A")
+
+
+@case("O87", seconds=60, online=True)
+@expected_to_fail("reported as failed and done")
+def a_timer_throws_and_a_later_input_empties_the_queue():
+    session = Session()
+    number = session.send("submit('A')")
+    session.send("setTimeout(() => submit(null.x)); 0")
+    session.resume()
+    session.send("flush(1)")
+    demand_not_both(session, number, b"A")
+
+
+@case("O88", seconds=60, online=True)
+@expected_to_fail("reported as failed and done")
+def the_work_of_a_handler_that_it_woke_throws():
+    session = Session(timers=False)
+    session.send("gate.then(() => void (async () => null.x)())")
+    demand_not_both(session, session.send("open(), store('A')"), b"A")
+
+
+@case("O89", seconds=60, online=True)
+@expected_to_fail("reported as failed and done")
+def an_upgrade_comes_before_its_handler_returns():
+    session = Session()
+    number = session.send("store('A'), sleep(600e3)")
+    data = session.upgrade()
+    demand(data != b"A" or number not in session.client.failed, f"it was reported as failed and done: {session}")
+
+
+@case("O89", seconds=60, online=True)
+@expected_to_fail("reported as failed and done")
+def the_export_wakes_a_handler_that_awaits_its_work():
+    session = Session()
+    session.send("exporting = async () => (await open(), notes.join())")
+    number = session.send("(async () => await (async () => await storeAfter(gate, 'A'))())()")
+    data = session.upgrade()
+    demand(data != b"A" or number not in session.client.failed, f"it was reported as failed and done: {session}")
+
+
+@case("O90", seconds=70, online=True)
+@expected_to_fail("neither done nor reported")
+def a_loop_ends_in_its_own_catch():
+    session = Session()
+    session.send(f"void ({LOOP})().catch(console.error)", "submit('{')")
+    demand_either(session, session.send("submit('7')"), b"7")
+
+
+@case("O90", seconds=70, online=True)
+@expected_to_fail("neither done nor reported")
+def its_handler_leaves_the_work_to_a_loop_that_has_died():
+    session = Session()
+    session.send("sleep(600e3)", f"void ({LOOP})()", "setTimeout(submit, 0, '{'); 0")
+    session.resume()
+    demand_either(session, session.send("void submit('7')"), b"7")
+
+
+@case("O90", seconds=70, online=True)
+@expected_to_fail("neither done nor reported")
+def it_sets_a_long_timer_and_waits_for_a_loop_that_has_died():
+    session = Session()
+    session.send("sleep(600e3)", f"void ({LOOP})()", "setTimeout(submit, 0, '{'); 0")
+    session.resume()
+    demand_either(session, session.send("setTimeout(() => {}, 86400e3), submit('7')"), b"7")
+
+
+@case("O90", seconds=80, online=True)
+@expected_to_fail("neither done nor reported")
+def its_handler_leaves_the_work_to_one_whose_input_fails():
+    session = damaged()
+    first = session.send("gate.then(() => flush(1))")
+    number = session.send("void submit('A')")
+    wait(lambda: first in session.client.failed, 25)
+    session.send("open()")
+    demand_either(session, number, b"A")
+
+
+@case("O91", seconds=90, online=True)
+@expected_to_fail("the lock was never released")
+def a_handler_whose_input_has_failed_is_granted_a_lock():
+    session = damaged()
+    session.send(LOCK, "locked(() => sleep(15e3))", "locked(() => {})", "sleep(16e3).then(() => store('A'))")
+    wait_for(lambda: is_stored(session, b"A"), "the end of the first holder's work")
+    number = session.send("locked(() => store('B'))")
+    wait(lambda: is_stored(session, b"B") or number in session.client.failed, 25)
+    demand(is_stored(session, b"B"), f"the lock was never released: {session}")
+
+
+@case("O91", seconds=70, online=True)
+def control_the_same_waits_with_no_failure():
+    session = Session()
+    queued = session.send("gate.then(() => flush(1))", "submit('A')")
+    locked = session.send(LOCK, "locked(() => sleep(15e3))", "locked(() => store('B'))")
+    session.demand_handled(locked, b"B")
+    session.demand_handled(session.send("open(), store('C')"), b"C")
+    session.demand_handled(queued, b"A")
+    session.send(f"void ({LOOP})().catch(console.error)")
+    session.demand_handled(session.send("void submit('7')"), b"7")
+    demand(session.upgrade() == b"B,C,A,7" and not session.client.failed, str(session))

@@ -1,0 +1,23 @@
+Open. **O88: a JavaScript input that wakes another's handler is reported as failed if work that nobody awaits then throws, although all that it did stands.**
+
+## How it showed
+Found by a tester of an earlier fix.
+
+An input stored its note and woke a waiting handler, which called an async function that threw. The waking input was reported as failed, and its note was kept.
+
+## Cause
+The waking turn ends before the woken handlers run, so it cannot be undone. [O51](o51-exception-swallowed-after-waking.md) blames it for any rejection that is left unhandled, since that may be its own work.
+
+## Fix
+None. The function that throws may be storing the payload that the waking input passed on, which is then lost and must be reported. Or it may be the woken handler's own logging. The jobs, and which of them queued which, are the same in both. Tried:
+- Not blaming the waking input. `wasm_toolchain_an_input_that_wakes_another_fails_if_work_that_it_does_not_await_throws` then had its work lost with no report.
+- Running everything in the waking turn, so that the report comes with an undoing. That failed `wasm_toolchain_an_input_that_a_client_wakes_fails_alone`. One handler that runs out would fail every input that woke it, and the others would wait for ever.
+
+## Cost
+None.
+
+## Tests
+Expected to fail: `the_work_of_a_handler_that_it_woke_throws` in `audit/cases/js_inputs_are_accounted_for.py`.
+
+## Attacks
+None yet.

@@ -1,0 +1,29 @@
+Open. **O90: a JavaScript input whose work waits for a loop that has ended can be acknowledged, and neither done nor reported.**
+
+## How it showed
+Found by a tester of an earlier fix.
+
+In each of these an input was acknowledged, and had no answer and no report 25 s later:
+1. The loop threw, and ended in its own `catch`.
+2. The loop had died in a timer's turn, and the handler put its work in the queue and returned.
+3. The loop had died, and the handler set a timer for a day before it awaited its work. By reading, the report comes after that day, even if the timer is cancelled.
+4. The handler left its work in a queue and returned. The handler that would have emptied the queue was ended by the watchdog.
+
+## Cause
+The watchdog of [O19](o19-javascript-handler-fails-after-waiting.md) starts only after a failure that nothing caught, watches only handlers that have not returned, and waits for their timers.
+
+## Fix
+None. Each has a sound twin that the runtime cannot tell from it: a background task that logs its error while a later input empties the queue, a handler whose work is to store an entry in an array, and a timer that is what empties the queue.
+A report would be false there, as in [O87](o87-failed-and-done-all-the-same.md). In the fourth, letting the reported handler go on makes its own report false.
+
+A watchdog that runs from the start and ignores timers was tried, for the first and third. It failed an input that waited for another client in an app that had never failed (`wasm_toolchain_a_handler_does_not_go_on_once…`),
+and one that waited for its own timer (`wasm_toolchain_after_a_failure_inputs_that_make_progress_may_take_long`). For the second and fourth, every input after a failure would have to be refused until an upgrade.
+
+## Cost
+None.
+
+## Tests
+Expected to fail: the four cases of O90 in `audit/cases/js_inputs_are_accounted_for.py`.
+
+## Attacks
+By reading, an app that has failed and has all 1,024 timers set leaves none for the watchdog, so its inputs are reported only as events come.

@@ -1,0 +1,23 @@
+Open. **O91: a JavaScript handler that the watchdog has failed never releases a lock that it is granted later.** Every later input that needs the lock is then reported as failed, until an upgrade. Those reports are true.
+
+## How it showed
+Found by a tester of an earlier fix.
+
+After a failure elsewhere, one input held a lock for 15 s. The next waited for it and was reported after 10 s. The first then released the lock, and a later input could not get it.
+
+## Cause
+The watchdog of [O19](o19-javascript-handler-fails-after-waiting.md) throws from the `await` at which a failed handler wakes. That comes before the `try` whose `finally` would release the lock.
+
+## Fix
+None. A promise that grants a lock looks like any other. Tried:
+- Letting the handler go on. `wasm_toolchain_a_handler_does_not_go_on_once…` then had an input both reported and answered, which is worse.
+- Not counting the time for which an earlier input waits for its timer, as the holder does. `wasm_toolchain_every_input_is_answered_or_reported_however_a_loop_fails` then had an input in a dead queue go unreported, because an unrelated one slept.
+
+## Cost
+None.
+
+## Tests
+Expected to fail: `a_handler_whose_input_has_failed_is_granted_a_lock` in `audit/cases/js_inputs_are_accounted_for.py`.
+
+## Attacks
+None yet.
