@@ -16,4 +16,5 @@ None.
 `folded` in `audit/cases/folded_header_wedges_effects.py`, which failed without the fix. `an_answer_is_taken_in_forms_that_are_old_but_legal` has the other forms.
 
 ## Attacks
-None yet.
+Someone else had real hosts read 35 forms of answer, each at once and byte by byte, and found [H31](h31-indented-line-cuts-an-answer.md).
+An answer that says `Transfer-Encoding: chunked` twice, which is illegal and ambiguous, or that has 200 `Connection` headers, is still not accepted.

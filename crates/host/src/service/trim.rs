@@ -7,8 +7,8 @@ use std::time::Instant;
 use ureq::Error;
 use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
 
-const NEEDED_HEADERS: [&str; 5] =
-    ["connection", "content-encoding", "content-length", "statite-stale-term", "transfer-encoding"];
+/// These are kept, besides a `transfer-encoding` that has any effect.
+const NEEDED_HEADERS: [&str; 4] = ["connection", "content-encoding", "content-length", "statite-stale-term"];
 /// The rest of a longer line is dropped.
 const LONGEST_LINE: usize = 4096;
 
@@ -130,17 +130,28 @@ impl Answer {
             Part::StatusLine => {
                 let is_interim = line.split(' ').nth(1).is_some_and(|status| status.starts_with('1'));
                 self.part = Part::Headers { is_interim, is_chunked: false };
+                // A later minor version is to be read as the latest that is known.
+                let is_later = |minor: char| ('2'..='9').contains(&minor);
+                if let Some(rest) = line.strip_prefix("HTTP/1.").and_then(|it| it.strip_prefix(is_later)) {
+                    return Some(format!("HTTP/1.1{rest}"));
+                }
             }
             Part::Headers { is_interim: true, .. } if line.is_empty() => self.part = Part::StatusLine,
             Part::Headers { is_chunked: true, .. } if line.is_empty() => self.part = Part::ChunkSize,
             Part::Headers { .. } | Part::Trailers if line.is_empty() => self.part = Part::Rest,
+            // It follows the status line, so it continues no header, and must not be taken for one.
+            Part::Headers { .. } if line.starts_with([' ', '\t']) => return None,
             Part::Headers { is_chunked, .. } => {
                 let text = line.to_ascii_lowercase();
                 let Some((name, value)) = text.split_once(':') else { return Some(line) };
                 let (name, value) = (name.trim(), value.trim());
-                *is_chunked |= name == "transfer-encoding" && value.ends_with("chunked");
-                let is_needed = NEEDED_HEADERS.contains(&name) && value != "identity";
-                return is_needed.then(|| format!("{name}: {value}"));
+                if name != "transfer-encoding" {
+                    return NEEDED_HEADERS.contains(&name).then(|| format!("{name}: {value}"));
+                }
+                let has_effect = |coding: &&str| !["", "identity"].contains(coding);
+                let codings: Vec<_> = value.split(',').map(str::trim).filter(has_effect).collect();
+                *is_chunked |= *codings.last()? == "chunked";
+                return Some(format!("{name}: {}", codings.join(", ")));
             }
             Part::Trailers => return None,
             _ => {
