@@ -12,10 +12,12 @@ NOTE, LATER = "a note that is acknowledged", "a later one"
 REFUSED_FOR_S = 8
 
 
-def cut_power_after_a_note():
+def cut_power_after_a_note(begins_with_another_session=False):
     cluster = Cluster(start=False)
     cluster.environment["LD_PRELOAD"] = machine.library("refused_blocks")
     cluster.start(*cluster.hosts, "t0")
+    if begins_with_another_session:
+        cluster.serve("other", apps.notes())[1].must_be_answered(*[bytes(60000)] * 100)
     _, writer = cluster.serve("notes", apps.notes())
     # A segment that is refused altogether stops the start, and the first one is short.
     has_a_long_segment = lambda host: disks.segments(cluster, host)[-1].stat().st_size > 1 << 20

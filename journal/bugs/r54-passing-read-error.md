@@ -33,3 +33,7 @@ Another tester found [R69](r69-kept-log-deleted-for-a-later-term.md), [R70](r70-
 With those fixed, 16 runs on real hosts had three power cuts each, with closes before them. Up to four starts followed each cut, with random blocks refused on any disk, in kept logs too, and half were killed within 120 ms.
 Hosts took back 125 logs and tombstones. Every note was served, after a `resume` if R62 called for one, and no closed session came back. One needless kept log was left at the end of one run.
 With three full disks, hosts did not start during the refusal. If the disks filled only after it, they started and listed no session. Either way the note was served once they had been restarted with room.
+
+A third tester found [R78](r78-kept-log-shares-files.md), [R79](r79-one-bad-block-keeps-all-back.md) and [R80](r80-kept-log-deleted-before-a-base.md).
+A host that had joined again and then lost its whole present log took the old one back, beside a lost disk and a lagging one. The session was called `lost`, as it was with no kept log, and was not served without its last note.
+By reading, a record that is taken back is not checked as the present log's are at a start. That would take a kept log of another host or of a build with other records, and was not tried.

@@ -27,4 +27,5 @@ No command reads a log that stays. The disputed session does not heal by itself,
 `the_entries_of_former_logs_are_taken_back_with_them` finds no entries unless those are copied.
 
 ## Attacks
-Only its author's, which are in R54's file.
+Its author's are in R54's file. Someone else ran its case with logs that had been trimmed, with the kept log's base before the recovered end and beyond it. Each time the save was restored with the note.
+In the first, the host had replaced that base with one of the recovered history, and the save took another host's. What happens once every host has replaced it was not tried.

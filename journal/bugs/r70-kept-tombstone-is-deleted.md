@@ -19,4 +19,4 @@ None known.
 `audit/cases/run R70`, which failed with "it is lost", and `a_tombstone_replaces_what_came_before_it_and_nothing_later`.
 
 ## Attacks
-Only its author's, which are in R54's file.
+Its author's are in R54's file. No closed session came back in the runs in [R78](r78-kept-log-shares-files.md)'s either.

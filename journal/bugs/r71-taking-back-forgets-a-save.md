@@ -18,4 +18,4 @@ None known.
 `audit/cases/run R71`, which failed with "the close deleted a note that the save lacks".
 
 ## Attacks
-None yet.
+Someone else read it, and found no way round it. Nothing was run but its case.

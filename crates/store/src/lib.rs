@@ -99,23 +99,25 @@ impl Unopened {
         let base_pool = pool_for(base_directory)?;
         let log_pool =
             if base_directory == log_directory { base_pool.clone() } else { pool_for(&log_directory)? };
+        let pacer = WritePacer::new(settings.base_bytes_per_second);
+        let open_bases = || Bases::open(disk.clone(), base_directory, pacer.clone(), base_pool.clone());
+        let bases = with_retries(|| open_bases().at(base_directory))?;
+        let listed = with_retries(|| bases.list().at(base_directory))?;
         if log.was_refused() {
             with_retries(|| set_aside::keep(&*disk, &log_directory, &log))?;
         } else {
             for place in with_retries(|| set_aside::list(&*disk, &log_directory))? {
-                log = set_aside::take_back(&disk, (&log_directory, log), &place, settings, &log_pool)?;
+                log =
+                    set_aside::take_back(&disk, (&log_directory, log), &place, &listed, settings, &log_pool)?;
             }
         }
         let (mut stored, set_aside) =
             (log.stored(), with_retries(|| set_aside::list(&*disk, &log_directory))?);
-        let pacer = WritePacer::new(settings.base_bytes_per_second);
-        let open_bases = || Bases::open(disk.clone(), base_directory, pacer.clone(), base_pool.clone());
-        let bases = with_retries(|| open_bases().at(base_directory))?;
         let mut bundles = Bundles::new(disk.clone(), base_directory, pacer);
 
         let mut unexplained = log.unexplained();
         unexplained.extend(set_aside.iter().map(|place| place.display().to_string()));
-        for (of, position) in with_retries(|| bases.list().at(base_directory))? {
+        for (of, position) in listed {
             let path = bases.path(of, position);
             match stored.iter_mut().find(|stored| stored.session() == of) {
                 Some(Stored::Member { bases, .. }) => bases.push(position),

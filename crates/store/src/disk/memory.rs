@@ -286,7 +286,8 @@ impl File for MemoryFile {
     }
 
     fn reserve(&self) -> io::Result<()> {
-        Ok(())
+        let names = self.disk.0.lock().names.values().filter(|&&number| number == self.number).count();
+        if names > 1 { Err(ErrorKind::ResourceBusy.into()) } else { Ok(()) }
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

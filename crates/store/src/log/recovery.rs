@@ -112,6 +112,10 @@ impl Recovered {
         &self.files.refused
     }
 
+    pub(super) fn blank_files(&self) -> &[PathBuf] {
+        &self.files.blank
+    }
+
     /// Describes what it holds that belongs to no known session.
     pub fn unexplained(&self) -> Vec<String> {
         let orphans =

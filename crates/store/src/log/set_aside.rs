@@ -1,8 +1,8 @@
 //! Logs that are kept because the disk refused to read some of their frames at a start.
 //!
 //! A refusal may pass, and these may be the last frames of their kind. So the files get second names in a directory of
-//! their own, and the log goes on in copies of what could be read. A later start that can read all of a kept log takes
-//! back whatever the present one still lacks.
+//! their own, and the log goes on in copies of what could be read. A later start that can read all of a session in a
+//! kept log takes it back, if the present one still lacks it.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use statite_protocol::{Entry, Position, SessionId, Stored, Ticket, Write};
 use super::catalog::SessionState;
 use super::extents::Extent;
 use super::extract::extract;
+use super::recovery::unless_done;
 use super::{Log, LogEvent, Recovered, bounds, damage, segment};
 use crate::disk::{Aligned, Disk, Draft, FilePool, wanted_room};
 use crate::error::At;
@@ -50,12 +51,30 @@ pub(crate) fn keep(disk: &dyn Disk, directory: &Path, log: &Recovered) -> Result
         }
     }
     disk.sync_directory(&place).at(&place)?;
-    // Bounds that cannot be read are made anew, and the segments show whether a file without a header is missing.
-    let unread_bounds = replace_by_copy(disk, &bounds).is_err().then_some(&bounds);
-    for path in unread.iter().chain(unread_bounds) {
-        super::recovery::unless_done(disk.remove(path)).at(path)?;
-    }
-    segments().try_for_each(|path| replace_by_copy(disk, path).at(path))?;
+    // The segments show whether a file without a header is missing.
+    unread.iter().try_for_each(|path| unless_done(disk.remove(path)).at(path))?;
+    go_on_in_copies(disk, directory, segments())
+}
+
+/// Finishes a [`keep`] that was cut short. The log would otherwise write into the files that it still shares with the
+/// kept one, and reclaim them.
+fn stop_sharing(disk: &dyn Disk, directory: &Path, log: &Recovered) -> Result<(), StoreError> {
+    let is_shared = |path: &&PathBuf| disk.open(path).and_then(|file| file.reserve()).is_err();
+    let files = log.catalog.segments.iter().map(|segment| &segment.path).chain(log.blank_files());
+    let shared: Vec<_> = files.filter(is_shared).collect();
+    if shared.is_empty() { Ok(()) } else { go_on_in_copies(disk, directory, shared.into_iter()) }
+}
+
+/// The bounds go first, so they are shared only while the other files are.
+fn go_on_in_copies<'a>(
+    disk: &dyn Disk,
+    directory: &Path,
+    mut files: impl Iterator<Item = &'a PathBuf>,
+) -> Result<(), StoreError> {
+    let bounds = directory.join(bounds::NAME);
+    // Bounds that cannot be read are made anew.
+    replace_by_copy(disk, &bounds).or_else(|_| unless_done(disk.remove(&bounds))).at(&bounds)?;
+    files.try_for_each(|path| replace_by_copy(disk, path).at(path))?;
     disk.sync_directory(directory).at(directory)
 }
 
@@ -80,12 +99,12 @@ pub(crate) fn take_back(
     disk: &Arc<dyn Disk>,
     (directory, mut present): (&Path, Recovered),
     place: &Path,
+    bases: &[(SessionId, Position)],
     settings: Settings,
     file_pool: &FilePool,
 ) -> Result<Recovered, StoreError> {
-    let Some(kept) = Recovered::read(&**disk, place).ok().filter(|kept| !kept.was_refused()) else {
-        return Ok(present);
-    };
+    crate::with_retries(|| stop_sharing(&**disk, directory, &present))?;
+    let Ok(kept) = Recovered::read(&**disk, place) else { return Ok(present) };
     let mut wanted = kept.stored();
     wanted.retain(|it| !holds_all_of(&present, it) && may_replace(&present, &kept, it));
     if !wanted.is_empty() && has_room_for(&**disk, directory, &kept) {
@@ -116,7 +135,9 @@ pub(crate) fn take_back(
         drop(log);
         present = crate::with_retries(|| Recovered::read(&**disk, directory))?;
     }
-    if kept.unexplained().is_empty() && kept.stored().iter().all(|it| holds_all_of(&present, it)) {
+    let is_all_known = !kept.was_refused() && kept.unexplained().is_empty();
+    let is_needless = |it: &Stored| holds_all_of(&present, it) && !awaits_base(&present, bases, it);
+    if is_all_known && kept.stored().iter().all(is_needless) {
         disk.list(place).and_then(|files| files.iter().try_for_each(|file| disk.remove(file))).at(place)?;
     }
     Ok(present)
@@ -138,6 +159,16 @@ fn holds_all_of(present: &Recovered, kept: &Stored) -> bool {
     let needs_entries = matches!(kept, Stored::Member { .. });
     stored_in(present, kept.session()).is_some_and(|it| it.holds_all_of(kept))
         && !(needs_entries && is_damaged_in(present, kept.session()))
+}
+
+/// A log that has begun anew stands for the entries before its start only once its base has come.
+fn awaits_base(present: &Recovered, bases: &[(SessionId, Position)], kept: &Stored) -> bool {
+    let (Stored::Member { session, log: kept, .. }, Some(Stored::Member { log, .. })) =
+        (kept, stored_in(present, kept.session()))
+    else {
+        return false;
+    };
+    log.start > kept.start && !bases.iter().any(|(of, base)| of == session && *base >= log.start)
 }
 
 /// Only a whole log may, and only if nothing that was acknowledged since is undone.

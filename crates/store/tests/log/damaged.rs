@@ -370,6 +370,18 @@ fn frames_that_the_disk_refused_at_one_start_are_taken_back_at_the_next() {
     }
 }
 
+fn cut_power_in_a_start(disk: &MemoryDisk, changes: u64) -> MemoryDisk {
+    disk.fail_after(changes);
+    // A start that has met the failure goes on trying for a while, and changes nothing more.
+    let (starting, settings) =
+        (Arc::new(disk.clone()), Settings { segment_bytes: SEGMENT as u64, ..<_>::default() });
+    let start = std::thread::spawn(move || {
+        Store::open(starting, Path::new("log"), Path::new("bases"), settings, drop).is_ok()
+    });
+    eventually("the start ends", || disk.has_stopped() || start.is_finished());
+    disk.after_power_loss(changes)
+}
+
 #[test]
 fn they_outlast_a_power_cut_at_any_step_of_keeping_them_or_of_taking_them_back() {
     let whole = disk_with_a_short_last_segment();
@@ -379,15 +391,25 @@ fn they_outlast_a_power_cut_at_any_step_of_keeping_them_or_of_taking_them_back()
         if !is_kept {
             refuse_block_before(&disk, 3);
         }
-        disk.fail_after(changes);
-        // A start that has met the failure goes on trying for a while, and changes nothing more.
-        let (starting, settings) =
-            (Arc::new(disk.clone()), Settings { segment_bytes: SEGMENT as u64, ..<_>::default() });
-        let start = std::thread::spawn(move || {
-            Store::open(starting, Path::new("log"), Path::new("bases"), settings, drop).is_ok()
-        });
-        eventually("the start ends", || disk.has_stopped() || start.is_finished());
-        let host = Host::start(disk.after_power_loss(changes));
+        let host = Host::start(cut_power_in_a_start(&disk, changes));
+        assert_eq!(state(&host, 0), (3, false), "after {changes} changes");
+        assert_eq!(host.entries(session(0), 1), notes(1, 1..=3));
+    }
+}
+
+#[test]
+fn they_outlast_a_refusal_that_goes_on_after_such_a_power_cut() {
+    let whole = disk_with_a_short_last_segment();
+    let (refused, _) = find(&whole, &marker(1, 1));
+    let kept = Path::new("log/refused-0").join(refused.file_name().unwrap());
+    for changes in 0..40 {
+        let disk = whole.after_power_loss(0);
+        refuse_block_before(&disk, 1);
+        let disk = cut_power_in_a_start(&disk, changes);
+        disk.spoil_start(if disk.open(&kept).is_ok() { &kept } else { &refused });
+        let host = Host::start(disk);
+        eventually("the damaged segments go", || !host.store.log.damage().segment_remains);
+        let host = host.lose_power(0);
         assert_eq!(state(&host, 0), (3, false), "after {changes} changes");
         assert_eq!(host.entries(session(0), 1), notes(1, 1..=3));
     }
