@@ -19,4 +19,5 @@ A millisecond or so, in an attempt that follows a late connection.
 `handshake_of_400_ms` in `audit/cases/slow_handshake_wedges_effects.py`, which failed without the fix.
 
 ## Attacks
-None yet.
+By someone else, on real hosts. Every effect was answered once and in order with handshakes of 0.5 s and 1.8 s and a connection for each call, with TLS 1.2, and with a service that hangs up after 0.3 s of silence.
+A handshake of 2.5 s is never completed, since 2 s are allowed for connecting. That was left as it is.

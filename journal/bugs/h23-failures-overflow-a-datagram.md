@@ -23,4 +23,4 @@ A reliable stream would go on sending after the lease has ended.
 `the_most_failures_that_a_client_can_be_owed_fit_beside_the_largest_output` has the bound.
 
 ## Attacks
-None yet.
+Someone else read the encoding, the limits on fragments and the client's use of the runs, and found nothing. Nothing was run.

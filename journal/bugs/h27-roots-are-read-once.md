@@ -18,4 +18,4 @@ Each attempt to call an untrusted service reads the certificates again.
 `roots_cannot_be_read_at_first` in `audit/cases/slow_handshake_wedges_effects.py`, which failed without the fix.
 
 ## Attacks
-None yet.
+By someone else, on real hosts: the service changed to a new authority between two effects, with handshakes of 0.5 s, and the file followed 2 s later. Every effect was answered in order.

@@ -16,4 +16,4 @@ An app hears of an end and a new beginning if the congestion outlasts a connecti
 `after_losing_its_terminal` in `audit/cases/js_client_stays_congested.py`, which failed without the fix.
 
 ## Attacks
-None yet.
+Someone else read it, and found no way round it. Nothing was run.
