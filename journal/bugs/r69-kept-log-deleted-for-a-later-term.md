@@ -28,4 +28,4 @@ No command reads a log that stays. The disputed session does not heal by itself,
 
 ## Attacks
 Its author's are in R54's file. Someone else ran its case with logs that had been trimmed, with the kept log's base before the recovered end and beyond it. Each time the save was restored with the note.
-In the first, the host had replaced that base with one of the recovered history, and the save took another host's. What happens once every host has replaced it was not tried.
+In the first, the host had replaced that base with one of the recovered history, and the save took another host's. It also worked after two or three of the disputed crew's hosts had been drained, since they kept their bases. What happens once every host has replaced it was not tried.
