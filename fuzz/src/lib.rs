@@ -2,12 +2,28 @@
 //! code that would receive it. Any error is a pass; a panic, an overflow, a hang or an allocation
 //! out of all proportion is a failure. Checksums are made to match, so that they hide nothing.
 
+mod endpoints;
+mod gossip;
 mod membrane;
 mod net;
 mod protocol;
+mod saves;
+mod service;
 mod store;
 mod text;
+#[allow(dead_code, reason = "the gossip of disks names it, for its file")]
+#[path = "../../crates/host/src/threads.rs"]
+mod threads;
 mod transfer;
+
+/// The gossip of disks asks the host's module of this name whom to dial, and here there is nobody.
+mod configuration {
+    use statite_net::ProcessId;
+
+    pub fn neighbours(_: &statite_cluster::ClusterFile, _: ProcessId) -> Vec<ProcessId> {
+        Vec::new()
+    }
+}
 
 pub struct Target {
     pub name: &'static str,
@@ -27,6 +43,11 @@ pub const TARGETS: &[Target] = &[
     Target { name: "bundles", run: membrane::bundle, seeds: membrane::bundles },
     Target { name: "framing", run: net::framing, seeds: net::frames },
     Target { name: "tokens", run: net::token, seeds: net::tokens },
+    Target { name: "envelopes", run: endpoints::envelope, seeds: endpoints::envelopes },
+    Target { name: "control", run: endpoints::control, seeds: endpoints::controls },
+    Target { name: "gossip", run: gossip::message, seeds: gossip::messages },
+    Target { name: "saves", run: saves::save, seeds: saves::saves },
+    Target { name: "service-answers", run: service::answer, seeds: service::answers },
     Target { name: "segments", run: store::segment, seeds: store::segments },
     Target { name: "bases", run: store::base, seeds: store::bases },
     Target { name: "transfer", run: transfer::conversation, seeds: transfer::conversations },

@@ -15,12 +15,12 @@ use crate::{SEPARATOR, pieces};
 const MANIFEST: &str = include_str!("app/statite.toml");
 const MODULE: &str = include_str!("app/module.wat");
 
-static PROGRAM: LazyLock<Arc<Program>> = LazyLock::new(|| {
+pub static PROGRAM: LazyLock<Arc<Program>> = LazyLock::new(|| {
     Program::load(&bundle_of(&modules()[0]), Engine::Winch).expect("the fuzzed app is valid")
 });
 
 /// The app's host calls take their paths from its memory, and would decline blank ones.
-static MEMORY: LazyLock<Vec<u8>> = LazyLock::new(|| {
+pub static MEMORY: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let image = newborn(&PROGRAM).and_then(|machine| machine.app.into_image().ok());
     image.expect("there is memory for one page").memory().to_vec()
 });
@@ -35,12 +35,12 @@ fn bindings() -> Box<SystemBindings> {
     Box::new(SystemBindings { probe: 7 })
 }
 
-fn newborn(program: &Arc<Program>) -> Option<Machine<Wasm>> {
+pub fn newborn(program: &Arc<Program>) -> Option<Machine<Wasm>> {
     Some(Machine::new(Wasm::new(program, bindings()).ok()?, BaseMetadata::default()))
 }
 
 /// Runs one turn of each kind, as the next entry.
-fn exercise(machine: &mut Machine<Wasm>) -> Ran {
+pub fn exercise(machine: &mut Machine<Wasm>) -> Ran {
     let client = ClientId(0);
     // A second start would suspend the session before anything else had run.
     let start = (!machine.base_metadata.ledger.started).then(|| Event::Start { args: Bytes::new() });

@@ -61,6 +61,6 @@ fn credentials() -> [String; 5] {
     [key.to_string(), key.authority().to_string(), token, host, operator]
 }
 
-fn split(credential: &str) -> (&str, &str) {
+pub fn split(credential: &str) -> (&str, &str) {
     credential.split_at(credential.find('.').expect("every kind has a prefix") + 1)
 }

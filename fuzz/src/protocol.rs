@@ -77,23 +77,28 @@ fn fresh_node() -> Driver {
     Driver::new(HostId(0), Settings::default(), 1, Vec::new(), Time::ZERO)
 }
 
-pub fn requests() -> Vec<Vec<u8>> {
+/// One that a fresh node would found.
+pub fn spec() -> SessionSpec {
     let reserve = Request::Reserve(Needs::default());
-    let Response::Reserved(first) = fresh_node().operate(Time::ZERO, reserve.clone()) else {
+    let Response::Reserved(first) = fresh_node().operate(Time::ZERO, reserve) else {
         unreachable!("an empty host has room")
     };
     let founders = [first, MemberId::new(HostId(1), 0), MemberId::new(HostId(2), 0)];
-    let spec = SessionSpec {
+    SessionSpec {
         name: "a".into(),
         site: "farm".parse().unwrap(),
         bundle: [0; 32],
         args: "b".into(),
         founders,
         ancestors: Vec::new(),
-    };
+    }
+}
+
+pub fn requests() -> Vec<Vec<u8>> {
+    let spec = spec();
     let session = spec.id();
     let requests = [
-        reserve,
+        Request::Reserve(Needs::default()),
         Request::Found(spec),
         Request::Move { session, to: Some(HostId(1)) },
         Request::Drain(true),

@@ -151,6 +151,14 @@ impl Endpoint {
         }
     }
 
+    /// Sends any bytes to a host as a control message, if it is connected. Only the fuzzer has a use for this.
+    #[doc(hidden)]
+    pub fn forge_control(&mut self, to: statite_sky::HostId, bytes: &[u8]) {
+        if let Some(handle) = self.routes.get(&to.into()).and_then(|route| route.current()) {
+            self.links.touch(handle).send_control(bytes);
+        }
+    }
+
     fn send_control(&mut self, handle: ConnectionHandle, message: &Control) {
         // Encoding fails only for a clock that is set before 1970, and such a reading is useless anyway.
         if let Ok(bytes) = postcard::to_stdvec(message) {
