@@ -101,7 +101,7 @@ mod tests {
     use super::*;
     use crate::fixtures::{at, crew, member, outline, recovered_crew, spec};
     use crate::member::Versions;
-    use crate::{Ending, Owner};
+    use crate::{Ending, Owner, Term};
 
     fn log(newest_crew: Crew, end: Position) -> Stored {
         let metadata = ReplicaMetadata {
@@ -175,5 +175,39 @@ mod tests {
     fn a_log_that_is_half_copied_does_not_pass_for_whole() {
         let [meanwhile, _] = log(since(1), at(1, 6)).metadata_in_place_of(None).unwrap();
         assert_eq!([5, 6].map(|index| with(meanwhile.clone(), at(1, index)).is_short()), [true, false]);
+    }
+
+    #[test]
+    fn a_log_that_may_have_lost_its_end_gives_way_only_to_one_that_is_as_long() {
+        let mut present = log(recovered_crew(at(1, 5), 9), at(9, 8));
+        let Stored::Member { incomplete, .. } = &mut present else { unreachable!() };
+        *incomplete = true;
+        assert!(!log(since(1), at(1, 6)).may_replace(&present));
+        assert!(log(recovered_crew(at(1, 5), 9), at(9, 8)).may_replace(&present));
+    }
+
+    #[test]
+    fn a_shorter_log_of_the_same_history_replaces_nothing() {
+        let confirmed = Crew { confirmed: Term(9), ..recovered_crew(at(1, 5), 9) };
+        for crew in [since(1), confirmed] {
+            assert!(!log(crew.clone(), at(9, 7)).may_replace(&log(crew, at(9, 8))));
+        }
+    }
+
+    #[test]
+    fn a_log_that_is_taken_back_remembers_the_present_ones_unlogged_save() {
+        let kept = log(since(1), at(1, 6));
+        let mut saved = kept.metadata().unwrap();
+        saved.bounds.has_unlogged_save = true;
+        let present = with(wire::encode(&saved), at(1, 5));
+        for metadata in kept.metadata_in_place_of(Some(&present)).unwrap() {
+            assert!(with(metadata, at(1, 6)).metadata().unwrap().bounds.has_unlogged_save);
+        }
+    }
+
+    #[test]
+    fn a_close_makes_even_a_log_that_its_crew_lacks_needless() {
+        let confirmed = Crew { confirmed: Term(9), ..recovered_crew(at(1, 5), 9) };
+        assert!(tombstone(confirmed, Some(Ending::Closed), None).holds_all_of(&log(since(1), at(1, 6))));
     }
 }

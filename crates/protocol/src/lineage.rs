@@ -387,4 +387,35 @@ mod tests {
         assert!(!contradicts(&unrecovered(), at(2, 8), &crew));
         assert!(contradicts(&confirmed(recovered_crew(at(2, 5), 9)), at(9, 21), &crew));
     }
+
+    #[test]
+    fn only_the_first_crew_after_a_recovery_was_made_by_it() {
+        let first = recovered_crew(at(2, 5), 9);
+        let next = Crew { since: at(9, 7), ..first.clone() };
+        assert_eq!([&unrecovered(), &first, &next].map(Crew::is_made_by_recovery), [false, true, false]);
+    }
+
+    #[test]
+    fn only_a_log_that_has_joined_an_unconfirmed_recovery_has_an_end_that_was_never_served() {
+        let crew = recovered_crew(at(2, 5), 9);
+        assert_eq!([at(2, 7), at(9, 8)].map(|end| crew.served_part(end)), [at(2, 7), at(2, 5)]);
+        assert_eq!(confirmed(crew).served_part(at(9, 8)), at(9, 8));
+    }
+
+    #[test]
+    fn a_base_that_an_operator_has_given_up_is_not_lacked() {
+        let crew = fork(9);
+        assert!(crew.may_lack(at(2, 6), Term(9)) && !crew.overruling([]).may_lack(at(2, 6), Term(9)));
+    }
+
+    #[test]
+    fn a_disk_is_outlived_only_if_its_host_has_since_voted_under_an_identity_that_it_never_knew() {
+        let (stored, writer, again) =
+            (unrecovered(), crate::fixtures::member(0), crate::fixtures::restarted(0));
+        let later = Crew { voters: vec![again, stored.voters[1], stored.voters[2]], ..crew(at(1, 9), &[]) };
+        assert!(later.has_outlived(&stored, writer));
+        assert!(!crew(at(1, 9), &[0, 1, 3]).has_outlived(&stored, writer), "another host is new");
+        assert!(!Crew { reformed: Term(1), ..later.clone() }.has_outlived(&stored, writer));
+        assert!(!Crew { since: stored.since, ..later }.has_outlived(&stored, writer));
+    }
 }

@@ -48,3 +48,36 @@ impl FormerLogs {
         self.0.iter().chain(&alone).map(describe).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, outline};
+
+    #[test]
+    fn only_what_lies_before_the_new_log_is_kept() {
+        let mut logs = FormerLogs::default();
+        logs.add(StoredLog::default(), Index(8));
+        logs.add(outline(at(1, 8), at(1, 9)), Index(8));
+        assert!(logs.is_empty());
+        logs.add(
+            StoredLog { term_starts: vec![at(1, 4), at(2, 8)], ..outline(at(1, 3), at(2, 9)) },
+            Index(8),
+        );
+        assert_eq!(logs.0, [outline(at(1, 3), at(1, 7))]);
+        assert_eq!([2, 5, 8].map(|index| logs.continue_from(at(1, index))), [false, true, false]);
+    }
+
+    #[test]
+    fn a_save_is_told_of_each_logs_base_and_of_an_earlier_base_that_no_log_reached() {
+        let mut logs = FormerLogs::default();
+        logs.add(outline(at(1, 3), at(1, 7)), Index(20));
+        let old = FormerLog { start: at(1, 3), end: at(1, 7), base: Some(at(1, 5)) };
+        let alone = FormerLog { start: at(2, 12), end: at(2, 12), base: Some(at(2, 12)) };
+        let describe = |other| logs.describe(&[at(1, 5), other], at(2, 20));
+        for other in [at(2, 20), at(2, 21), at(3, 12)] {
+            assert_eq!(describe(other), std::slice::from_ref(&old), "{other}");
+        }
+        assert_eq!(describe(at(2, 12)), [old, alone]);
+    }
+}

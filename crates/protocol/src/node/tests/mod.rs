@@ -2,6 +2,7 @@
 
 mod admission;
 mod bases;
+mod evidence;
 mod offers;
 mod recovery;
 mod routing;

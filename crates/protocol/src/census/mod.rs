@@ -208,3 +208,6 @@ impl Census {
         Some(asked.into_iter().filter(|&host| host != ctx.host.id && is_due(host)).collect())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,93 @@
+//! What a host shows to a census and to a crew that is running, and what it does when it is shown more.
+
+use std::sync::Arc;
+
+use super::{Alone, invite, metadata, stored};
+use crate::fixtures::{at, crew, outline, recovered_crew, spec};
+use crate::member::ReplicaMetadata;
+use crate::wire::{CensusAnswer, PeerBody};
+use crate::{Ancestor, Crew, Evidence, HostId, Position, Seq, SessionSpec, Stored, Term, wire};
+
+fn answer(alone: &mut Alone) -> CensusAnswer {
+    match &alone.hear(5, PeerBody::Census { round: 0 })[..] {
+        [PeerBody::CensusReply { answer, .. }] => (**answer).clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// On hosts 3, 4 and 5, serving since it was recovered from a log that ends here.
+fn serving_from(end: Position, term: u64) -> Crew {
+    Crew { confirmed: Term(term), voters: crew(end, &[3, 4, 5]).voters, ..recovered_crew(end, term) }
+}
+
+#[test]
+fn a_host_says_for_ten_seconds_that_it_has_just_started() {
+    let mut alone = Alone::empty();
+    let says_so = [0, 9999, 10_000].map(|now| {
+        alone.now = now;
+        answer(&mut alone).has_just_started
+    });
+    assert_eq!(says_so, [true, true, false]);
+}
+
+#[test]
+fn a_host_shows_a_base_from_beyond_its_log() {
+    let shown = |base| answer(&mut Alone::restarted(at(1, 9), &[base])).evidence.unwrap().unexpected_base;
+    assert_eq!([at(1, 9), at(1, 10)].map(shown), [Position::GENESIS, at(1, 10)]);
+}
+
+#[test]
+fn a_host_that_cannot_read_a_restored_copys_ledger_says_that_it_may_own_the_state() {
+    let ancestors = vec![Ancestor { session: spec().id(), effects: Seq(0), term: Term(1) }];
+    let copy = Arc::new(SessionSpec { ancestors, ..spec() });
+    let session = copy.id();
+    let metadata = wire::encode(&ReplicaMetadata { spec: copy, ..metadata(crew(at(1, 2), &[0, 1, 2])) });
+    let log = outline(at(1, 3), at(1, 9));
+    let held = Stored::Member { session, metadata, log, bases: Vec::new(), incomplete: false };
+    assert_eq!(answer(&mut Alone::starting_with(vec![held])).copy_epoch, Some(u64::MAX));
+    assert_eq!(answer(&mut Alone::restarted(at(1, 9), &[])).copy_epoch, None);
+}
+
+#[test]
+fn a_host_tells_every_member_of_a_running_crew_of_a_commit_that_it_lacks() {
+    let told = |end| {
+        let sent = Alone::restarted(at(1, 9), &[]).hear(3, invite(serving_from(end, 9)));
+        sent.iter().filter(|it| matches!(it, PeerBody::Contradiction { by: HostId(0), .. })).count()
+    };
+    assert_eq!([at(1, 2), at(1, 3)].map(told), [3, 0]);
+}
+
+#[test]
+fn a_host_tells_a_running_crew_of_a_later_term_that_an_operator_has_given_up() {
+    let told = |term| {
+        let sent =
+            Alone::restarted(at(term, 9), &[]).hear(3, invite(serving_from(at(1, 3), 9).overruling([])));
+        sent.iter().filter(|it| matches!(it, PeerBody::GivenUp(its) if *its == Term(term))).count()
+    };
+    assert_eq!([8, 20].map(told), [0, 3]);
+}
+
+#[test]
+fn a_recovered_log_is_left_for_a_running_crew_only_if_that_holds_all_of_it() {
+    let is_left = |own: Crew, end, later: Crew| {
+        let mut alone = Alone::starting_with(vec![stored(&metadata(own), outline(at(1, 3), end), &[])]);
+        let committed = later.since;
+        let evidence = Evidence {
+            crew: later,
+            committed,
+            least_end: committed,
+            is_running: true,
+            ended: None,
+            unexpected_base: Position::GENESIS,
+        };
+        let answer = CensusAnswer { evidence: Some(evidence), ..CensusAnswer::default() };
+        alone.hear(3, PeerBody::CensusReply { round: 0, answer: Box::new(answer) });
+        alone.node.recovered_replicas.is_empty()
+    };
+    let own = recovered_crew(at(1, 9), 20);
+    assert!(is_left(own.clone(), at(1, 9), serving_from(at(1, 12), 30)));
+    assert!(
+        !is_left(own, at(1, 9), serving_from(at(1, 8), 30)),
+        "it has deleted an entry that the other lacks"
+    );
+}
