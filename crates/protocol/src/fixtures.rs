@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::{
-    Crew, Entry, EntryKind, HostId, Index, MemberId, Position, SessionSpec, StoredLog, Term, Time, wire,
+    Crew, Entry, EntryKind, Evidence, HostId, Index, MemberId, Position, SessionSpec, StoredLog, Term, Time,
+    wire,
 };
 
 pub fn ms(milliseconds: u64) -> Time {
@@ -72,4 +73,16 @@ pub fn crew_entry(crew: &Crew) -> Entry {
 pub fn outline(start: Position, end: Position) -> StoredLog {
     let first = Position { term: end.term, index: start.index.next() };
     StoredLog { start, term_starts: (start != end).then_some(first).into_iter().collect(), last: end.index }
+}
+
+/// Of a crew that is not running.
+pub fn evidence(crew: &Crew, committed: Position) -> Evidence {
+    Evidence {
+        crew: crew.clone(),
+        committed,
+        least_end: committed,
+        is_running: false,
+        ended: None,
+        unexpected_base: Position::GENESIS,
+    }
 }

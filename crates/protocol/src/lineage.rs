@@ -223,7 +223,7 @@ impl Crew {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{at, crew, recovered_crew};
+    use crate::fixtures::{at, crew, evidence, member, recovered_crew, restarted};
 
     fn unrecovered() -> Crew {
         crew(at(1, 1), &[0, 1, 2])
@@ -231,17 +231,6 @@ mod tests {
 
     fn confirmed(crew: Crew) -> Crew {
         Crew { confirmed: crew.reformed, ..crew }
-    }
-
-    fn evidence(crew: &Crew, committed: Position) -> Evidence {
-        Evidence {
-            crew: crew.clone(),
-            committed,
-            least_end: committed,
-            is_running: false,
-            ended: None,
-            unexpected_base: Position::GENESIS,
-        }
     }
 
     fn contradicts(other: &Crew, committed: Position, crew: &Crew) -> bool {
@@ -410,8 +399,7 @@ mod tests {
 
     #[test]
     fn a_disk_is_outlived_only_if_its_host_has_since_voted_under_an_identity_that_it_never_knew() {
-        let (stored, writer, again) =
-            (unrecovered(), crate::fixtures::member(0), crate::fixtures::restarted(0));
+        let (stored, writer, again) = (unrecovered(), member(0), restarted(0));
         let later = Crew { voters: vec![again, stored.voters[1], stored.voters[2]], ..crew(at(1, 9), &[]) };
         assert!(later.has_outlived(&stored, writer));
         assert!(!crew(at(1, 9), &[0, 1, 3]).has_outlived(&stored, writer), "another host is new");

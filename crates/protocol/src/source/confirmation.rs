@@ -234,3 +234,56 @@ fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objec
         outputs_held: clients.get(client).map_or(Seq(0), |account| clients.outputs(account).last()),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::HostId;
+    use crate::fixtures::{at, members, recovered_crew};
+
+    fn unopposed() -> Confirmation {
+        let mut confirmation = Confirmation::of(&Ledger::default(), Term(9)).unwrap();
+        confirmation.set_rivals(Rivals::default());
+        confirmation
+    }
+
+    fn with_silent_host() -> Confirmation {
+        Confirmation { rivals: Rivals { silent: vec![HostId(5)], ..Rivals::default() }, ..unopposed() }
+    }
+
+    fn with(dispute: Dispute) -> Confirmation {
+        Confirmation { dispute, ..unopposed() }
+    }
+
+    /// Released hosts keep their old state only while it is.
+    #[test]
+    fn a_log_is_in_doubt_before_the_census_and_for_a_silent_host_a_seal_or_the_service() {
+        assert!(!unopposed().is_in_doubt());
+        assert!(Confirmation::of(&Ledger::default(), Term(9)).unwrap().is_in_doubt());
+        assert!(with_silent_host().is_in_doubt());
+        assert!(with(Dispute { has_seal: true, ..Dispute::default() }).is_in_doubt());
+        assert!(with(Dispute { service: Some((Seq(2), Seq(1))), ..Dispute::default() }).is_in_doubt());
+    }
+
+    #[test]
+    fn an_operator_gives_up_other_histories_only_if_the_census_has_not_ruled_them_out() {
+        let crew = Crew { outgoing: members(&[0, 1, 3]), ..recovered_crew(at(1, 5), 9) };
+        let concluded = |it| {
+            let waived = Confirmation { waiver: Some(Resume::default()), is_concluded: true, ..it };
+            waived.conclude(&crew).unwrap()
+        };
+        let crews = [unopposed(), with_silent_host()].map(concluded);
+        assert!(crews.iter().all(|it| it.is_confirmed() && !it.is_joint()));
+        assert_eq!(crews.map(|it| it.waivers().len()), [0, 1]);
+    }
+
+    #[test]
+    fn an_operator_can_do_without_a_service_unless_it_has_applied_more_than_the_log_holds() {
+        let resume = Resume { accept_loss: true, without_service: true, ..Resume::default() };
+        let may = |applied| {
+            let dispute = Dispute { service: Some((Seq(applied), Seq(2))), ..Dispute::default() };
+            with(dispute).waive(resume.clone()).is_ok()
+        };
+        assert_eq!([1, 2, 3].map(may), [true, true, false]);
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Alone, invite, metadata, stored};
-use crate::fixtures::{at, crew, outline, recovered_crew, spec};
+use crate::fixtures::{at, crew, evidence, ms, outline, recovered_crew, spec};
 use crate::member::ReplicaMetadata;
 use crate::wire::{CensusAnswer, PeerBody};
 use crate::{Ancestor, Crew, Evidence, HostId, Position, Seq, SessionSpec, Stored, Term, wire};
@@ -71,15 +71,7 @@ fn a_host_tells_a_running_crew_of_a_later_term_that_an_operator_has_given_up() {
 fn a_recovered_log_is_left_for_a_running_crew_only_if_that_holds_all_of_it() {
     let is_left = |own: Crew, end, later: Crew| {
         let mut alone = Alone::starting_with(vec![stored(&metadata(own), outline(at(1, 3), end), &[])]);
-        let committed = later.since;
-        let evidence = Evidence {
-            crew: later,
-            committed,
-            least_end: committed,
-            is_running: true,
-            ended: None,
-            unexpected_base: Position::GENESIS,
-        };
+        let evidence = Evidence { is_running: true, ..evidence(&later, later.since) };
         let answer = CensusAnswer { evidence: Some(evidence), ..CensusAnswer::default() };
         alone.hear(3, PeerBody::CensusReply { round: 0, answer: Box::new(answer) });
         alone.node.recovered_replicas.is_empty()
@@ -90,4 +82,23 @@ fn a_recovered_log_is_left_for_a_running_crew_only_if_that_holds_all_of_it() {
         !is_left(own, at(1, 9), serving_from(at(1, 8), 30)),
         "it has deleted an entry that the other lacks"
     );
+}
+
+#[test]
+fn a_log_is_reported_as_damaged_only_once_an_entry_could_not_be_read() {
+    let mut alone = Alone::restarted(at(1, 9), &[]);
+    let recovered = alone.node.recovered_replicas.get_mut(&spec().id()).unwrap();
+    assert!(!recovered.held_log().is_damaged);
+    recovered.damage.note(&recovered.log, at(1, 5));
+    assert!(recovered.held_log().is_damaged);
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_is_still_incomplete_after_a_save_and_a_restart() {
+    let mut alone = Alone::restarted(at(1, 9), &[]);
+    alone.node.recovered_replicas.get_mut(&spec().id()).unwrap().is_incomplete = true;
+    alone.node.remember_save(ms(0), spec().id());
+    let written = &alone.node.recovered_replicas[&spec().id()];
+    let again = Alone::starting_with(vec![stored(&written.metadata, written.log.clone(), &[])]);
+    assert!(again.node.recovered_replicas[&spec().id()].held_log().is_incomplete);
 }

@@ -1,9 +1,11 @@
+use std::time::Duration;
+
 use super::metadata;
 use crate::context::Host;
-use crate::fixtures::{at, crew, joint_crew, member, ms, outline, recovered_crew, restarted};
+use crate::fixtures::{at, crew, evidence, joint_crew, member, ms, outline, recovered_crew, restarted};
 use crate::node::recovery::{Finding, Recovery};
 use crate::wire::{CensusAnswer, HeldLog, Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
-use crate::{Action, Crew, Ending, HostId, Index, MemberId, Position, SessionId, Settings};
+use crate::{Action, Crew, Ending, Evidence, HostId, Index, MemberId, Position, SessionId, Settings};
 
 /// Host 0, asking since 1000 ms. Once it has restarted, its log runs from 3@1 to 9@1.
 struct Asker {
@@ -13,6 +15,7 @@ struct Asker {
     alive: bool,
     has_base: bool,
     round: u64,
+    census_round: u64,
     /// Whom the last poll asked.
     asked: Vec<u32>,
 }
@@ -26,8 +29,16 @@ impl Asker {
             &outline(at(1, 3), at(1, 9)),
             alive,
         );
-        let mut asker =
-            Self { recovery, host, now: 1000, alive, has_base: true, round: 0, asked: Vec::new() };
+        let mut asker = Self {
+            recovery,
+            host,
+            now: 1000,
+            alive,
+            has_base: true,
+            round: 0,
+            census_round: 0,
+            asked: Vec::new(),
+        };
         asker.poll(1000);
         asker
     }
@@ -42,6 +53,9 @@ impl Asker {
                 Action::Send { to, message: PeerMessage { body: PeerBody::RecoveryProbe(probe), .. } } => {
                     self.round = probe.round;
                     self.asked.push(to.0);
+                }
+                Action::Send { message: PeerMessage { body: PeerBody::Census { round }, .. }, .. } => {
+                    self.census_round = round;
                 }
                 // There is no host outside the crew.
                 Action::ListHosts { .. } => self.recovery.census.as_mut().unwrap().on_hosts(
@@ -61,6 +75,15 @@ impl Asker {
             HostId(from),
             ProbeReply { round, holding, lacks_a_disk: false },
         );
+    }
+
+    /// The sky names host 5 after all, which answers the census with this.
+    fn hear_outsider(&mut self, evidence: Evidence) {
+        let now = ms(self.now);
+        self.recovery.census.as_mut().unwrap().on_hosts(now, vec![HostId(5)], CensusAnswer::default());
+        self.poll(self.now);
+        let answer = CensusAnswer { evidence: Some(evidence), ..CensusAnswer::default() };
+        self.recovery.census.as_mut().unwrap().on_reply(now, HostId(5), self.census_round, answer);
     }
 
     /// What it finds once hosts 1, 2 and so on have given these answers to its last round.
@@ -288,4 +311,60 @@ fn a_recovery_keeps_the_gaps_in_its_own_log_though_it_has_followed_a_later_attem
         panic!("it does not re-form the crew");
     };
     assert_eq!(crew.gaps, [own.gaps[0], (at(1, 9), crew.reformed)], "a gap is forgotten");
+}
+
+#[test]
+fn a_session_is_not_found_lost_while_a_host_outside_the_crew_shows_it_running() {
+    let is_lost = |is_running| {
+        let mut asker = Asker::new(three(), false);
+        assert!(matches!(asker.finds([nothing(1), nothing(2)]), Some(Finding::Lost)));
+        asker.hear_outsider(Evidence { is_running, ..evidence(&three(), at(1, 2)) });
+        asker.poll(1000).is_some()
+    };
+    assert_eq!([false, true].map(is_lost), [true, false]);
+}
+
+#[test]
+fn nor_while_one_knows_of_a_later_crew_even_if_that_lacks_this_log() {
+    let mut asker = Asker::new(three(), false);
+    asker.finds([nothing(1), nothing(2)]);
+    asker.hear_outsider(evidence(&recovered_crew(at(1, 2), 9), at(1, 2)));
+    assert!(asker.poll(1000).is_none() && asker.recovery.crew() == &three());
+}
+
+#[test]
+fn a_damaged_log_is_passed_over_only_if_every_other_is_whole_and_one_has_a_base() {
+    let damaged = HeldLog { is_damaged: true, readable_after: Index(15), ..held(at(1, 20), false) };
+    let finds = |has_base, third| {
+        let mut asker = Asker { has_base, ..Asker::new(three(), false) };
+        asker.finds([recovered(1, damaged), third]).expect("everyone has answered")
+    };
+    assert!(matches!(finds(true, disk(2, at(1, 8), false)), Finding::Reform(_)));
+    assert!(matches!(finds(true, nothing(2)), Finding::Lost), "the empty disk may have had more");
+    assert!(matches!(finds(false, disk(2, at(1, 8), false)), Finding::Lost));
+}
+
+#[test]
+fn of_equal_logs_one_that_is_on_its_disk_is_chosen() {
+    let waiting = |host| recovered(host, HeldLog { awaits_disk: true, ..held(at(1, 9), true) });
+    assert!(matches!(Asker::new(three(), false).finds([waiting(1), waiting(2)]), Some(Finding::Reform(_))));
+}
+
+#[test]
+fn a_member_whose_log_goes_on_beyond_a_recovered_one_is_left_out() {
+    let mut asker = Asker::new(three(), false);
+    asker.finds([disk(1, at(1, 9), true), disk(2, at(1, 10), true)]);
+    assert_eq!(asker.recovery.left_out_of(&recovered_crew(at(1, 9), 9)), [member(2)]);
+}
+
+/// The census chooses its hosts by that time.
+#[test]
+fn a_recovered_crew_carries_the_time_at_which_the_session_was_last_served() {
+    let (mut asker, mut stored) = (Asker::new(three(), false), metadata(three()));
+    stored.bounds.served_at = Duration::from_secs(77);
+    let ctx = &mut asker.host.at(ms(1000), SessionId::default());
+    asker.recovery = Recovery::new(ctx, &stored, &outline(at(1, 3), at(1, 9)), false);
+    asker.poll(1000);
+    let finding = asker.finds([disk(1, at(1, 8), true), nothing(2)]);
+    assert!(matches!(finding, Some(Finding::Reform(crew)) if crew.stopped_at == stored.bounds.served_at));
 }

@@ -1,7 +1,7 @@
-use super::Alone;
-use crate::Ending;
-use crate::fixtures::{at, crew, ms, spec};
-use crate::wire::{PeerBody, Request, Response, Tombstone, Trace};
+use super::{Alone, metadata, stored};
+use crate::fixtures::{at, crew, members, ms, outline, recovered_crew, spec};
+use crate::wire::{self, PeerBody, Request, Response, Tombstone, Trace};
+use crate::{Action, Crew, Ending, Progress, SessionId, Stored};
 
 /// A closed session's last voters decide who restores it. Two sets of them could each choose a copy.
 #[test]
@@ -23,4 +23,78 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
         Response::Trace(Trace::Retired(kept)) => assert_eq!(kept.crew.since, at(2, 20)),
         other => panic!("{other:?}"),
     }
+}
+
+fn tombstone(since: u64, ending: Option<Ending>) -> Tombstone {
+    Tombstone {
+        crew: crew(at(1, since), &[0, 1, 2]),
+        ending,
+        progress: ending.map(|_| Progress::default()),
+        owner: None,
+        undelivered: Default::default(),
+        origin: None,
+    }
+}
+
+fn retired(session: SessionId, tombstone: &Tombstone) -> Stored {
+    Stored::Retired { session, tombstone: wire::encode(tombstone) }
+}
+
+#[test]
+fn another_hosts_tombstone_is_taken_only_by_one_that_holds_no_data_no_close_and_no_later_crew() {
+    let closed = tombstone(5, Some(Ending::Closed));
+    let takes = |mut alone: Alone, sent: &Tombstone| {
+        alone.hear(1, PeerBody::Tombstone(Box::new(sent.clone())));
+        alone.node.tombstones.get(&spec().id()).is_some_and(Tombstone::is_copy)
+    };
+    let with = |own| Alone::starting_with(vec![retired(spec().id(), &own)]);
+    assert_eq!([4, 5, 6].map(|since| takes(with(tombstone(since, None)), &closed)), [true, true, false]);
+    assert!(!takes(with(closed.clone()), &closed), "its own has a vote on the next owner");
+    assert!(!takes(Alone::restarted(at(1, 9), &[]), &closed));
+    assert!(!takes(Alone::empty(), &Tombstone { crew: crew(at(1, 5), &[]), ..closed }));
+}
+
+#[test]
+fn a_sweep_names_every_closed_session_to_the_other_voters_however_many_there_are() {
+    let closed = tombstone(5, Some(Ending::Closed));
+    let mut alone = Alone::starting_with((0..70).map(|n| retired(SessionId([n; 16]), &closed)).collect());
+    let mut named = Vec::new();
+    for now in [1000, 2000] {
+        alone.now = now;
+        alone.sync();
+        named.extend(alone.actions.iter().filter_map(|action| match action {
+            Action::Send { to, message } if message.body == PeerBody::HaveTombstone => {
+                Some((message.session.0[0], to.0))
+            }
+            _ => None,
+        }));
+    }
+    assert_eq!(named, Vec::from_iter((0..70).flat_map(|n| [(n, 1), (n, 2)])));
+}
+
+#[test]
+fn a_closed_copy_is_among_the_callers_of_its_origin_and_of_no_other_session() {
+    let (origin, copy) = (SessionId([1; 16]), SessionId([2; 16]));
+    let closed = Tombstone { origin: Some(origin), ..tombstone(5, Some(Ending::Closed)) };
+    let alone = Alone::starting_with(vec![retired(copy, &closed)]);
+    let callers = |of| Vec::from_iter(alone.node.callers(ms(0), of).iter().map(|it| it.session));
+    assert_eq!([origin, copy].map(callers), [vec![copy], vec![]]);
+}
+
+#[test]
+fn a_released_host_that_alone_knows_of_a_save_is_needed_until_an_unconfirmed_crew_knows_too() {
+    let mut saved = metadata(crew(at(1, 2), &[0, 1, 2]));
+    saved.bounds.has_unlogged_save = true;
+    let mut alone = Alone::starting_with(vec![stored(&saved, outline(at(1, 3), at(1, 9)), &[])]);
+    let crew = Crew { voters: members(&[1, 2, 3]), ..recovered_crew(at(1, 9), 9) };
+    let tombstone = Box::new(Tombstone { crew, ..tombstone(0, None) });
+    let is_released = [1, 2].map(|keeper| {
+        alone.hear(keeper, PeerBody::SaveKept);
+        alone.hear(
+            1,
+            PeerBody::Release { member: saved.member, tombstone: tombstone.clone(), is_in_doubt: false },
+        );
+        alone.node.recovered_replicas[&spec().id()].is_released
+    });
+    assert_eq!(is_released, [false, true]);
 }
