@@ -180,3 +180,25 @@ fn a_tombstone_takes_one_owner_and_says_so_only_once_that_is_on_disk() {
     stage.restart_with(0, Default::default());
     assert!(is_refused(store(&mut stage, 0, copy(1, 2))));
 }
+
+/// Once nobody is told of it any more, a restored copy may have begun to call the service.
+#[test]
+fn a_close_is_taken_as_announced_only_for_as_long_as_other_sessions_are_told_of_it() {
+    let (mut stage, _) = suspended();
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
+    let is_told = |stage: &mut Stage| match stage.operate(source, Request::Callers(session)) {
+        Response::Callers(callers) => callers[0].open.as_ref().unwrap().is_about_to_close,
+        other => panic!("{other:?}"),
+    };
+    assert!(!is_told(&mut stage));
+    stage.operate(source, Request::AnnounceClose(session));
+    stage.run(9999);
+    assert!(is_told(&mut stage));
+    stage.run(1);
+    assert!(!is_told(&mut stage));
+    assert!(matches!(stage.operate(source, Request::CloseAsAnnounced(session)), Response::Refused(_)));
+
+    stage.operate(source, Request::AnnounceClose(session));
+    assert_eq!(stage.operate(source, Request::CloseAsAnnounced(session)), Response::Done);
+    stage.await_state(|state| !matches!(state, State::Suspended { .. }));
+}

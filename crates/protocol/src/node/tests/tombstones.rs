@@ -1,7 +1,8 @@
 use super::{Alone, metadata, stored};
 use crate::fixtures::{at, crew, members, ms, outline, recovered_crew, spec};
+use crate::member::ReplicaMetadata;
 use crate::wire::{self, PeerBody, Request, Response, Tombstone, Trace};
-use crate::{Action, Crew, Ending, Progress, SessionId, Stored};
+use crate::{Action, Crew, Ending, Progress, Seq, SessionId, Stored};
 
 /// A closed session's last voters decide who restores it. Two sets of them could each choose a copy.
 #[test]
@@ -97,4 +98,20 @@ fn a_released_host_that_alone_knows_of_a_save_is_needed_until_an_unconfirmed_cre
         alone.node.recovered_replicas[&spec().id()].is_released
     });
     assert_eq!(is_released, [false, true]);
+}
+
+#[test]
+fn a_host_that_has_read_a_close_from_the_log_keeps_that_unless_it_is_told_as_much() {
+    let whole = |effects| Tombstone {
+        progress: Some(Progress { effects: Seq(effects), ..Progress::default() }),
+        ..tombstone(5, Some(Ending::Closed))
+    };
+    let kept = |told: Tombstone| {
+        let read = ReplicaMetadata { tombstone: Some(whole(1)), ..metadata(crew(at(1, 2), &[0, 1, 2])) };
+        let mut alone = Alone::starting_with(vec![stored(&read, outline(at(1, 3), at(1, 9)), &[])]);
+        alone.node.retire(ms(0), spec().id(), told);
+        alone.node.tombstones[&spec().id()].clone()
+    };
+    assert_eq!(kept(Tombstone { progress: None, ..whole(2) }), whole(1));
+    assert_eq!(kept(whole(2)), whole(2));
 }
