@@ -1,7 +1,7 @@
 # Fuzzing the decoders
 
 Release builds abort on a panic, so one bad byte in a packet or a file could end a host, and then the next host
-that was given the same byte. `fuzz/run` runs sixteen libFuzzer targets.
+that was given the same byte. `fuzz/run` runs twenty-one libFuzzer targets.
 
 ## Choices
 
@@ -67,8 +67,48 @@ counters were read. Coverage had looked healthy throughout. `segments` first mis
 sector size, which no input of its could have turned into a crash, but looking showed that its seed gave the
 header nothing to mutate. The eight inputs are in `fuzz/found`, and `cargo test` replays them.
 
+## A second run, with five more targets
+
+| Target | What receives it | What else it checks |
+|---|---|---|
+| `envelopes` | A real endpoint, from a forwarder that alters true envelopes while the direct path is cut | Each message arrives once, in order |
+| `control` | A real endpoint and its clocks, from two hosts | |
+| `gossip` | Stamps, offers (signed by the target, so that their text is parsed and merged) and lists of disks | No peer replaces a host's own disk |
+| `saves` | A summary, a base and a log: replayed, and made ready for a restore | Its seeds can be restored |
+| `service-answers` | The trimmer and the HTTP client | Status and body do not depend on where reads end |
+
+No public call puts arbitrary bytes in a control datagram, so `Endpoint` has a hidden `forge_control` for that target.
+
+Each target ran for 180 s at about `71c65ca0`, and **none crashed, hung or ran out of memory.** That is weak evidence. The machine was
+overloaded, so most had a few percent of the first run's inputs, and the three protocol targets got little beyond their seeds. The build was the
+development profile with the same instrumentation, so its edges cannot be compared with those above.
+
+| Target | Inputs | Edges |
+|---|---|---|
+| `envelopes` | 3,916 | 2,697 |
+| `control` | 9,944 | 2,213 |
+| `gossip` | 40,138 | 3,054 |
+| `saves` | 446,236 | 6,688 |
+| `service-answers` | 1,148,099 | 420 |
+| `client-messages` | 770 | 24,422 |
+| `host-messages` | 1,083 | 24,577 |
+| `peer-messages` | 1,159 | 25,414 |
+| `operator-messages` | 1,239,284 | 2,874 |
+| `recordings` | 69,964 | 2,781 |
+| `images` | 228,573 | 4,014 |
+| `segments` | 23,015 | 3,779 |
+| `transfer` | 25,785 | 4,855 |
+| `modules` | 10,138 | 3,869 |
+| `bundles` | 197,766 | 1,526 |
+| `framing` | 1,484,694 | 168 |
+| `tokens` | 1,393,535 | 755 |
+| `bases` | 1,182,558 | 298 |
+| `terminal` | 1,114,431 | 760 |
+| `scenarios` | 443,880 | 3,542 |
+| `elements` | 455,166 | 1,758 |
+
 ## Not covered
 
-The operator's calls that a host serves itself (bundles and feeds), a service's HTTP answers, the head of an
-HTTP request to the terminal, and a member's papers beyond what `segments` stumbles on. QUIC and TLS are left to
-`quinn` and `rustls`. Eight targets have not been shown to fail.
+The operator's calls that a host serves itself (bundles and feeds), the head of an HTTP request to the terminal, the host's own
+bookkeeping of configuration gossip, a renewal with a valid certificate, a save's upgrades, and a member's papers beyond what `segments`
+stumbles on. QUIC and TLS are left to `quinn` and `rustls`. Thirteen targets, the five new ones among them, have not been shown to fail.

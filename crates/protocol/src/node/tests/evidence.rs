@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Alone, invite, metadata, stored};
+use super::{Alone, invite, metadata, stored, welcome};
 use crate::fixtures::{at, crew, evidence, ms, outline, recovered_crew, spec};
 use crate::member::ReplicaMetadata;
 use crate::wire::{CensusAnswer, PeerBody};
@@ -101,4 +101,20 @@ fn a_log_that_has_lost_its_end_is_still_incomplete_after_a_save_and_a_restart() 
     let written = &alone.node.recovered_replicas[&spec().id()];
     let again = Alone::starting_with(vec![stored(&written.metadata, written.log.clone(), &[])]);
     assert!(again.node.recovered_replicas[&spec().id()].held_log().is_incomplete);
+}
+
+/// Otherwise the next census could leave that host out, and the crew would be confirmed again.
+#[test]
+fn a_member_remembers_which_host_has_contradicted_its_crew() {
+    let mut alone = Alone::empty();
+    let mut welcome = welcome(alone.accept());
+    welcome.crew =
+        Crew { reformed: Term(2), confirmed: Term(2), gaps: vec![(at(1, 5), Term(2))], ..welcome.crew };
+    assert!(alone.is_admitted_by(1, welcome));
+    let remembered = [5, 6].map(|index| {
+        let evidence = Box::new(evidence(&crew(at(1, 2), &[5, 6, 7]), at(1, index)));
+        alone.hear(1, PeerBody::Contradiction { by: HostId(7), evidence });
+        alone.node.contradicted_by(spec().id())
+    });
+    assert_eq!(remembered, [None, Some(HostId(7))]);
 }

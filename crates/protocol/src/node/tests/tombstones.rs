@@ -1,8 +1,8 @@
-use super::{Alone, metadata, stored};
+use super::{Alone, metadata, stored, welcome};
 use crate::fixtures::{at, crew, members, ms, outline, recovered_crew, spec};
 use crate::member::ReplicaMetadata;
 use crate::wire::{self, PeerBody, Request, Response, Tombstone, Trace};
-use crate::{Action, Crew, Ending, Progress, Seq, SessionId, Stored};
+use crate::{Action, Crew, Ending, Owner, Progress, Seq, SessionId, Stored, Term};
 
 /// A closed session's last voters decide who restores it. Two sets of them could each choose a copy.
 #[test]
@@ -114,4 +114,28 @@ fn a_host_that_has_read_a_close_from_the_log_keeps_that_unless_it_is_told_as_muc
     };
     assert_eq!(kept(Tombstone { progress: None, ..whole(2) }), whole(1));
     assert_eq!(kept(whole(2)), whole(2));
+}
+
+#[test]
+fn the_newest_owner_is_sought_among_one_states_copies_and_an_owners_own_record_comes_first() {
+    let id = |number| SessionId([number; 16]);
+    let closed = |session, origin, epoch, owner| {
+        let (origin, owner) = (Some(id(origin)), Some(Owner { epoch, session: id(owner) }));
+        retired(id(session), &Tombstone { origin, owner, ..tombstone(5, Some(Ending::Closed)) })
+    };
+    let held = vec![closed(2, 1, 1, 2), closed(3, 1, 2, 3), closed(4, 1, 2, 3), closed(5, 9, 7, 5)];
+    let newest = Alone::starting_with(held).node.newest_owner(id(1));
+    assert_eq!(newest, Some((id(3), Owner { epoch: 2, session: id(3) })));
+}
+
+#[test]
+fn a_member_says_that_it_keeps_a_former_ones_save_only_once_that_is_on_its_disk() {
+    let mut alone = Alone::empty();
+    let mut unconfirmed = welcome(alone.accept());
+    unconfirmed.crew.reformed = Term(2);
+    assert!(alone.is_admitted_by(1, unconfirmed));
+    let says_so = |alone: &mut Alone, from| alone.hear(from, PeerBody::Saved).contains(&PeerBody::SaveKept);
+    assert!(!says_so(&mut alone, 7));
+    alone.sync();
+    assert!(says_so(&mut alone, 7) && !says_so(&mut alone, 2));
 }
