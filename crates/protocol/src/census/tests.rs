@@ -117,3 +117,10 @@ fn a_confirmed_crew_goes_on_asking_the_hosts_that_it_has_never_heard_from() {
     asker.census.on_reply(ms(1000), HostId(5), asker.round, CensusAnswer::default());
     assert_eq!([5999, 6000].map(|now| asker.run(now, Census::poll_late)), [vec![], vec![6]]);
 }
+
+#[test]
+fn the_askers_own_answer_counts_too() {
+    let mut asker = Asker::new();
+    asker.list(&[]);
+    assert_eq!(Vec::from_iter(asker.census.answers(HostId(0)).map(|(host, _)| host)), [HostId(0)]);
+}

@@ -286,4 +286,21 @@ mod tests {
         };
         assert_eq!([1, 2, 3].map(may), [true, true, false]);
     }
+
+    #[test]
+    fn a_log_is_not_the_newest_while_a_host_is_ahead_or_has_a_new_disk() {
+        let ahead = Rivals { ahead: vec![HostId(5)], ..Rivals::default() };
+        let emptied = Rivals { emptied: vec![HostId(5)], ..Rivals::default() };
+        assert!(
+            [ahead, emptied].into_iter().all(|rivals| !Confirmation { rivals, ..unopposed() }.is_newest())
+        );
+    }
+
+    #[test]
+    fn no_operator_can_resume_a_crew_beside_one_that_is_running() {
+        let resume = Resume { accept_loss: true, ..Resume::default() };
+        let rivals = Rivals { running: Some(HostId(5)), ..Rivals::default() };
+        assert!(unopposed().waive(resume.clone()).is_ok());
+        assert!(Confirmation { rivals, ..unopposed() }.waive(resume).is_err());
+    }
 }

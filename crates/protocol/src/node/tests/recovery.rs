@@ -368,3 +368,22 @@ fn a_recovered_crew_carries_the_time_at_which_the_session_was_last_served() {
     let finding = asker.finds([disk(1, at(1, 8), true), nothing(2)]);
     assert!(matches!(finding, Some(Finding::Reform(crew)) if crew.stopped_at == stored.bounds.served_at));
 }
+
+#[test]
+fn a_session_is_not_found_lost_while_a_host_says_that_it_lacks_a_disk() {
+    let mut asker = Asker::new(three(), false);
+    asker.finds([nothing(1)]);
+    let is_lost = [true, false].map(|lacks_a_disk| {
+        let reply = ProbeReply { round: asker.round, holding: nothing(2).unwrap(), lacks_a_disk };
+        asker.recovery.on_probe_reply(ms(1000), HostId(2), reply);
+        asker.finds([]).is_some()
+    });
+    assert_eq!(is_lost, [false, true]);
+}
+
+#[test]
+fn a_log_that_is_not_damaged_is_never_passed_over_for_lack_of_a_base() {
+    let ahead = HeldLog { readable_after: Index(15), ..held(at(1, 20), false) };
+    let finding = Asker::new(three(), false).finds([recovered(1, ahead), disk(2, at(1, 8), true)]);
+    assert!(matches!(finding, Some(Finding::Lost)));
+}
