@@ -91,7 +91,35 @@ Writing the stories found four bugs, and the mutants none. Each of these stories
 
 `cargo xtask mutants` over all of the safety code at `3bcd52d`, in two batches, caught **1,404 of 1,417** viable mutants (99%), four of them by hanging.
 Eight survivors are among those explained above. The other five were real gaps, and now have tests: four in `Confirmation::is_disputed`, which decides whether a recovered session may give
-its state to a restored copy, and the check that a report is from the present copy. The code for owners of restored copies (`owner.rs`, `node/owner.rs`) and the driver joined the list after this run, and have not been mutated yet.
+its state to a restored copy, and the check that a report is from the present copy. The code for owners of restored copies (`owner.rs`, `node/owner.rs`) and the driver joined the list after this run.
+
+## Recovery again, restoring, upgrading and the driver
+
+This run, at `71c65ca0`, is **unfinished**. [mutation-survivors.txt](mutation-survivors.txt) names every mutant that is left of it.
+
+- Recovery: `census`, `known_disks`, `kept_records`, `lineage`, `log_end`, `member/former_logs`, `source/confirmation` and
+  `node/{recovery,recovered_replica,holdings,contradictions,tombstone_repair,release,callers}`.
+- Restoring and the rest: `restore`, `owner`, `driver/`, `ledger/upgrades`, `member/{relay,bundles}`, `node/{owner,saves}` and
+  `source/{ancestors,rivals,seal,upgrade,crossing,log_paths}`.
+
+| Code | Mutants | Caught | Caught by new tests | Survive | Not given every test | Not run |
+|---|---|---|---|---|---|---|
+| Recovery, census, tombstones | 615 | 465 | 103 | 15 | 23 | 9 |
+| Other lines changed since `0a8102b` | 383 | 221 | 15 | 21 | 118 | 8 |
+| Restoring, upgrading, crossing, relaying, the driver | 396 | 248 | 13 | 30 | 105 | 0 |
+| Deleted statements, in all three | 290 | 167 | 22 | 21 | 80 | 0 |
+
+The machine was overloaded, so again the mutants that `cargo mutants --list` names were compiled into one binary, and `cargo xtask mutants` was not used. Mutants that delete one statement were added.
+Each was given the unit tests and stories that reach its function, likeliest first, for 3 to 6 s of processor time. So one that was not given every test may well be caught by a slower story; those of
+crossing are slow. One story of 20 s was left out, and so were the simulator and the cases, which test much of this code. The survivors were then tried against the new tests, if their lines had not changed.
+
+None of the new tests found a bug. Few of the survivors have been judged. These could break a safety promise, and come first:
+
+- `source/rivals.rs`, which decides whether a census contradicts a crew, and `source/seal.rs`.
+- `Source::end_other_histories`, `Replica::move_beyond`, and the passing on of a contradiction in `node/contradictions.rs`.
+- `log_rejections` and `last_answered` in `source/`, `source/ancestors.rs`, and `Driver::found_from_base`.
+- `Recovery::crew_of_own_log`, `is_running` in `Node::evidence`, and `has_seal` and `may_object_unproven` in `source/confirmation.rs`.
+- `swap` in `source/crossing.rs`, and `Upgrader::{wanted, is_pending}`.
 
 ## How it runs
 

@@ -12,7 +12,8 @@ use crate::{repository, shell};
 
 const PACKAGE: &str = "statite-protocol";
 const SOURCES: &str = "crates/protocol/src";
-/// Consensus, lease and fence; recovery; the ledger, and emitting; the driver; restored copies.
+/// Consensus, lease and fence; recovery; the ledger, and emitting; the driver; restored copies; the census and
+/// tombstones; restoring, upgrading, crossing and relaying.
 const SAFETY_CODE: &[&str] = &[
     "crew.rs",
     "member/consensus.rs",
@@ -49,6 +50,24 @@ const SAFETY_CODE: &[&str] = &[
     "driver/transfers.rs",
     "owner.rs",
     "node/owner.rs",
+    "census/mod.rs",
+    "kept_records.rs",
+    "known_disks.rs",
+    "lineage.rs",
+    "member/former_logs.rs",
+    "node/callers.rs",
+    "node/contradictions.rs",
+    "node/holdings.rs",
+    "node/release.rs",
+    "node/tombstone_repair.rs",
+    "source/rivals.rs",
+    "source/seal.rs",
+    "restore.rs",
+    "node/saves.rs",
+    "source/ancestors.rs",
+    "source/upgrade.rs",
+    "source/crossing.rs",
+    "member/relay.rs",
 ];
 const LEAST_CAUGHT_PERCENT: usize = 95;
 /// A mutant may loop, and allocate as it goes.
