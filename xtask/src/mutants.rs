@@ -50,7 +50,7 @@ const SAFETY_CODE: &[&str] = &[
     "driver/transfers.rs",
     "owner.rs",
     "node/owner.rs",
-    "census/mod.rs",
+    "census.rs",
     "kept_records.rs",
     "known_disks.rs",
     "lineage.rs",
