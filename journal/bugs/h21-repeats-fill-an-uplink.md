@@ -29,3 +29,4 @@ Two more fields in `Inputs` and in `Emit`, usually of a byte each, in version 4 
 ## Attacks
 On real hosts, 5 s of a link's capacity was offered or asked for in items of 64 KiB, behind a queue of 2 s. At 4 Mbit/s that took 18 s upwards and 22 s downwards, and now takes 5.4 and 5.2.
 With a tenth of the packets lost, 38 such inputs took 14 s and now take under 4. Each of the earlier figures is from one run.
+Streams of 3 kB items kept up with 10% and 30% of loss each way, and of 60 kB with 5%. Ten of 60 kB a second kept up through 40 ms of jitter and repeated packets, where the build before fell behind and was refused.

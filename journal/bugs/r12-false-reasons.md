@@ -28,3 +28,5 @@ Expected to fail: `a_session_with_no_disk_left_is_called_lost`.
 
 ## Attacks
 The stories and the simulator were run again. In the same file's second case, two bases are corrupt and the third cannot be opened for 12 s, and the client must outlast that.
+No sound session was called lost in these runs after a power cut, and each was served once its fault ended. No base could be opened for 70 s. Every base directory was an empty mount point for 35 s, from before or just after the start.
+Two hosts' bases were corrupt, and the third host's directory was away in either of those ways, or that host was paused for 20 s.

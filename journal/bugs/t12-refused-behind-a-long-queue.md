@@ -33,13 +33,14 @@ That alone left two routes, which runs with other links showed:
 
 - One payload that takes over a quarter of a second on the link, such as 64 KiB at 2 Mbit/s or less, delays a hello by itself. Left to try: have the transport pace a message's fragments, and let hellos pass them.
 - A link that is full both ways was still refused once or twice in 10 s if the session was moved meanwhile, or if it lost 5% of its packets. Those runs were not traced.
+- Each client has a window of its own. Four with backlogs on one uplink of 2 Mbit/s were each refused once, and before the fix two or three times.
 - A link that suddenly becomes slower is sent one window of the old size.
 
 Not chosen: to count any acknowledgement as an answer, which is T4 again. Nor to have the source advance its echo whenever inputs arrive, since a link that is cut ahead of the queue would then go unanswered for over 2 s.
 
 ## Cost
-One more byte in `Hello` and in `Emit`, in version 4 of the connections. A client's first burst of over 12 KiB takes up to two more round trips, each way. While a path's delay is over 100 ms above the shortest that it has had,
-its streams send as little as 12 KiB in each round trip.
+One more byte in `Hello` and in `Emit`, in version 4 of the connections. A client's first burst of over 12 KiB takes up to two more round trips, each way. A path whose delay rises far enough
+is sent as little as 12 KiB in each round trip: [T15](t15-window-shrinks-on-a-longer-path.md).
 
 The pause was compared only on an overloaded machine, with debug builds at the reference rate. Over 33 handovers each, its median was 13 ms before and 15 ms after, and its p95 63 ms and 40 ms.
 
@@ -53,3 +54,4 @@ The stories in `batches.rs` need 64 KiB of inputs to arrive at once. Their clien
 
 ## Attacks
 Links of 1 to 10 Mbit/s with queues of 1 or 2 s were given 5 s of work in payloads of 1 or 8 kB, upwards, downwards and both ways: seven kinds of run. Without the fix each was refused, and at least four of them also moved the session. With it none was, in two runs of each.
+A rise in delay broke the fix, which is T15. A round trip of 150 ms from the start carried 600 kB a second, and 300 kB got through 40 ms of jitter or a tenth of the packets lost, with no refusal.

@@ -125,3 +125,20 @@ fn a_fast_link_has_the_whole_window_after_two_round_trips() {
     let crossing = cross(1000, (12 + 64 + 256, 1022), 0);
     assert!(crossing.took_ms < 70, "{crossing:?}");
 }
+
+/// The window after some seconds in which a stream of 300 kB a second has had this much more delay.
+fn window_after_a_rise(ms: u64) -> usize {
+    let mut window = SendWindow::starting_at(0);
+    for took in [12; 20].into_iter().chain([12 + ms; 50]) {
+        let in_flight = InFlight { bytes: window.bytes().min(300 * took as usize), span: Duration::ZERO };
+        window.on_round_trip(in_flight, Duration::from_millis(took), false);
+    }
+    window.bytes()
+}
+
+#[test]
+fn a_stream_keeps_its_rate_when_its_path_becomes_longer() {
+    for ms in [50, 110, 140, 170] {
+        assert!(window_after_a_rise(ms) >= 300 * (12 + ms as usize), "{ms} ms more");
+    }
+}

@@ -38,13 +38,23 @@ pub(super) struct SendWindow {
     by_delay: usize,
     by_loss: usize,
     shortest_round_trip: Duration,
+    /// The most that the link has been seen to carry, in bytes a second.
+    best_rate: u64,
+    /// Even the least window has taken too long ever since, so the path may have become longer.
+    is_delayed: bool,
 }
 
 impl SendWindow {
     /// `size` is what an earlier stream to or from the same client had reached, or zero.
     pub fn starting_at(size: u8) -> Self {
         let by_delay = ((usize::from(size) + 1) << 10).max(LEAST_BYTES);
-        Self { by_delay, by_loss: MOST_BYTES, shortest_round_trip: Duration::MAX }
+        Self {
+            by_delay,
+            by_loss: MOST_BYTES,
+            shortest_round_trip: Duration::MAX,
+            best_rate: 1,
+            is_delayed: false,
+        }
     }
 
     /// The limit for delay, in KiB less one.
@@ -60,14 +70,27 @@ impl SendWindow {
     /// carries no more only if the stream had filled it, and the report had not waited for a repair.
     pub fn on_round_trip(&mut self, in_flight: InFlight, took: Duration, followed_a_repair: bool) {
         self.shortest_round_trip = self.shortest_round_trip.min(took);
-        let target = self.shortest_round_trip + QUEUE_TARGET;
         // Reports that were held up come together, and make the link seem faster than anything was sent.
         let time = took.max(in_flight.span).max(SHORTEST_SAMPLE);
+        self.best_rate = self.best_rate.max(in_flight.bytes as u64 * 1_000_000 / time.as_micros() as u64);
+        if !followed_a_repair {
+            let is_late = took > self.shortest_round_trip + QUEUE_TARGET;
+            self.is_delayed = is_late && (self.is_delayed || self.by_delay == LEAST_BYTES);
+        }
+        let target = self.path_delay(in_flight, took) + QUEUE_TARGET;
         let fits = (in_flight.bytes as u128 * target.as_micros() / time.as_micros()) as usize;
         let fits = fits.clamp(LEAST_BYTES, MOST_BYTES);
         if fits > self.by_delay || (took > target && in_flight.bytes > LEAST_BYTES && !followed_a_repair) {
             self.by_delay = fits;
         }
+    }
+
+    /// The part of a round trip that sending less would not shorten. It may be the other way's queue, and each end would
+    /// then allow for the other's without end. So a rise counts only up to the length of that queue.
+    fn path_delay(&self, in_flight: InFlight, took: Duration) -> Duration {
+        let own = Duration::from_micros(in_flight.bytes as u64 * 1_000_000 / self.best_rate);
+        let risen = if self.is_delayed { took.saturating_sub(own).min(QUEUE_TARGET) } else { Duration::ZERO };
+        self.shortest_round_trip.max(risen)
     }
 
     pub fn on_arrived_at_first_try(&mut self, bytes: usize) {

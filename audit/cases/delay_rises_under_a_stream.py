@@ -1,0 +1,34 @@
+"""A client must go on being served if its path becomes longer, and carries as much as before.
+
+It sends 300 kB a second, which is a little less than the reference workload.
+"""
+
+import time
+
+from forwarder import FIRST_HOST, OPERATOR
+from harness import Cluster, advisory, apps, case, demand, expected_to_fail, wait, wait_for
+
+RATE = 300
+
+
+def rise(round_trip_s):
+    cluster = Cluster(has_network=True)
+    _, client = cluster.serve("turbine", apps.probe())
+    client.stream(RATE, bytes(1000))
+    wait_for(lambda: client.acknowledged > 3 * RATE, "the stream to be served")
+    uplinks = [(OPERATOR, FIRST_HOST + host) for host in cluster.hosts]
+    cluster.network.impose(uplinks + [link[::-1] for link in uplinks], hold_s=round_trip_s / 2)
+    time.sleep(6)
+    demand(wait(lambda: client.offered - client.acknowledged < RATE, 15), f"the client falls ever further behind: {client}")
+
+
+@case("T15", seconds=15)
+@advisory("a busy machine adds delay of its own")
+def by_140_ms():
+    rise(0.14)
+
+
+@case("T15", seconds=30)
+@expected_to_fail("falls ever further behind")
+def by_220_ms():
+    rise(0.22)
