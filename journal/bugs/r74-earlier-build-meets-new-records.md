@@ -17,4 +17,4 @@ A host cannot go back to the build before once it has written to its log. Its fi
 By hand, `0a8102b` refused a later log and a later save, and named their version.
 
 ## Attacks
-None yet.
+Hosts of the build before were killed under load and started with this one, and then killed three more times within 4 s. Every input was answered, earlier notes were read back, and no copy diverged.

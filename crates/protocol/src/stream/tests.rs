@@ -126,9 +126,11 @@ fn a_fast_link_has_the_whole_window_after_two_round_trips() {
     assert!(crossing.took_ms < 70, "{crossing:?}");
 }
 
-/// The window after some seconds in which a stream of 300 kB a second has had this much more delay.
+/// The window after some seconds in which a stream of 300 kB a second has had this much more delay. Its link
+/// has once carried twice that.
 fn window_after_a_rise(ms: u64) -> usize {
     let mut window = SendWindow::starting_at(0);
+    window.on_round_trip(InFlight { bytes: 7200, span: Duration::ZERO }, Duration::from_millis(12), false);
     for took in [12; 20].into_iter().chain([12 + ms; 50]) {
         let in_flight = InFlight { bytes: window.bytes().min(300 * took as usize), span: Duration::ZERO };
         window.on_round_trip(in_flight, Duration::from_millis(took), false);
