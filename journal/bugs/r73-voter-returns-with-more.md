@@ -24,4 +24,6 @@ If the voter has the close and not yet a tombstone, the session shows as `closed
 `with_more_inputs`, `with_the_close` and `with_a_tombstone` in `audit/cases/voter_returns_with_more.py`. All three fail without the fix.
 
 ## Attacks
-None yet.
+A tombstone came back on a host that had been drained from the crew. The crew served on until its next recovery, which kept all of its data and waited for an operator. After `resume --accept-loss` it was not stopped again.
+By reading, `has_lost_close` holds only against a crew that has been recovered, and a close that was committed in a history without that recovery.
+After an accepted loss, a voter's tombstone deleted the crew ([R82](r82-given-up-close-deletes-the-crew.md)), and another host's ended its client ([R83](r83-given-up-close-ends-clients.md)).

@@ -20,4 +20,4 @@ Part of R72 is open again. A search hashes at most 32 MiB on the source's thread
 `unlogged_rejections_explain_only_a_record_of_the_logs_own_effects_in_their_order` has the rule.
 
 ## Attacks
-None yet.
+Someone else read it, and found no position with an effect that the log lacks which the search accepts. Nothing was run.

@@ -18,3 +18,4 @@ After an accepted loss too, each source asks every host once, and silent ones ev
 
 ## Attacks
 Fresh simulator seeds, plain and harsh.
+Someone else read it, and found no way round it.

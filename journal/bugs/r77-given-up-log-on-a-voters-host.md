@@ -17,3 +17,4 @@ None.
 
 ## Attacks
 Fresh simulator seeds, plain and harsh. By reading, two such disks leave one log, so the session is lost as with two empty ones, and can be saved from the third.
+If the given-up history had been closed, its tombstone on that host deleted the session: [R82](r82-given-up-close-deletes-the-crew.md).

@@ -21,3 +21,4 @@ That start needs room for the remaining copies, and fails without it. While a lo
 ## Attacks
 Only its author's. In 10 runs on real hosts, three sessions went through three power cuts, with closes before them. Two to five starts followed each, with random blocks refused, in kept logs too.
 Half were killed at a random link, rename, deletion or sync. Every note was served, and no closed session came back.
+Someone else read the change, and found no way round it.

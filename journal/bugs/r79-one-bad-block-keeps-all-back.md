@@ -20,3 +20,4 @@ None known.
 
 ## Attacks
 Only its author's: the runs in [R78](r78-kept-log-shares-files.md)'s file, again with this fix.
+Someone else read the change, and found no way round it.

@@ -21,3 +21,4 @@ Copying it in as a former log would mean writing the present log again, which ha
 
 ## Attacks
 Only its author's: the runs in [R78](r78-kept-log-shares-files.md)'s file, again with this fix.
+Someone else read the change, and found no way round it.
