@@ -52,3 +52,8 @@ def chunks_follow_the_identity_coding():
 @case("H31")
 def a_later_minor_version():
     answers(b"HTTP/1.2 200 OK\r\nContent-Length: 2\r\n\r\nok")
+
+
+@case("H33")
+def the_indented_line_has_nothing_else():
+    answers(b"HTTP/1.1 200 OK\r\n \r\nContent-Length: 2\r\n\r\nok")

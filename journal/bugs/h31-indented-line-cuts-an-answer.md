@@ -20,3 +20,4 @@ None.
 
 ## Attacks
 Only its author's: the forms in H25's file, again.
+Someone else found [H33](h33-blank-indent-ends-the-headers.md). Several indented lines, an interim answer in HTTP/1.2, empty codings and `Content-Encoding: identity` held.

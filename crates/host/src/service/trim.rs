@@ -71,6 +71,10 @@ fn append(buffers: &mut dyn Buffers, bytes: &mut Vec<u8>) -> usize {
     amount
 }
 
+fn is_only_an_indent(line: &[u8]) -> bool {
+    matches!(line.first(), Some(b' ' | b'\t')) && line.trim_ascii().is_empty()
+}
+
 #[derive(Debug, Default)]
 struct Answer {
     part: Part,
@@ -106,6 +110,8 @@ impl Answer {
                 self.kept.push(byte);
                 self.part = if left > 1 { Part::Chunk(left - 1) } else { Part::ChunkSize };
             }
+            // An indented line is not the empty one that ends the headers, even if it has nothing else.
+            Part::Headers { .. } if byte == b'\n' && is_only_an_indent(&self.line) => self.line.clear(),
             Part::Headers { .. } if byte == b'\n' && !self.line.trim_ascii_end().is_empty() => {
                 self.line.truncate(self.line.trim_ascii_end().len());
                 self.may_be_folded = true;
