@@ -28,3 +28,4 @@ In `audit/cases/restore_hides_a_copys_inputs.py`, `second_restore` read 0 inputs
 
 A tester found that a resumption which ran out of time after it had taken the state over named nobody, and neither did its repeat. It now names them before it takes the state
 (`resumed_after_attempts_that_ran_out_of_time`, which failed without that). Only the output of the first attempt is sure to have them.
+The set-up that moved in `restore_hides_a_copys_inputs.py` was checked, and `resumed_original` does and demands what it did.

@@ -21,4 +21,5 @@ One more survey in such a restore. It ends any download, as every restore does.
 The answer about the newest owner has no test of its own.
 
 ## Attacks
-None yet.
+In a tester's cases, no second restore passed a first whose hosts were frozen: with only one voter up for the first, with that voter emptied afterwards, and with a restored copy as the closed session.
+A restore that was refused left the closed session on its hosts. An original that was `unsaved` at the power cut was refused in spite of the flag.

@@ -19,4 +19,5 @@ Such a command prints the number that the file already had.
 `made_while_no_host_answered` in `audit/cases/revocation_undoes_a_layout.py`, which fails without the fix.
 
 ## Attacks
-None yet.
+A tester had the other operator revoke the same or another credential, in place of the advised `apply`, in four rounds. Every site and revocation was kept.
+A file that is edited before that `apply` is refused, as it was before. The refusal blames another operator's version, though there need be none, and the revocation stays in the file.

@@ -44,4 +44,6 @@ A voter whose base is queued can go without it for longer than the 10 s of [R6](
 The second used to demand that the replacement is not invited, which is this bug. It now demands that no base is sent while the queue moves, and that one is once it has stopped.
 
 ## Attacks
-None yet.
+A tester ran the case with other second faults: host 0 restarted or emptied, the three spare hosts restarted, and all hosts restarted with the lost one back. Every session was served, with its last note.
+With all restarted and the lost one still away, none was served in 20 s, as the cost of [R1](r1-former-crew-forks-a-session.md) says.
+The rewritten story was checked. It keeps its limits, no base after 3 s and one after 6 s, now counted from the queue's last move. Nothing bounds the wait behind a queue that keeps moving.
