@@ -689,3 +689,34 @@ Each of these was shown on real processes at least twice, and passes with its tr
 | Rows 81 and 83 | A revocation or a key's retirement is confirmed while no host has its base disk mounted, and is gone once they have |
 
 Other attacks on the same commit found more bugs. Their files say how, and the list names those that had been filed by then. The kernel's own killer of processes has still not been used.
+
+### `55f4e69`, the whole check
+
+A release build, with load averages of 38 to 391. The audit's network was at most 0.32 s behind. Fixes that landed later were not in it. About half of the runs had their disks in memory.
+No seeded run had an output with two values, an effect applied twice, a divergence or a lost input. **Four ended with their sessions stopped, in a way that the fix of R26 brought in.**
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| The 65 of `everything.py`, with 56 disasters. Three had 256 MiB at the reference load | 717000 to 717064 | 39 passed. The others follow |
+| The same | 717018, 717038, 717042 | **Wrong:** a second disk went bad within 10 s of a recovery with one bad disk, and nothing more was served (R81, judged by the order of the faults). In 717018 clients stayed told `unreachable`. `0a8102b` passed all three seeds, though a seed does not fix the victims |
+| The same | 717040 | **Inputs were left unserved** at the reference load. After a power cut with one emptied disk, and more faults, the session was out for 53 s. It reopened 11 s after that disk's host last restarted, too late for its backlog |
+| The same | 717006, 717050, 717051 | **Wrong:** after a forced close, a save with unanswered effects could not be restored without `--accept-doubtful-effects`, with every host up. That is a recorded cost of R43's fix, and one of its cases demands it. The story `restores` gives no such flag, and was left as it is |
+| The same | 717036 | **Wrong:** a restarted host could not lock its directory, and exited (H32) |
+| The same | 717058 | **Wrong:** a new client was refused (R17) |
+| The same | 717003 | Broke down. The audit hung as it ended a stall of its own service, so effects stayed unapplied. A story's process had probably ended while it waited for that. That is not fixed. The seed passed at a second try |
+| The same | 717020, 717022, 717023, 717027, 717030 to 717033, 717039, 717041, 717043, 717045, 717046, 717049, 717062, 717063 | Late, at load averages of 76 to 391. Clients were refused after single faults, and answers were timed out of range. The longest wait was 8.1 s at the reference load and 6.2 s otherwise, and one repair of 256 MiB took 21 s |
+| Beside `0a8102b`, at the same time | 717031, 717033 | The two builds were alike, and neither took over 2 s to resume. That points to the machine, and does not undo the first results |
+| Failing file systems | 718001 | **Wrong:** disks were emptied at power cuts, 4 s and more apart, and nothing was served after the first. That resembles R81 and 717040 |
+| Disks of any age, files deleted under a running host, and plain power cuts, 56 times | 719001 to 719004 | Nothing wrong |
+| A change of build from `0a8102b` at a power cut, 7 times, after which older disks could return | 719001 | Nothing wrong |
+| 77 cases | | 59 kept their demand, 12 failed as they are marked to, and 6 were advisory. None failed otherwise |
+
+Those cases were `other_promises`, most that are expected to fail, and those of the fixes of H23, H24, H30, O48, O49, O53, O57, O58, O80, O81, R41, R52, R55, R58 to R60, R67, R74, S11 and S12. **The others were not run.**
+So these verdicts rest, wholly or in part, on earlier runs of cases or on the bugs' own tests:
+
+- rows 6, 11 to 13, 24, 25, 30 and 31, which need a quiet machine or the lab;
+- rows 32, 39, 41 to 43, 45, 46, 48, 49, 51, 53, 56, 57, 59 to 61, 64, 66, 72, 75, 76, 78, 82, 84, 89, 91, 95, 112, 115, 117, 125 to 127, 134, 135 and 141;
+- rows 98, 113 and 114. The story in JavaScript ran with the interpreter of `0a8102b`, so the later changes to that were not tried.
+
+R81 and H32 were each shown again by a case, which passes with its trigger left out. The case of R81 passes on `0a8102b`, and that of H32 fails there too.
+A power cut with one empty disk now costs about 10 s, as R26's file says. The kernel's own killer of processes has still not been used.
