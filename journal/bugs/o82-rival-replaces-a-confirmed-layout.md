@@ -8,7 +8,7 @@ Once all were up, the site was gone whenever the revocation had the higher hash.
 Nobody hands out version numbers, and the higher hash wins. A version does not say whether it changed the sky and addresses, or only carried them along.
 
 ## Fix
-Only a revocation that no host has seen is fixed, as [O81](o81-unsent-revocation-undoes-a-layout.md). By reading, a key that is added or retired while no host answers can still outrank a later `apply`.
+Only a revocation that no host has seen is fixed, as [O81](o81-unsent-revocation-undoes-a-layout.md).
 
 These were considered, and not built:
 - No revocation takes a number. But operators and their scripts tell by that number whether a host has one.

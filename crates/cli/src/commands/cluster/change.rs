@@ -57,6 +57,24 @@ impl<'a> Change<'a> {
     /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
     /// file, and this change would put it in force unchecked. So the hosts' sky and addresses are signed over it first.
     pub fn begin_with_layout_kept(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
+        Self::begin_keeping_layout(out, key, |_, _| true)
+    }
+
+    /// For delivering a file that has no edits. If it has revocations or keys that the hosts lack, it is from such a
+    /// change, and its sky and addresses were only carried along.
+    pub fn begin_delivery(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
+        Self::begin_keeping_layout(out, key, |own, theirs| {
+            let mut revoked = theirs.revoked.clone();
+            revoked.extend(&own.revoked);
+            revoked != theirs.revoked || own.trust().authorities != theirs.trust().authorities
+        })
+    }
+
+    fn begin_keeping_layout(
+        out: &'a OperatorArgs,
+        key: Option<&Path>,
+        is_carried_along: impl FnOnce(&ClusterFile, &ClusterFile) -> bool,
+    ) -> Result<Self> {
         let mut change = Self::begin(out, key)?;
         let operator = &mut change.operator;
         if operator.is_ahead() == Some(false) {
@@ -71,7 +89,8 @@ impl<'a> Change<'a> {
         };
         let theirs = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
         let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
-        if !own.configuration.stamp.is_unsigned && (sky != own.file.sky || book != own.file.book) {
+        let differs = sky != own.file.sky || book != own.file.book;
+        if !own.configuration.stamp.is_unsigned && differs && is_carried_along(&own.file, &theirs.file) {
             out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
             change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
         }
@@ -125,11 +144,7 @@ impl<'a> Change<'a> {
         let old = self.operator.cluster().clone();
         // Versions under a retired key do not count, so its holder gains nothing by using up the numbers.
         let is_renumbered = file.authority != old.file.authority && old.file.version > u32::MAX.into();
-        // A revocation counts under any number. One that no host has seen takes none, or its sky and addresses could
-        // replace those that another operator has applied meanwhile.
-        let keeps_number = !self.may_publish && file.trust().authorities == old.file.trust().authorities;
-        let next = old.file.version.saturating_add((!keeps_number).into());
-        file.version = if is_renumbered { 1 << 32 } else { next };
+        file.version = if is_renumbered { 1 << 32 } else { old.file.version.saturating_add(1) };
         let is_trusted = |file: &ClusterFile| file.trust().authorities.contains(&self.key.authority());
         ensure!(
             is_trusted(&old.file) && is_trusted(&file),
@@ -156,7 +171,7 @@ impl<'a> Change<'a> {
 
         catch_up(&mut self.operator)?;
         let winner = &self.operator.cluster().configuration;
-        if !keeps_number && winner.stamp.version == file.version && winner.offer().first() != Some(&signed) {
+        if winner.stamp.version == file.version && winner.offer().first() != Some(&signed) {
             outcome.problems.push(
                 "another operator signed this version at the same time, and theirs won. Your revocations apply all \
                  the same; for anything else, run `statite cluster pull` and make the change again"
