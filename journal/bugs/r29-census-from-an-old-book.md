@@ -11,6 +11,7 @@ A census lists hosts from the configuration, which is on the same old disks. Add
 - The census goes on after the confirmation. Each source of a recovered session looks every 5 s for hosts that it has not heard from, and one that knows of a later commit [stops the crew](r26-former-crew-confirmed-without-the-later-disks.md).
   If two crews are serving and each has what the other lacks, both stop, and an operator chooses.
 - A client's hello has the version of its signed configuration. If a client that could confirm the log has a newer one than the source, the recovery waits until the source has it too, and has asked the hosts that it lists.
+  At first any newer version did so, and a lost revocation held a sound crew (`a_revoked_client_is_cut_off_and_stays_so_when_every_host_has_forgotten_the_configuration`). The hello now has a hash of the sky and addresses too, which must differ.
   A census also lists its hosts anew as soon as the configuration changes, where a confirmed crew took up to 5 s.
 
 What is left: if no client that returns has heard of the change, the former crew serves for as long as every added host is silent, and for some seconds if none of its own disks is new. Its hosts, their files and its client's terminal are then exactly as after a power cut

@@ -23,12 +23,14 @@ pub struct Cluster {
     pub file: Arc<ClusterFile>,
     pub sky: Arc<Sky>,
     pub configuration: Arc<Configuration>,
+    /// A hash of the sky and the addresses.
+    pub layout_hash: u64,
     shared: Arc<Shared>,
 }
 
 #[derive(Debug)]
 struct Shared {
-    newest: Mutex<(Arc<Configuration>, Arc<Sky>)>,
+    newest: Mutex<(Arc<Configuration>, Arc<Sky>, u64)>,
     /// Held while a sky is built, which `newest` must not wait for.
     learning: Mutex<()>,
     asked_at: Mutex<Option<Instant>>,
@@ -56,18 +58,25 @@ impl Cluster {
     }
 
     fn assemble(configuration: Arc<Configuration>, sky: Arc<Sky>, time: SystemTime) -> Self {
+        let layout_hash = hash_layout(&configuration.file);
         let shared = Shared {
-            newest: Mutex::new((configuration.clone(), sky.clone())),
+            newest: Mutex::new((configuration.clone(), sky.clone(), layout_hash)),
             learning: Mutex::default(),
             asked_at: Mutex::default(),
             clock: WallClock::starting_at(time),
         };
-        Self { file: configuration.file.clone(), sky, configuration, shared: shared.into() }
+        Self { file: configuration.file.clone(), sky, configuration, layout_hash, shared: shared.into() }
     }
 
     pub fn newest(&self) -> Self {
-        let (configuration, sky) = self.shared.newest.lock().clone();
-        Self { file: configuration.file.clone(), sky, configuration, shared: self.shared.clone() }
+        let (configuration, sky, layout_hash) = self.shared.newest.lock().clone();
+        Self {
+            file: configuration.file.clone(),
+            sky,
+            configuration,
+            layout_hash,
+            shared: self.shared.clone(),
+        }
     }
 
     /// Merges an offer into the newest version, and returns whether that changed. It may have to build a sky,
@@ -87,7 +96,8 @@ impl Cluster {
         let sky =
             if merged.file.sky == before.file.sky { before.sky } else { merged.file.sky.build()?.into() };
         let has_changed = merged.stamp != before.configuration.stamp || merged.file != before.file;
-        *self.shared.newest.lock() = (merged.into(), sky);
+        let layout_hash = hash_layout(&merged.file);
+        *self.shared.newest.lock() = (merged.into(), sky, layout_hash);
         Ok(has_changed)
     }
 
@@ -125,4 +135,9 @@ impl Cluster {
         let at_site = credential.grant().and_then(|grant| self.file.site_binds.get(&grant.site).copied());
         self.file.endpoint(bind.or(at_site).or(self.file.bind).unwrap_or(any), Plane::Live, credential)
     }
+}
+
+fn hash_layout(file: &ClusterFile) -> u64 {
+    let text = toml::Value::try_from((&file.book, &file.sky)).expect("a cluster file is TOML").to_string();
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use statite_sky::SkyTime;
 
 use crate::context::Context;
-use crate::wire::{CensusAnswer, Hello, PeerBody};
+use crate::wire::{CensusAnswer, Hello, Layout, PeerBody};
 use crate::{Action, ClientId, Crew, Evidence, HostId, MemberId, SiteName, Time};
 
 /// How often a host is asked that has not answered yet, at first and later.
@@ -34,9 +34,9 @@ pub(crate) struct Census {
     /// The most by which a client's clock is ahead of this host's, and the clients that have been compared.
     slow_by: Duration,
     compared: BTreeSet<ClientId>,
-    /// The version of the configuration that `hosts` is from, and the newest that one of those clients has.
-    listed_from: u64,
-    newest_configuration: u64,
+    /// The configuration that `hosts` is from, and the newest that one of those clients has.
+    listed_from: Layout,
+    newest_configuration: Layout,
     /// How many lists have been asked for and have yet to come, and how many of those predate `slow_by` or that version.
     lists_awaited: u32,
     lists_outdated: u32,
@@ -62,7 +62,7 @@ impl Census {
             slow_by: Duration::ZERO,
             compared: BTreeSet::new(),
             listed_from: ctx.host.configuration,
-            newest_configuration: 0,
+            newest_configuration: Layout::default(),
             lists_awaited: 0,
             lists_outdated: 0,
             nonce,
@@ -85,7 +85,9 @@ impl Census {
         if !self.compared.insert(client) {
             return;
         }
-        self.newest_configuration = self.newest_configuration.max(hello.configuration);
+        if hello.configuration.version > self.newest_configuration.version {
+            self.newest_configuration = hello.configuration;
+        }
         let theirs = Duration::from_secs(hello.sky_seconds.into());
         let slow_by = theirs.saturating_sub(ctx.host.sky_time).min(SLOWEST_CLOCK);
         if slow_by > self.slow_by + CLOCKS_AGREE_WITHIN {
@@ -95,7 +97,8 @@ impl Census {
     }
 
     pub fn lacks_configuration(&self) -> bool {
-        self.listed_from < self.newest_configuration
+        let (own, newest) = (self.listed_from, self.newest_configuration);
+        own.version < newest.version && own.hash != newest.hash
     }
 
     fn discard_list(&mut self, now: Time) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::bookings::KnownBookings;
 use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
-use crate::wire::{HostMessage, MemberMessage, PeerBody, PeerMessage};
+use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage};
 use crate::{
     Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, KnownDisks, MemberId, Needs, Notice,
     Order, Position, SessionId, Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
@@ -58,8 +58,8 @@ pub(crate) struct Host {
     /// See [`CensusAnswer::disk_since`](crate::wire::CensusAnswer::disk_since).
     pub disk_since: statite_sky::SkyTime,
     pub is_disk_newer_than_protocol_3: bool,
-    /// The version of its configuration, from which the hosts that a recovery asks are listed.
-    pub configuration: u64,
+    /// Its configuration, from which the hosts that a recovery asks are listed.
+    pub configuration: Layout,
     /// The disks that it has heard of, and its own.
     pub disks: KnownDisks,
     /// How many sessions it is a member of, as of the last poll.
@@ -98,7 +98,7 @@ impl Host {
             lacks_a_disk: false,
             disk_since: Duration::ZERO,
             is_disk_newer_than_protocol_3: false,
-            configuration: 0,
+            configuration: Layout::default(),
             disks: KnownDisks::default(),
             replicas: 0,
             sync_times: SyncTimes::default(),

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use statite_admin::HostInfo;
 use statite_cluster::{Cluster, Configuration, Signed, Unusable, read_secret};
 use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
+use statite_protocol::wire::Layout;
 
 pub(crate) use self::gossip::{Gossip, neighbours};
 pub(crate) use self::stored::Stored;
@@ -231,4 +232,8 @@ pub(crate) fn read_credential(config: &HostConfig) -> Result<Credential, HostErr
         holder if holder != Identity::Host(id) => Err(HostError::NotThisHost { id, holder }),
         _ => Ok(credential),
     }
+}
+
+pub(crate) fn layout_of(cluster: &Cluster) -> Layout {
+    Layout { version: cluster.file.version, hash: cluster.layout_hash }
 }

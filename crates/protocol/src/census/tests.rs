@@ -80,7 +80,7 @@ fn a_clock_that_agrees_or_a_clients_second_word_voids_nothing() {
     let mut asker = Asker::new();
     asker.list(&[]);
     asker.meet(1, clock(1));
-    asker.meet(1, Hello { configuration: 9, ..clock(60) });
+    asker.meet(1, Hello { configuration: Layout { version: 9, hash: 9 }, ..clock(60) });
     assert!(asker.silent(1000).is_some() && !asker.census.lacks_configuration());
 }
 
@@ -88,9 +88,11 @@ fn a_clock_that_agrees_or_a_clients_second_word_voids_nothing() {
 fn a_configuration_that_a_client_has_is_waited_for_and_voids_the_list() {
     let mut asker = Asker::new();
     asker.list(&[]);
-    asker.meet(1, Hello { configuration: 2, ..Hello::default() });
+    asker.meet(2, Hello { configuration: Layout { version: 1, hash: 0 }, ..Hello::default() });
+    assert!(!asker.census.lacks_configuration(), "that one has the same hosts");
+    asker.meet(1, Hello { configuration: Layout { version: 2, hash: 2 }, ..Hello::default() });
     assert!(asker.census.lacks_configuration());
-    asker.host.configuration = 2;
+    asker.host.configuration = Layout { version: 2, hash: 2 };
     asker.run(1001, Census::poll);
     assert_eq!((asker.census.lacks_configuration(), asker.silent(1001)), (false, None));
 }

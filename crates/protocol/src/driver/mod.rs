@@ -20,7 +20,7 @@ pub use self::runner::Runner;
 use self::transfers::Transfers;
 use crate::context::Need;
 use crate::node::Node;
-use crate::wire::{HostStatus, Request, Response};
+use crate::wire::{HostStatus, Layout, Request, Response};
 use crate::{
     Action, BundleHash, HostId, Input, Notice, Position, SessionId, SessionSpec, Settings, Stored, Time,
 };
@@ -224,8 +224,8 @@ impl Driver {
     }
 
     /// Call it once [`Action::ListHosts`] is answered from this version of the configuration.
-    pub fn set_configuration(&mut self, version: u64) {
-        self.node.set_configuration(version);
+    pub fn set_configuration(&mut self, layout: Layout) {
+        self.node.set_configuration(layout);
     }
 
     /// Says which disks this host has heard of, with its own. A new disk then cannot vouch for what came before it.
