@@ -17,14 +17,14 @@ Each file has its own costs. These are the ones that an operator or an author wi
 
 | | Since `171906a` |
 |---|---|
-| Availability | After a lost majority, a recovery waits for every host that could hold the session ([R1](r1-former-crew-forks-a-session.md)), and for every client that was connected ([R19](r19-unseen-rollback.md)). Nothing is acknowledged while fewer than two disks could rebuild the session ([R5](r5-only-the-source-has-a-base.md)). A host serves nobody while it knows that its trust is out of date ([S2](s2-retired-key-after-empty-disk.md)) |
+| Availability | After a lost majority, a recovery waits for every host that could hold the session ([R1](r1-former-crew-forks-a-session.md)), and for every client that was connected ([R19](r19-unseen-rollback.md)). Nothing is acknowledged while fewer than two disks could rebuild the session ([R5](r5-only-the-source-has-a-base.md)). A host serves nobody while it knows that its trust is out of date ([S2](s2-retired-key-after-empty-disk.md)). Two hosts with disks that a session's log has never heard of make its recovery wait for an operator ([R66](r66-hosts-out-of-reach-count-as-new.md)). A closed session that owes outputs is recovered too, and waits for all three voters ([O49](o49-restart-ends-a-download.md)) |
 | Refusals | A client behind a backlog is refused for a while after a fault, where it used to wait in silence ([T4](t4-no-answer-behind-a-backlog.md)). With large payloads on a slow link that can happen with no fault ([T12](t12-refused-behind-a-long-queue.md)) |
-| Disks | The log, bases and saves are version 2. Earlier ones are refused, and left as they are. Each write to the log takes two syncs ([R22](r22-damage-to-the-last-frame.md)) |
+| Disks | The log, bases and saves are version 3. Version 2 is read, and cannot be gone back to ([R74](r74-earlier-build-meets-new-records.md)). Earlier ones are refused, and left as they are. Each write to the log takes two syncs ([R22](r22-damage-to-the-last-frame.md)). A log with blocks that the disk refuses is kept beside a copy, which needs hard links and room ([R54](r54-passing-read-error.md)). With 1,600 hosts, each base has about 18 KB of their disks' identities |
 | Latency | In three pairs of runs of the farm, the median went from 2.6 to 3.2 ms above the floor, **which is over the limit of 3**, and the pause's p95 from 10 ms to between 12 and 18. The likely cause is [the second sync](r22-damage-to-the-last-frame.md#cost) |
 | Hosts | Connections speak only version 4 ([R26](r26-former-crew-confirmed-without-the-later-disks.md)), so all hosts and terminals are upgraded together. Their disks are still read |
-| Headsets | A client that may lack outputs after a close is told `discarded` ([O30](o30-closed-without-its-outputs.md)). A client repeats its last `confirm` after `opened` ([O18](o18-open-confirms-outputs.md)), keeps at most 65,536 inputs under way ([O15](o15-honest-client-out-of-step.md)), and answers a ping before it takes over a token ([O16](o16-live-headset-displaced.md)). `failed` can follow an acknowledgement ([O19](o19-javascript-handler-fails-after-waiting.md)) |
-| Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)), and a host keeps room to cut its largest ([H19](h19-sessions-fit-only-in-one-order.md)) |
-| Commands | Restoring is `close --save` and then `restore`, and a close that would drop inputs since a save needs a flag ([O2](o2-documented-restore-loses-inputs.md)). A command that acts needs a name or a whole id ([O1](o1-close-wrong-session.md)). `status` fails while two hosts of a cell are silent ([O28](o28-status-misses-a-silent-crew.md)), and a short save exits with 1 |
+| Headsets | A client that may lack outputs after a close is told `discarded` ([O30](o30-closed-without-its-outputs.md)). A client repeats its last `confirm` after `opened` ([O18](o18-open-confirms-outputs.md)), keeps at most 65,536 inputs under way ([O15](o15-honest-client-out-of-step.md)), and answers a ping before it takes over a token ([O16](o16-live-headset-displaced.md)). `failed` can follow an acknowledgement ([O19](o19-javascript-handler-fails-after-waiting.md)). It sends only 16 KiB until a new connection is served ([H26](h26-backlog-delays-the-takeover.md)) |
+| Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)), and a host keeps room to cut its largest ([H19](h19-sessions-fit-only-in-one-order.md)). After a failure in a JavaScript app, an input that makes no progress for 10 s is reported as failed ([O19](o19-javascript-handler-fails-after-waiting.md)), which is not always true ([O87](o87-failed-and-done-all-the-same.md)) |
+| Commands | Restoring is `close --save` and then `restore`, and a close that would drop inputs since a save needs a flag ([O2](o2-documented-restore-loses-inputs.md)). A command that acts needs a name or a whole id ([O1](o1-close-wrong-session.md)). `status` fails while two hosts of a cell are silent ([O28](o28-status-misses-a-silent-crew.md)), and a short save exits with 1. Only the owner of a state calls the service, and a restore needs a flag if another owner's rejections cannot be learnt ([R43](r43-restore-repeats-a-rejected-effect.md)). `authority retire` must be told what to do with changes that the operator's file lacks ([S2](s2-retired-key-after-empty-disk.md)) |
 
 With no fault, the fixes up to `55dfdee` cost nothing that three pairs of runs could show. These are `baseline.toml`, run alternately on a 32-core machine with nothing else on it. All six passed, with every input served and no refusal.
 
@@ -32,3 +32,11 @@ With no fault, the fixes up to `55dfdee` cost nothing that three pairs of runs c
 |---|---|---|---|---|
 | `171906a` | 6.1, 6.0, 7.6 | 15.3, 15.2, 15.2 | 0.39, 0.30, 0.56 | 160, 142, 146 |
 | `55dfdee` | 6.1, 6.2, 6.2 | 15.3, 15.3, 15.3 | 0.63, 0.50, 0.33 | 151, 147, 149 |
+
+Nor did those from `0a8102b` to `55f4e69`, on another such machine. These runs of `baseline.toml` had seed 7202, and were cut to 90 s. All six served every input with no refusal, and all six were marked as failed:
+they had fewer than the 100 handovers that the scenario expects, and their medians were over the limit of [T13](t13-median-over-its-limit.md). The promise on the pause was marked as broken too, and the line that said why was not kept.
+
+| | Pause p95, ms | Median above the floor, ms | Slowest catch-up, s | µs per input |
+|---|---|---|---|---|
+| `0a8102b` | 8.4, 7.1, 7.1 | 3.41, 3.12, 3.06 | 0.47, 0.43, 0.36 | 169, 148, 146 |
+| `55f4e69` | 8.0, 7.2, 8.7 | 3.19, 3.04, 3.14 | 0.41, 0.49, 0.45 | 153, 145, 149 |

@@ -30,4 +30,4 @@ Expected to fail: `while_the_added_hosts_are_silent`.
 Hosts that have been removed from the book are called by nobody. By reading, three such hosts that come back from old disks stay apart for good.
 A tester ran the cases again, on the earlier code too, and read the late census without finding a way past it.
 During a power cut a key was added, so that no host got the version, and the terminal was started from the operator's file. The recovery was held, whether the client came back before the hosts or 5 s after them, and `cluster apply` released it.
-The build before served at once, so that is a cost. A terminal whose file has been edited since it was signed claims no version, and held nothing up.
+The build before served at once. That was before the hash, with which a key holds nothing up; the attack has not been repeated. A terminal whose file has been edited since it was signed claims no version, and held nothing up.
