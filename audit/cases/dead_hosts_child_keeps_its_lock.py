@@ -4,6 +4,7 @@ A busy machine holds such a child up by itself. Here a signal does.
 """
 
 import contextlib
+import fcntl
 import os
 import signal
 import threading
@@ -62,6 +63,10 @@ def restart(before_exec):
     wait(lambda: not cluster.is_running(0), HELD_UP_S)
     with contextlib.suppress(ProcessLookupError):
         os.kill(child, signal.SIGCONT)
+    must_start(cluster)
+
+
+def must_start(cluster):
     wait_for(lambda: not cluster.is_running(0) or cluster.log(0).count(" started host=") == 2, "the host to start or give up")
     demand(cluster.is_running(0), f"the host does not start: {cluster.log(0)[-160:]}")
 
@@ -76,3 +81,15 @@ def before_it_has_become_the_compiler():
 @advisory(RACE)
 def control():
     restart(False)
+
+
+@case("H32")
+def while_another_process_has_the_lock():
+    cluster = Cluster()
+    cluster.kill(0)
+    directory = os.open(cluster.data(0) / "log", os.O_RDONLY)
+    fcntl.flock(directory, fcntl.LOCK_EX)
+    cluster.launch(0)
+    wait(lambda: not cluster.is_running(0), HELD_UP_S)
+    os.close(directory)
+    must_start(cluster)

@@ -1,4 +1,4 @@
-Open. **H32: a host that is killed as it starts a compiler can refuse to start again.** It exits with `cannot lock`, and starts at a later try. Nothing is lost.
+Fixed. **H32: a host that was killed as it started a compiler could refuse to start again.** It exited with `cannot lock`, and started at a later try. Nothing was lost.
 
 ## How it showed
 Found by the check of the promises, in seed 717036 of `audit/everything.py`, at a load average of over 290. `0a8102b` does the same in the case below.
@@ -8,13 +8,14 @@ Until its `exec`, a child shares the host's open files, and so the lock on its d
 The case shows that this is enough. That it was the cause in the seeded run is an inference.
 
 ## Fix
-None has been tried. The host could wait a few seconds for the lock.
+A host waits up to 5 s for the lock.
 
 ## Cost
-None yet.
+A second host on the same directory is refused 5 s later.
 
 ## Tests
-`before_it_has_become_the_compiler` in `audit/cases/dead_hosts_child_keeps_its_lock.py` failed in every run. It must catch the child within a moment, so it decides nothing.
+`before_it_has_become_the_compiler` in `audit/cases/dead_hosts_child_keeps_its_lock.py` failed in every run without the fix. It must catch the child within a moment, so it decides nothing.
+`while_another_process_has_the_lock` needs no race, and failed too.
 
 ## Attacks
 None yet.

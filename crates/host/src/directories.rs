@@ -1,8 +1,8 @@
 //! Locks a process's data directories, and ties them permanently to it and to each other.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use std::{fmt, fs, io};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::{fmt, fs, io, thread};
 
 use statite_cluster::ClusterFile;
 use statite_net::Fingerprint;
@@ -18,6 +18,7 @@ const USES: [&str; 2] = ["log", "bases"];
 /// Added to the time of a mark that this build has made, or whose log it has found short of records. Such a disk is
 /// newer than any log of protocol 3, whatever clock has dated it.
 const NEWER_THAN_PROTOCOL_3: u64 = 1 << 31;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The name of an empty file, which says whose a directory is. Unlike contents, a name cannot be half written.
 #[derive(Clone, Copy, PartialEq)]
@@ -186,10 +187,18 @@ fn holds_more_than_a_mark(directory: &Path) -> Result<bool, StoreError> {
     Ok(on_disk(directory, || RealDisk.list(directory))?.iter().filter(|path| path.is_file()).count() > 1)
 }
 
+/// A child of the host before shares its lock until it has become the compiler, and may have outlived it.
 fn lock(path: &Path) -> Result<fs::File, HostError> {
-    let directory = on_disk(path, || fs::File::open(path))?;
-    directory.try_lock().map_err(|cause| HostError::Lock { path: path.to_owned(), cause: cause.into() })?;
-    Ok(directory)
+    let (directory, began) = (on_disk(path, || fs::File::open(path))?, Instant::now());
+    loop {
+        match directory.try_lock() {
+            Ok(()) => return Ok(directory),
+            Err(fs::TryLockError::WouldBlock) if began.elapsed() < LOCK_TIMEOUT => {
+                thread::sleep(LOCK_TIMEOUT / 100)
+            }
+            Err(cause) => return Err(HostError::Lock { path: path.to_owned(), cause: cause.into() }),
+        }
+    }
 }
 
 fn on_disk<T>(path: &Path, step: impl Fn() -> io::Result<T>) -> Result<T, StoreError> {
