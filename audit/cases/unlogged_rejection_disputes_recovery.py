@@ -4,7 +4,7 @@ import json
 import shutil
 import time
 
-from harness import Cluster, Service, apps, case, demand, need, say, wait, wait_for
+from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait, wait_for
 from harness.histories import send_away
 
 
@@ -171,17 +171,31 @@ def rejected_in_another_restored_session():
     demand(service.order() == [1, 3, 4, 5], f"the service applied the effects in the order {service.order()}")
 
 
+def close_without_a_source(cluster):
+    cluster.kill(*cluster.hosts)
+    cluster.start(0, 1)
+    cluster.operate("session", "close", "job", "--force")
+    cluster.start(2)
+    wait_for(lambda: not cluster.sessions(), "its deletion", every=0.3)
+
+
+@case("O92")
+@expected_to_fail("was refused")
+def never_called_before_a_forced_close_without_a_source():
+    cluster = Cluster()
+    _, _, _, saved = save_with_five_unanswered(cluster)
+    close_without_a_source(cluster)
+    done = cluster.attempt("session", "restore", "copy", "--from", saved)
+    demand(done.status == 0, f"the service took no effect, and the restore was refused: {done.text}")
+
+
 @case("R43")
 def rejected_before_a_forced_close_without_a_source():
     cluster = Cluster()
     service, _, _, saved = save_with_five_unanswered(cluster)
     service.available = True
     wait_for(lambda: 5 in service.order(), "the effects")
-    cluster.kill(*cluster.hosts)
-    cluster.start(0, 1)
-    cluster.operate("session", "close", "job", "--force")
-    cluster.start(2)
-    wait_for(lambda: not cluster.sessions(), "its deletion", every=0.3)
+    close_without_a_source(cluster)
 
     done = cluster.attempt("session", "restore", "copy", "--from", saved)
     if done.status == 0:
