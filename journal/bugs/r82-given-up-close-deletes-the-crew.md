@@ -1,4 +1,4 @@
-Open. **R82: the tombstone of a history that an operator has given up deletes the crew that carried on, with its acknowledged inputs.** It takes a recovery while a voter's host has that tombstone.
+Open, and fixed in part. **R82: the tombstone of a history that an operator has given up deletes the crew that carried on, with its acknowledged inputs.** It takes a recovery while a voter's host has that tombstone. What is left is the tombstone of a close that no confirmed source logged, as by `--force`.
 
 ## How it showed
 Found by a tester of the fixes of [R73](r73-voter-returns-with-more.md) and [R77](r77-given-up-log-on-a-voters-host.md), on five real hosts.
@@ -8,16 +8,19 @@ In a power cut host 1 got its own disk again, and every host deleted the session
 An empty disk on host 1 does the same, since hosts 3 and 4 then send it the tombstone. That came with [R55](r55-tombstone-is-not-replaced.md).
 
 ## Cause
-`Recovery::on_probe_reply` takes any tombstone on a host of the crew for the end of the session, whatever its history. R77 sets aside only logs.
+`Recovery::on_probe_reply` took any tombstone on a host of the crew for the end of the session, whatever its history. R77 set aside only logs.
 
 ## Fix
-None yet. A recovery should count such a tombstone as an empty disk.
+A recovery counts a tombstone as an empty disk if it has the log's totals and its crew knows nothing of one of the asker's waivers (`Crew::has_given_up_close`).
+
+A tombstone without totals still ends the session. A host that has missed the recovery may have recorded it for an operator who meant the present history, and ignoring it would undo that close. Nothing has been tried for it.
 
 ## Cost
-None.
+The voter's host replaces that tombstone when it joins the crew.
 
 ## Tests
-Expected to fail: `on_a_voters_own_disk` and `sent_to_an_emptied_voter` in `audit/cases/tombstone_of_a_lost_history.py`. Their control has no close.
+`on_a_voters_own_disk` and `sent_to_an_emptied_voter` in `audit/cases/tombstone_of_a_lost_history.py` failed with "30 acknowledged notes were deleted". Their control has no close.
+`of_a_close_by_force` shows what is left, and is expected to fail.
 
 ## Attacks
-None yet.
+Only its author's: fresh simulator seeds, plain and harsh.

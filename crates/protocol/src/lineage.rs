@@ -142,6 +142,12 @@ impl Crew {
             && self.waivers().is_subset(&other.waivers())
     }
 
+    /// Whether the close was committed in a history that knows nothing of one of this crew's waivers. A close by force
+    /// does not count, since a host that has missed the recovery may have recorded it.
+    pub(crate) fn has_given_up_close(&self, Tombstone { crew: other, progress, .. }: &Tombstone) -> bool {
+        progress.is_some() && self.waivers().difference(&other.waivers()).any(|&it| !other.has_recovery(it))
+    }
+
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.
     pub(crate) fn has_left_out(&self, other: &Self, position: Position) -> bool {
         let recovery = other.recovery_before(position);

@@ -145,6 +145,7 @@ impl Recovery {
         }
         let crew = match &reply.holding {
             Holding::Replica { crew, .. } | Holding::Recovered { crew, .. } => Some(crew),
+            Holding::Retired(tombstone) if self.crew.has_given_up_close(tombstone) => None,
             Holding::Retired(tombstone) => {
                 self.ended = tombstone.ending.is_some().then(|| tombstone.clone()).or(self.ended.take());
                 Some(&tombstone.crew)
@@ -165,7 +166,7 @@ impl Recovery {
     }
 
     /// A history that an operator has given up counts as an empty disk, or its term would make it the best log. Its host
-    /// joins only once the crew runs, so one that is live in that history is given an identity that nobody takes.
+    /// joins only once the crew runs, so one that is live or closed in that history gets an identity that nobody takes.
     fn spare_if_given_up(&self, host: HostId, holding: &Holding) -> Option<MemberId> {
         match holding {
             Holding::Recovered { log, stored, spare, .. } if log.end > self.crew.since => {
@@ -173,6 +174,9 @@ impl Recovery {
             }
             Holding::Replica { crew, .. } => {
                 self.crew.has_given_up(crew, crew.since).then(|| MemberId::new(host, self.nonce))
+            }
+            Holding::Retired(tombstone) => {
+                self.crew.has_given_up_close(tombstone).then(|| MemberId::new(host, self.nonce))
             }
             _ => None,
         }
