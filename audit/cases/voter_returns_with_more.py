@@ -7,7 +7,7 @@ The third is then given its real disk, which has inputs that were acknowledged t
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, say, wait_for
+from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
 
 
 def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
@@ -50,6 +50,7 @@ def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
     if serves_meanwhile and not is_closed:
         cluster.operate("session", "resume", session, "--accept-loss")
         demand(early.is_served(30), f"the loss was accepted, and it does not serve: {early}")
+    return cluster, session
 
 
 @case("R73", seconds=50)
@@ -70,3 +71,11 @@ def with_a_tombstone():
 @case("R73", seconds=40)
 def control():
     check(serves_meanwhile=False)
+
+
+@case("R84", seconds=60)
+@expected_to_fail("was deleted")
+def what_it_acknowledged_meanwhile():
+    cluster, session = check(is_closed=True, is_deleted=True)
+    is_deleted = wait(lambda: not cluster.show(session).get("holders"), 10, 0.5)
+    demand(not is_deleted, "an input that was acknowledged after the close was deleted")

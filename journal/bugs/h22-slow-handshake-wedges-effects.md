@@ -20,4 +20,4 @@ A millisecond or so, in an attempt that follows a late connection.
 
 ## Attacks
 By someone else, on real hosts. Every effect was answered once and in order with handshakes of 0.5 s and 1.8 s and a connection for each call, with TLS 1.2, and with a service that hangs up after 0.3 s of silence.
-A handshake of 2.5 s is never completed, since 2 s are allowed for connecting. That was left as it is.
+A handshake of 2.5 s is never completed, since 2 s are allowed for connecting. That is [H34](h34-handshake-outlasts-its-timeout.md).
