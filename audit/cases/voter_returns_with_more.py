@@ -7,7 +7,7 @@ The third is then given its real disk, which has inputs that were acknowledged t
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 
 
 def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
@@ -73,9 +73,10 @@ def control():
     check(serves_meanwhile=False)
 
 
-@case("R84", seconds=60)
-@expected_to_fail("was deleted")
+@case("R84", seconds=80)
 def what_it_acknowledged_meanwhile():
     cluster, session = check(is_closed=True, is_deleted=True)
     is_deleted = wait(lambda: not cluster.show(session).get("holders"), 10, 0.5)
     demand(not is_deleted, "an input that was acknowledged after the close was deleted")
+    saved = cluster.attempt("session", "save", session, "--out", cluster.directory / "saved")
+    demand((cluster.directory / "saved/session.summary").exists(), f"it cannot be saved: {saved.text}")

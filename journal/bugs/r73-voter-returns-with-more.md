@@ -17,7 +17,7 @@ The census counts any host that shows a commit which the recovered log lacks, vo
 A tombstone that has the log's totals is such proof against a crew whose confirmed recovery it does not list (`Crew::has_lost_close`), unless an operator has accepted a loss that it does not know of. Its host declines to join that crew.
 
 ## Cost
-A crew that a voter's tombstone stops is deleted, as it would be at its next recovery, with whatever it has acknowledged since it came back ([R84](r84-tombstone-deletes-a-revived-crew.md)).
+A crew that a voter's tombstone stops waits for an operator. At first it was deleted ([R84](r84-tombstone-deletes-a-revived-crew.md)).
 If the voter has the close and not yet a tombstone, the session shows as `closed` and keeps its data until `session close --force`.
 
 ## Tests

@@ -11,7 +11,7 @@ An empty disk on host 1 does the same, since hosts 3 and 4 then send it the tomb
 `Recovery::on_probe_reply` took any tombstone on a host of the crew for the end of the session, whatever its history. R77 set aside only logs.
 
 ## Fix
-A recovery counts a tombstone as an empty disk if it has the log's totals and its crew knows nothing of one of the asker's waivers (`Crew::has_given_up_close`).
+A recovery counts a tombstone as an empty disk if it has the log's totals and its crew knows nothing of one of the asker's waivers (`Crew::has_outlived_close`).
 
 A tombstone without totals still ends the session. A host that has missed the recovery may have recorded it for an operator who meant the present history, and ignoring it would undo that close. Nothing has been tried for it.
 

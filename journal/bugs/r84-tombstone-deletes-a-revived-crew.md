@@ -1,20 +1,21 @@
-Open. **R84: old disks bring back a session that was closed, and it acknowledges inputs. When a voter's tombstone returns, those inputs are deleted.**
+Fixed. **R84: old disks brought back a session that was closed, and it acknowledged inputs. When a voter's tombstone returned, those inputs were deleted.**
 
 ## How it showed
-Found by a tester of the fix of [R73](r73-voter-returns-with-more.md), which lists it as a cost. The crew serves at all only through [R19](r19-unseen-rollback.md).
+Found by a tester of the fix of [R73](r73-voter-returns-with-more.md), which listed it as a cost. The crew serves at all only through [R19](r19-unseen-rollback.md).
 
 ## Cause
-A recovery takes a voter's tombstone for the end of the session, although the log has commits that came after the close and that the close knew nothing of.
+A recovery took a voter's tombstone for the end of the session, although the log had commits that came after the close and that the close knew nothing of.
 Before R73's fix the crew served on until its next recovery, and was deleted then.
 
 ## Fix
-None has been tried. Left to try: keep such a log and hold the session for an operator, as when the tombstone is on a host outside the crew.
+A committed close that knows nothing of the crew's confirmed recovery counts as an empty disk, as [R82](r82-given-up-close-deletes-the-crew.md)'s does (`Crew::has_outlived_close`). The census then holds the session for an operator.
+The tombstone of a close by force still ends it, which is what is left of R82.
 
 ## Cost
-None.
+Such a session stays until an operator closes or resumes it.
 
 ## Tests
-Expected to fail: `what_it_acknowledged_meanwhile` in `audit/cases/voter_returns_with_more.py`.
+`what_it_acknowledged_meanwhile` in `audit/cases/voter_returns_with_more.py`, which found the session deleted without the fix. It can now be saved.
 
 ## Attacks
-None, since there is no fix.
+None yet.

@@ -142,10 +142,11 @@ impl Crew {
             && self.waivers().is_subset(&other.waivers())
     }
 
-    /// Whether the close was committed in a history that knows nothing of one of this crew's waivers. A close by force
-    /// does not count, since a host that has missed the recovery may have recorded it.
-    pub(crate) fn has_given_up_close(&self, Tombstone { crew: other, progress, .. }: &Tombstone) -> bool {
-        progress.is_some() && self.waivers().difference(&other.waivers()).any(|&it| !other.has_recovery(it))
+    /// Whether the close was committed in a history that knows nothing of this crew's confirmed recovery, or of one of its
+    /// waivers. A close by force does not count, since a host that has missed the recovery may have recorded it.
+    pub(crate) fn has_outlived_close(&self, Tombstone { crew: other, progress, .. }: &Tombstone) -> bool {
+        let waived = self.waivers().difference(&other.waivers()).any(|&it| !other.has_recovery(it));
+        progress.is_some() && (waived || !other.has_recovery(self.confirmed))
     }
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.

@@ -145,7 +145,7 @@ impl Recovery {
         }
         let crew = match &reply.holding {
             Holding::Replica { crew, .. } | Holding::Recovered { crew, .. } => Some(crew),
-            Holding::Retired(tombstone) if self.crew.has_given_up_close(tombstone) => None,
+            Holding::Retired(tombstone) if self.crew.has_outlived_close(tombstone) => None,
             Holding::Retired(tombstone) => {
                 self.ended = tombstone.ending.is_some().then(|| tombstone.clone()).or(self.ended.take());
                 Some(&tombstone.crew)
@@ -176,7 +176,7 @@ impl Recovery {
                 self.crew.has_given_up(crew, crew.since).then(|| MemberId::new(host, self.nonce))
             }
             Holding::Retired(tombstone) => {
-                self.crew.has_given_up_close(tombstone).then(|| MemberId::new(host, self.nonce))
+                self.crew.has_outlived_close(tombstone).then(|| MemberId::new(host, self.nonce))
             }
             _ => None,
         }
