@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, wait
 
 APART_S, BACK_WITHIN_S = 4, 30
 
@@ -22,7 +22,6 @@ def power_cut(second_is_emptied):
 
 
 @case("R81", seconds=45)
-@expected_to_fail("it does not reopen")
 def on_a_host_outside_the_crew():
     power_cut(True)
 

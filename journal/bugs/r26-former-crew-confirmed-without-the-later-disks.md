@@ -27,7 +27,7 @@ That is [R19](r19-unseen-rollback.md), and refusing would mean an operator after
 New messages between hosts and a new note in the log, so connections speak version 4, and all hosts must be upgraded together. Earlier logs, bases and saves are read, but earlier builds cannot read the new ones.
 An earlier build's log names no disks, so its first recovery still goes by dates. A base has about 11 bytes more for each host, and each session logs an entry when a host gets a new disk.
 Two hosts that a recovery asks make it wait for an operator if they got new disks, lost records or were first started since the crew last served, or had never been in touch until then. One holds it up for 10 s.
-The dates allowed 5 s of grace for that, and identities allow none. A crew learns nothing while it waits, so disks that are replaced one by one count together if no recovery is confirmed in between.
+The dates allowed 5 s of grace for that, and identities allow none. A crew learns nothing while it waits, so disks that are replaced one by one count together if no recovery is confirmed in between, unless [one census has heard from the earlier ones](r81-second-bad-disk-during-the-wait.md).
 A session that is serving stops if such a disk turns up.
 
 ## Tests

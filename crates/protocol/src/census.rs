@@ -10,7 +10,7 @@ use statite_sky::SkyTime;
 
 use crate::context::Context;
 use crate::wire::{CensusAnswer, Hello, Layout, PeerBody};
-use crate::{Action, ClientId, Crew, Evidence, HostId, MemberId, SiteName, Time};
+use crate::{Action, ClientId, Crew, DiskId, Evidence, HostId, MemberId, SiteName, Time};
 
 /// How often a host is asked that has not answered yet, at first and later.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,6 +47,8 @@ pub(crate) struct Census {
     ask_at: Time,
     /// With when each was asked for.
     answers: BTreeMap<HostId, (CensusAnswer, Time)>,
+    /// The last answer from each disk that its host has since replaced.
+    replaced: BTreeMap<HostId, BTreeMap<Option<DiskId>, CensusAnswer>>,
     /// What the asker would answer itself.
     own: Option<CensusAnswer>,
 }
@@ -70,6 +72,7 @@ impl Census {
             list_at: now,
             ask_at: now,
             answers: BTreeMap::new(),
+            replaced: BTreeMap::new(),
             own: None,
         }
     }
@@ -121,7 +124,12 @@ impl Census {
         let asked_at = Time::at(Duration::from_micros(round.wrapping_sub(self.nonce)));
         let is_latest = self.answers.get(&from).is_none_or(|&(_, earlier)| earlier <= asked_at);
         if (self.since..=now).contains(&asked_at) && is_latest {
-            self.answers.insert(from, (answer, asked_at));
+            let disk = answer.disk;
+            if let Some((earlier, _)) = self.answers.insert(from, (answer, asked_at))
+                && earlier.disk != disk
+            {
+                self.replaced.entry(from).or_default().insert(earlier.disk, earlier);
+            }
         }
     }
 
@@ -196,6 +204,11 @@ impl Census {
     pub fn answers(&self, me: HostId) -> impl Iterator<Item = (HostId, &CensusAnswer)> {
         let others = self.answers.iter().map(|(&host, (answer, _))| (host, answer));
         self.own.iter().map(move |own| (me, own)).chain(others)
+    }
+
+    /// The last answers from the disks that `host` had earlier in this census.
+    pub fn answers_of_replaced_disks(&self, host: HostId) -> impl Iterator<Item = &CensusAnswer> {
+        self.replaced.get(&host).into_iter().flat_map(BTreeMap::values)
     }
 
     pub fn has_answered_lately(&self, now: Time, host: HostId) -> bool {

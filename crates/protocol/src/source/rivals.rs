@@ -9,7 +9,7 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::{CensusAnswer, Hello};
-use crate::{ClientId, Crew, Evidence, HostId, Ledger, Tenure, Term};
+use crate::{ClientId, Crew, DiskId, Evidence, HostId, Ledger, Tenure, Term};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
@@ -60,6 +60,11 @@ impl Rivals {
             answer.evidence.as_ref().is_some_and(knows_more)
                 || answer.copy_epoch.is_some_and(|it| it > own_epoch)
         };
+        // A later crew is older than this census, so a disk that is lost after it has shown none takes no proof with it.
+        let has_answered = |host, known| {
+            let earlier = || census.answers_of_replaced_disks(host);
+            earlier().any(|it| it.disk == Some(known)) && !earlier().any(|it| is_ahead(&(host, it)))
+        };
         let answers = || census.answers(ctx.host.id);
         let others = census.evidence().filter(|(_, it)| crew.lacks_work_of(&it.crew, it.committed));
         Self {
@@ -68,7 +73,7 @@ impl Rivals {
             ahead: answers().filter(is_ahead).map(|(host, _)| host).collect(),
             emptied: member
                 .ledger()
-                .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), it, crew.stopped_at)),
+                .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), it, crew.stopped_at, has_answered)),
             lacks_configuration: census.lacks_configuration(),
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
             silent,
@@ -101,6 +106,7 @@ fn doubtful_new_disks<'a>(
     answers: impl Iterator<Item = (HostId, &'a CensusAnswer)>,
     ledger: &Ledger,
     stopped_at: SkyTime,
+    has_answered: impl Fn(HostId, DiskId) -> bool,
 ) -> Vec<HostId> {
     // This build logs disks before it runs a turn, so a log that has served without any is an earlier one's.
     let is_of_protocol_3 = ledger.started && ledger.ownership.tenure != Tenure::Never;
@@ -112,7 +118,9 @@ fn doubtful_new_disks<'a>(
         }
     };
     let new: BTreeMap<_, _> = answers.filter(is_new).collect();
-    new.iter().filter(|(_, it)| new.len() > 1 || it.has_just_started).map(|(&host, _)| host).collect()
+    let may_hide = |host| !ledger.disks.of(host).is_some_and(|known| has_answered(host, known));
+    let may_hide_a_crew = new.keys().filter(|&&host| may_hide(host)).count() > 1;
+    new.iter().filter(|(_, it)| may_hide_a_crew || it.has_just_started).map(|(&host, _)| host).collect()
 }
 
 /// Those of the clients that could confirm the log. A stranger's word must not hold a recovery up.

@@ -69,6 +69,67 @@ fn disks_that_have_lost_records_still_speak_for_a_session_that_they_have_kept() 
     stage.expect_service();
 }
 
+/// The power returns with one voter's disk empty, which holds the recovery up for 10 s.
+fn waiting_for_one_new_disk() -> Stage {
+    let mut stage = Stage::serving();
+    stage.announce_disks(&FIRST);
+    stage.run(100);
+    (0..6).for_each(|host| stage.kill(host));
+    stage.announce_disks(&[0, 1, 2 << 32, 3, 4, 5]);
+    stage.hosts[2].disk = Disk::default();
+    (0..6).for_each(|host| stage.start(host));
+    stage.run(4000);
+    assert_eq!(stage.state(), Some(State::NewDisks(hosts(&[2]))));
+    stage
+}
+
+fn replace_a_second_disk(stage: &mut Stage) {
+    stage.kill(5);
+    stage.announce_disks(&[0, 1, 2 << 32, 3, 4, 5 << 32]);
+    stage.restart_with(5, Disk::default());
+}
+
+#[test]
+fn a_disk_that_is_replaced_after_it_has_answered_the_census_needs_no_operator() {
+    let mut stage = waiting_for_one_new_disk();
+    replace_a_second_disk(&mut stage);
+    stage.run(15_000);
+    assert!(!matches!(stage.state(), Some(State::NewDisks(_))), "it waits for an operator");
+    stage.expect_service();
+}
+
+/// R81: only the source that took the census knows what the earlier disk said.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn nor_does_one_that_is_replaced_at_a_second_power_cut() {
+    let mut stage = waiting_for_one_new_disk();
+    replace_a_second_disk(&mut stage);
+    stage.cut_power();
+    stage.run(15_000);
+    assert!(!matches!(stage.state(), Some(State::NewDisks(_))), "it waits for an operator");
+}
+
+#[test]
+fn disks_that_are_replaced_after_they_have_shown_a_later_crew_still_count_as_new() {
+    let mut stage = Stage::without_clients();
+    stage.announce_disks(&FIRST);
+    let mut story = moved_on_from(stage);
+    story.stage.quit(story.present);
+    REAL.into_iter().for_each(|host| story.stage.kill(host));
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story.stage.run_until("it is re-formed", |stage| stage.source().is_some());
+    story.stage.start(3);
+    story.stage.run(2000);
+    story.stage.kill(3);
+    story.stage.announce_disks(&[0, 1, 2, 3 << 32, 4 << 32, 5]);
+    REAL.into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
+    story.return_and_send();
+    story.stage.run(15_000);
+    assert_eq!(story.stage.state(), Some(State::NewDisks(hosts(&[3, 4]))));
+}
+
 /// Its log may be the most advanced that a later recovery finds.
 #[test]
 fn a_source_that_wakes_from_a_pause_logs_no_disks() {
