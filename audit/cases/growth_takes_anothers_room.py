@@ -6,7 +6,7 @@ The other is back at once, and asks for 70 MiB, which it would have been refused
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, advisory, apps, case, demand, wait, wait_for
 
 # Hosts store a session's size with their next record of how far it has committed.
 STORED_WITHIN_S = 5
@@ -69,7 +69,7 @@ def with_one_disk_emptied():
 
 
 @case("H19", seconds=60, cores=3)
-@expected_to_fail("no host has room")
+@advisory("the others must move and grow before the large session has replayed its turn")
 def while_every_host_fills_with_a_source():
     """Each of three others grows on a host of its own, and fits beside no other."""
     cluster = Cluster(tables="[limits]\nmemory_mib = 256")

@@ -31,7 +31,8 @@ One more field in a replica's metadata, and one in a directive. A host with fewe
 The first case, which failed with "the host cannot spare 100 MiB". It first demanded that all eight small sessions were admitted, and now creates them for as long as they are. `whether_copies_fit_does_not_depend_on_their_order` has the rule.
 Two unit tests of admission expected hosts to take sessions that left no room for that cut, and now expect them to decline.
 `audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, nor were `just_after_its_growth` and `with_one_disk_emptied` without the making of room.
-Those two now wait as long as the first, and demand that the other session is still served. `on_the_host_that_serves_the_other` needs a move, and `while_every_host_fills_with_a_source` is expected to fail.
+Those two now wait as long as the first, and demand that the other session is still served. `on_the_host_that_serves_the_other` needs a move, and `while_every_host_fills_with_a_source` shows what is open.
+That case races a replay: it failed on an overloaded machine, and passed three times running on a quieter one. So it decides nothing.
 `only_as_many_copies_go_as_must_and_only_if_that_is_enough` has the choice.
 
 ## Attacks
