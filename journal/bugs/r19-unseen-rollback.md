@@ -23,6 +23,9 @@ Any one client confirmed a recovered log, and a recovery did not use what the di
 have seen the same: `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`, in the model. To refuse in the second is to need an operator after every power cut. The same goes for a client that the log has as away. Waiting for those too
 would need an operator after any power cut within an hour of a client's leaving, and would still miss the newcomer.
 
+A service that keeps no position says the same in both histories. So in the second, with or without `--accept-loss`, new effects get keys that it has seen, and it answers them without applying them.
+Skipping numbers would leave a gap in its effects in the first. Refusing in both would mean that no session with such a service outlives a power cut. An operator who knows of a rollback gets new keys by saving and restoring.
+
 ## Cost
 A recovery needs an operator if a client that was connected never returns, or returns without its record. That includes one that left under 2 s before the log ended. So does one in which a single log has lost synced entries without a sign of damage, if its base is beyond the other logs: simulator seed 50001834 is such a wait.
 A save of a base waits for one sync, and adds two writes of the metadata.
@@ -31,7 +34,7 @@ The metadata, a census's answer and a probe's answer are larger. Terms after a r
 ## Tests
 `a_rollback_that_only_an_absent_client_saw_is_not_carried_on_from`, `a_base_from_beyond_the_recovered_log_holds_the_session_for_an_operator` and `disks_that_are_mounted_again_after_their_hosts_ran_without_them_do_not_pass_for_whole`
 each failed with "the session carried on without an acknowledged input". The other stories in `rollbacks.rs` show what still reopens by itself. The model has `a_recovery_must_hear_from_every_client_that_was_connected`.
-Expected to fail: `a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from`.
+Expected to fail: `a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from` and `no_key_is_used_again_for_a_service_that_keeps_no_position`.
 
 ## Attacks
 The proof holds only if no disk is current. A learner that restarted held more and said nothing, and it now stops the recovery ([R7](r7-learner-released-by-a-recovery.md)).
@@ -42,4 +45,4 @@ The checks of logs and bases missed files that had been deleted, which is [R36](
 
 With real processes, sessions reopened within 1.2 s of a power cut with 16 clients, a client in the middle of joining, one that had hung or lost its terminal some seconds before, a moving sky, and 70 hosts.
 A handover and a second power cut did not make a recovery forget the client that it waited for. A client that leaves while no host is in range stays connected in the log, so a power cut in that gap needs it or an operator.
-Harsh seed 7200342 was this bug's remainder: every disk was put back, the service kept no position, and the operator accepted the loss. The simulator does not allow for that.
+Harsh seed 7200342 was this bug's remainder: every disk was put back, the service kept no position, and the operator accepted the loss. The simulator [now allows for that](k10-check-asks-a-service-that-cannot-say.md).

@@ -289,3 +289,41 @@ fn a_member_that_stays_keeps_its_old_base_until_a_recovery_is_confirmed() {
     stage.run(5000);
     assert!(stage.hosts[2].disk.bases.keys().eq(old[2].bases.keys()), "the old base is replaced");
 }
+
+/// The service has applied one effect of what the disks hold, and one more. No client is left to say so.
+fn put_back_behind_the_service(keeps_position: bool) -> Stage {
+    let mut stage = Stage::without_clients();
+    stage.sink_keeps_position = keeps_position;
+    let writer = stage.join(1);
+    stage.send(writer, "effect 1");
+    stage.run(600);
+    let old = stage.disks();
+    stage.send(writer, "effect 2");
+    stage.run_until("it is applied", |stage| stage.applied.len() == 2);
+    stage.quit(writer);
+    stage.restart_with_disks(old);
+    stage.run(2000);
+    stage
+}
+
+/// Harsh simulator seed 120245340, but for its service.
+#[test]
+fn an_accepted_loss_does_not_let_a_closing_session_go_back_behind_its_service() {
+    let mut stage = put_back_behind_the_service(true);
+    stage.close(false);
+    accept_the_loss(&mut stage);
+    stage.run(5000);
+    let source = stage.source().unwrap();
+    assert!(!stage.status(source).unwrap().crew.is_confirmed());
+}
+
+/// Known issue R19: disks, clients and service all say what they would after a power cut at the time of the copy.
+#[test]
+#[should_panic(expected = "failed: effect 2")]
+fn no_key_is_used_again_for_a_service_that_keeps_no_position() {
+    let mut stage = put_back_behind_the_service(false);
+    accept_the_loss(&mut stage);
+    let next = stage.join(2);
+    stage.send(next, "effect of another history");
+    stage.run(1000);
+}

@@ -37,6 +37,8 @@ pub struct Oracle {
     /// The last entry that each client, and the sink, has seen a consequence of.
     seen: BTreeMap<ClientProcess, Index>,
     sink_seen: Index,
+    /// Whether a recovery can find that out.
+    pub sink_keeps_position: bool,
     /// Clients that saw something which a recovery then left out. They must never be served again.
     contradicted: BTreeSet<ClientProcess>,
     abandoned: Vec<Abandoned>,
@@ -67,6 +69,7 @@ impl Oracle {
             rebuildable: BTreeMap::new(),
             seen: BTreeMap::new(),
             sink_seen: Index(0),
+            sink_keeps_position: true,
             contradicted: BTreeSet::new(),
             abandoned: Vec::new(),
             acknowledged_entries: BTreeSet::new(),
@@ -288,8 +291,10 @@ impl Oracle {
     /// What nobody received may be lost with its disks. So may what only an absent client received,
     /// since a recovery cannot wait for every client; but then that client must be refused.
     fn roll_back(&mut self, fork: Position, term: Term) -> Checked {
+        // Nothing can tell this from a power cut, so it rests on the operator's word.
+        let is_accepted = !self.sink_keeps_position && self.requests.accepted_loss;
         ensure!(
-            self.sink_seen <= fork.index,
+            self.sink_seen <= fork.index || is_accepted,
             HonestRefusal,
             "the session went back to {fork}, behind its sink"
         );
@@ -334,5 +339,22 @@ impl Oracle {
             self.history.forget(end.index - MEMORY);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_operator_takes_a_session_back_behind_its_sink_and_only_if_that_keeps_no_position() {
+        let is_passed = |(sink_keeps_position, accepted_loss)| {
+            let mut oracle =
+                Oracle { sink_seen: Index(1), sink_keeps_position, ..Oracle::new(Policy::default(), false) };
+            oracle.requests.accepted_loss = accepted_loss;
+            oracle.roll_back(Position::GENESIS, Term(9)).is_ok()
+        };
+        let cases = [(true, false), (true, true), (false, false), (false, true)];
+        assert_eq!(cases.map(is_passed), [false, false, false, true]);
     }
 }

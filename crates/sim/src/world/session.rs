@@ -50,11 +50,13 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(spec: &SessionSpec, first_terminal: usize, plan: &Plan) -> Self {
+        let mut oracle = Oracle::new(plan.incidents.policy, plan.forgets);
+        oracle.sink_keeps_position = plan.sink_keeps_position;
         Self {
             id: spec.id(),
             founders: spec.founders.map(MemberId::host),
             first_terminal,
-            oracle: Oracle::new(plan.incidents.policy, plan.forgets),
+            oracle,
             sink: Sink::default(),
             planned_end: None,
             closes: None,

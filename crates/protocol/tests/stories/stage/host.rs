@@ -21,6 +21,8 @@ pub struct Disk {
     /// An entry that cannot be read.
     pub rotten: Option<Position>,
     pub bases: BTreeMap<Position, Base>,
+    /// One of those, which fails its checksum once it has been read for half a second.
+    pub rotten_base: Option<Position>,
     /// The versions of the app that upgrades have brought.
     pub bundles: Vec<BundleHash>,
 }
@@ -130,6 +132,14 @@ impl Host {
         self.inbox.extend(
             self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Ok(Machine::new(app, base_metadata))))),
         );
+    }
+
+    pub fn load(&mut self, base: Position, now: Duration) {
+        if self.disk.rotten_base != Some(base) {
+            return self.restore(self.disk.bases[&base].clone());
+        }
+        let report = self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Err("it is corrupt".into()))));
+        self.reports.extend(report.map(|it| (now + Duration::from_millis(500), it)));
     }
 
     pub fn store(&mut self, session: SessionId, transfer: TransferId, base: Option<Base>) {
