@@ -6,7 +6,7 @@ proof of a fix, and one that fails may show another cause than it did. The stori
 
 import re
 
-from harness import advisory, case, demand, expected_to_fail, need, say, scenarios
+from harness import advisory, case, demand, need, say, scenarios
 
 DOCUMENTED = [
     8524799, 8534529, 8541299, 8547699, 8559324, 8573622, 8574619, 8575057, 74008029, 73014481, 75005811, 75008170, 8302579,
@@ -26,20 +26,3 @@ def of_promises_10_and_11():
             demand(re.search(": (Resumption|RefusalIsRare): ", verdict), f"another promise is broken: {verdict}")
             failures.append(seed)
     demand(not failures, f"{len(failures)} of {len(DOCUMENTED + FRESH)} seeds miss the limits on service: {failures}")
-
-
-def must_pass(*flags):
-    result = scenarios.finished("sim", *flags)
-    demand(not result.status, need(re.search(r"(?m)^seed \d+ .*", result.output + "\n" + result.errors), result.text)[0])
-
-
-@case("R85", cores=1)
-@expected_to_fail("no disks are left")
-def after_every_base_has_rotted():
-    must_pass("--seed", 120103189)
-
-
-@case("R85", cores=1)
-@expected_to_fail("behind its sink")
-def after_an_accepted_loss():
-    must_pass("--seed", 120245340, "--harsh")

@@ -1,28 +1,30 @@
-Open. **R85: two simulator seeds fail a check of safety.** Neither has been traced, so it is not known whether the system or the check is wrong.
+Fixed. **R85: after a restart, a member deleted its older state in favour of a base that it had not read.** If every such base had rotted, the last state that could be rebuilt was gone.
 
 ## How it showed
 Found by the simulator at `ead0193`. It ran 17,000 plain seeds from each of 120000000, 120100000 and 120200000, and as many harsh ones from 35,000 further on. Twenty failed.
 
+In 120103189 a host came back with an old disk, and kept that log beside a new one until a base had come. The power failed just after one had, and every host's bases rotted.
+The recovered crew then deleted the old log, which was all that a save could still have used.
+
+The other seeds have other causes.
+
 | Seeds | Failure |
 |---|---|
-| 120103189 | No disks are left to rebuild the session from. One disk was put back, and then the whole crew's bases rotted |
-| 120245340, harsh | The session went back behind its sink, after an operator had accepted a loss while it was closing |
-| 120206110 | A client was falsely told `recovering` |
-| 120209838 | Effects were still stuck 20 s after the last fault |
-| 120008898, 120014752 and 120115002; harsh 120041084, 120044569, 120135510 and 120244380 | Limits on service, as in [T5](t5-failing-seeds.md) |
-| 120006528 and 120204891, harsh 120038470 and 120242814, and five others | The reason was not kept, so these may include failures of safety |
+| 120245340, harsh | The check was wrong: [K10](k10-check-asks-a-service-that-cannot-say.md) |
+| 120006528, 120008898, 120014752, 120115002 and 120204891; harsh 120038470, 120041084, 120044569, 120135510 and 120244380 | Limits on service, as in [T5](t5-failing-seeds.md) |
 
 ## Cause
-Not known.
+A base that was found at a start counted as held once the log reached it. `Member::meet_requirements` then deleted older bases and former logs, and trimmed the log, while the base was still being loaded or waiting to be.
 
 ## Fix
-None has been tried.
+Nothing is deleted in favour of such a base until a copy has been built from it, or a newer one has been stored (`Bases::checked`). If it is corrupt, the member builds from the older one.
+A full disk does not wait for that, if another member can send it a base.
 
 ## Cost
-None.
+After a restart, an older base and the log after it stay until the newer one has been loaded. No format changes.
 
 ## Tests
-Expected to fail: `after_every_base_has_rotted` and `after_an_accepted_loss` in `audit/cases/known_failing_seeds.py`. What a seed draws changes with the protocol, so each needs a story before its mark is removed.
+`a_base_that_has_not_been_read_since_a_restart_replaces_no_older_state` failed with "the last sound state was deleted". With the fix, the session serves again from the older bases. The seed draws the same faults, and passes.
 
 ## Attacks
-None, since there is no fix.
+Only its author's: fresh simulator seeds, plain and harsh.

@@ -23,6 +23,8 @@ pub(crate) struct Bases {
     suspect: Option<Position>,
     /// Those that failed their checks when they were last read.
     corrupt: Vec<Position>,
+    /// Those that were found on the disk, and that no copy has been built from since.
+    unread: Vec<Position>,
     job: Option<BaseJob>,
     /// How much of the state that a fetch is bringing has yet to arrive.
     bytes_left: Option<u64>,
@@ -39,6 +41,11 @@ impl Bases {
         Self { stored, ..Self::default() }
     }
 
+    /// For bases that may have rotted while the host was down.
+    pub fn unread(stored: Vec<Position>) -> Self {
+        Self { unread: stored.clone(), ..Self::found(stored) }
+    }
+
     /// Bases that the log continues from, newest first. A log that was never trimmed continues
     /// from a fresh instance, which needs no file.
     fn usable<'a>(&'a self, consensus: &'a Consensus) -> impl Iterator<Item = Position> + 'a {
@@ -49,6 +56,15 @@ impl Bases {
     /// The newest base that others may rely on: trusted, committed, and reached by the synced log.
     pub fn held(&self, consensus: &Consensus) -> Option<Position> {
         self.usable(consensus).find(|&base| Some(base) != self.suspect && base.index <= consensus.applied())
+    }
+
+    /// The held base, once older state may be deleted in its favour. If it is corrupt, that state may be the last.
+    pub fn checked(&self, consensus: &Consensus) -> Option<Position> {
+        self.held(consensus).filter(|base| !self.unread.contains(base))
+    }
+
+    pub fn note_sound(&mut self, base: Position) {
+        self.unread.retain(|&it| it != base);
     }
 
     pub fn to_build_from(&self, consensus: &Consensus, last_resort: bool) -> Option<Position> {
@@ -163,6 +179,7 @@ impl Bases {
             return;
         };
         self.suspect.take_if(|suspect| *suspect == base);
+        self.note_sound(base);
         self.log_bytes_then = consensus.log().appended_bytes;
         if let Err(place) = self.stored.binary_search(&base) {
             self.stored.insert(place, base);
@@ -174,7 +191,7 @@ impl Bases {
     /// One from before the log's start is kept until a newer one is held, unless that one needs its room. The donor may
     /// be lost first, and it would then be the last.
     pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus, needs_room: bool) {
-        let held = self.held(consensus);
+        let held = if needs_room { self.held(consensus) } else { self.checked(consensus) };
         let may_be_last = |base: Position| {
             held.is_none() && !needs_room && base.index < consensus.log().outline.start.index
         };

@@ -637,3 +637,29 @@ fn a_voter_whose_bundle_has_gone_is_not_the_second_disk_until_it_is_back() {
     stage.hosts[2].node.as_mut().unwrap().set_missing_bundles([].into());
     stage.expect_service();
 }
+
+/// Simulator seed 120103189. The power fails before the bases that the newest have replaced are deleted.
+#[test]
+fn a_base_that_has_not_been_read_since_a_restart_replaces_no_older_state() {
+    let mut stage = trimmed();
+    stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = true);
+    stage.run_until("each saves a base", |stage| stage.hosts[..3].iter().all(|host| host.save.is_some()));
+    stage.client_idle = true;
+    stage.run(100);
+    stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = false);
+    stage.run(1);
+    let disks = stage.disks().map(|mut disk| {
+        assert_eq!(disk.bases.len(), 2);
+        disk.rotten_base = disk.bases.keys().last().copied();
+        disk
+    });
+    let older = disks.clone().map(|disk| *disk.bases.keys().next().unwrap());
+    stage.restart_with_disks(disks);
+    stage.run_until("it is re-formed", |stage| stage.source().is_some());
+    stage.run(400);
+    for (disk, older) in stage.disks().iter().zip(older) {
+        assert!(disk.bases.contains_key(&older) && disk.start <= older, "the last sound state was deleted");
+    }
+    stage.client_idle = false;
+    stage.expect_service();
+}
