@@ -1,6 +1,7 @@
 """A site that `apply` has confirmed must not be removed by another operator's revocation, which changes no site."""
 
 import json
+import os
 
 from harness import Cluster, case, changes, demand, expected_to_fail, say
 
@@ -42,8 +43,7 @@ def control():
     revoke_while_no_host_answers(0)
 
 
-@case("O82", seconds=30)
-@expected_to_fail("a rival version removed it")
+@case("O82", seconds=210)
 def made_on_other_hosts():
     """Each operator reaches only hosts that the other does not. Which version wins is decided by a hash."""
     cluster = Cluster(4)
@@ -58,3 +58,69 @@ def made_on_other_hosts():
         cluster.start(2, 3)
         demand(f"north{attempt}" in sites(cluster), "the site was confirmed, and a rival version removed it")
         cluster.operate("cluster", "apply")
+
+
+def on_other_hosts(cluster, first, second):
+    """Does each with two hosts that the other does not reach, and then starts all four."""
+    cluster.kill(0, 1)
+    first()
+    cluster.kill(2, 3)
+    cluster.start(0, 1)
+    second()
+    cluster.start(2, 3)
+
+
+@case("O82")
+def with_a_higher_number_and_then_applied():
+    cluster = Cluster(4)
+    bob = changes.other_operator(cluster, "bob")
+    on_other_hosts(cluster, lambda: [cluster.operate(*revoke(n), file=bob) for n in (1, 2)], lambda: add_site(cluster, "north"))
+    cluster.operate("cluster", "apply", file=bob)
+    demand("north" in sites(cluster), "the site was confirmed, and revocations removed it")
+
+
+@case("O82")
+def made_by_the_same_operator():
+    cluster = Cluster(4)
+    on_other_hosts(cluster, lambda: add_site(cluster, "north"), lambda: cluster.operate(*revoke(1)))
+    demand("north" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
+
+
+def apply_while_another_is_held_up(cluster, bob, site, other_site):
+    """`apply` reads the edited file again once it has asked the hosts, and a pipe in its place holds it up there."""
+    text, draft, spare = bob.read_text().replace('"farm"', f'"farm", "{other_site}"', 1), bob.with_name("draft"), bob.with_name("spare")
+    os.mkfifo(draft)
+    held_up = cluster.operate_in_background("cluster", "apply", draft, file=bob)
+    with open(draft, "w") as pipe:
+        os.mkfifo(spare)
+        spare.replace(draft)
+        pipe.write(text)
+    with open(draft, "w") as pipe:
+        spare.write_text(text)
+        spare.replace(draft)
+        add_site(cluster, site)
+        pipe.write(text)
+    return held_up.wait()
+
+
+@case("O82")
+def overlapping_applies():
+    cluster = Cluster()
+    for attempt in range(10):
+        bob = changes.other_operator(cluster, f"bob-{attempt}")
+        status = apply_while_another_is_held_up(cluster, bob, f"north{attempt}", f"south{attempt}")
+        demand(f"north{attempt}" in sites(cluster), "the site was confirmed, and an `apply` that had not seen it removed it")
+        demand(status != 0, "the `apply` that lost was confirmed")
+        cluster.operate("cluster", "pull", file=bob)
+        demand(f"north{attempt}" in bob.read_text(), "the operator who lost cannot pull the winner")
+
+
+@case("O82", seconds=15)
+@expected_to_fail("both were confirmed")
+def applies_on_other_hosts():
+    cluster = Cluster(4)
+    bob, statuses = changes.other_operator(cluster, "bob"), []
+    changes.edit(bob, '"farm"', '"farm", "south"')
+    changes.edit(cluster.file, '"farm"', '"farm", "north"')
+    on_other_hosts(cluster, *(lambda it=it: statuses.append(cluster.attempt("cluster", "apply", file=it).status) for it in (bob, cluster.file)))
+    demand(any(statuses) or {"north", "south"} <= set(sites(cluster)), "both were confirmed, and one site is gone")

@@ -1,26 +1,34 @@
-Open. **O82: another operator's version with the same number can replace a sky or addresses that `apply` has confirmed.** Both commands exit with 0. Revocations and keys are kept, and no session's data is deleted.
+Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can if both are `apply`s, and the second reaches a host that has not heard of the first.
 
 ## How it showed
 Found by a tester of the fix of [O64](o64-apply-undoes-a-rivals-change.md). One operator revoked a credential while two of four hosts were up, and another added a site while the other two were.
-Once all were up, the site was gone whenever the revocation had the higher hash. Commands that overlap can do the same.
+Once all were up, the site was gone whenever the revocation had the higher hash or number. Three more forms were found by reading:
+
+1. One operator added a site on two hosts, and then revoked something on the other two. The revocation took the site for a change that no host had, and signed it away.
+2. With every host up, an `apply` was held up after its checks while another was confirmed. It then won by its hash.
+3. An `apply` reached no host, and was repeated after another operator's had been confirmed under the same number.
 
 ## Cause
-Nobody hands out version numbers, and the higher hash wins. A version does not say whether it changed the sky and addresses, or only carried them along.
+Nobody hands out version numbers, and the higher number or hash won. A version did not say whether it changed the sky and addresses, its *layout*, or only carried them along. Hosts took whatever they were given.
 
 ## Fix
-Only a revocation that no host has seen is fixed, as [O81](o81-unsent-revocation-undoes-a-layout.md).
+- A version that carries a layout along names the version that it is from, in a comment that is signed with the rest (`cluster/src/layout_origin.rs`). The layout of the latest origin is in force, whichever version is the newest. So no revocation and no change of keys replaces a later layout.
+- While hosts are silent, a revocation delivers a later layout that the operator's file has. It signs the hosts' layout over it only if all answer and none has it, or if theirs is another change with the same number.
+- `apply` names the layout that it was checked against, and a host that has taken another change of that declines (`Call::ChangeLayout`). If all do, nothing is changed, and the operator's file is as it was.
 
-These were considered, and not built:
-- No revocation takes a number. But operators and their scripts tell by that number whether a host has one.
-- A version names the one that last changed the sky or addresses, and that decides before the hash. It changes the signed text, and hosts of two builds would follow different winners.
-
-Neither helps between two `apply`s. For those a majority of all hosts would have to grant each number, so a cluster with half of its hosts out of reach could not be changed.
+**Still open:** two `apply`s whose hosts are cut off from each other are both confirmed, and one layout is lost when they meet. The hosts that answer cannot tell silent hosts that are down from those that another operator is changing.
+To refuse in both cases, `apply` would have to need a majority of all hosts. A cluster that had lost half of its hosts could then never remove them or add others, and this bug's own first case applies with two hosts of four. That has not been built.
+Merging the two would put a layout in force that nobody has checked for stranded sessions.
 
 ## Cost
-None.
+One line in a signed file, and one call of an operator's. Earlier builds read the line as a comment, and are given the change without the condition. They follow the newest version's layout until the next `apply`, and a revocation that they have signed counts as a change of layout.
+An `apply` that reached no host can be put in force by its operator's next revocation, if a host is silent then. `made_on_other_hosts` now runs all of its 20 rounds, which takes over three minutes, mostly idle.
 
 ## Tests
-Expected to fail: `made_on_other_hosts` in `audit/cases/revocation_undoes_a_layout.py`.
+In `audit/cases/revocation_undoes_a_layout.py`, `made_on_other_hosts`, `with_a_higher_number_and_then_applied`, `made_by_the_same_operator` and `overlapping_applies` each failed without the fix.
+`a_version_that_reached_no_host_does_not_replace_another_with_its_number` has the third form, and `a_version_that_only_carries_a_layout_does_not_replace_a_later_one` the rule.
+
+Expected to fail: `applies_on_other_hosts`, in the same file.
 
 ## Attacks
 None yet.

@@ -222,8 +222,8 @@ class Cluster:
     def operate(self, *words, file=None):
         return machine.run(*words, "--cluster", file or self.file)
 
-    def operate_in_background(self, *words):
-        return machine.spawn([machine.statite(), *words, "--cluster", self.file], self.directory / "operator.log")
+    def operate_in_background(self, *words, file=None):
+        return machine.spawn([machine.statite(), *words, "--cluster", file or self.file], self.directory / "operator.log")
 
     def create(self, name, app, *flags):
         return json.loads(self.operate("session", "create", name, "--app", app, "--json", *flags))["id"]

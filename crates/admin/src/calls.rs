@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use statite_cluster::{Signed, Stamp};
+use statite_cluster::{LayoutOrigin, Signed, Stamp};
 use statite_net::{Lane, Versions};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{Entry, Index, Position, SessionId, SessionSpec};
@@ -57,6 +57,12 @@ pub enum Call {
     PutConfiguration(Vec<Signed>),
     /// Asks for the certificate of every peer that is connected to the live port.
     Certificates,
+    /// As `PutConfiguration`, but answered with `RivalLayout` if the host's layout is later than `from` and is not `to`.
+    ChangeLayout {
+        from: LayoutOrigin,
+        to: LayoutOrigin,
+        offer: Vec<Signed>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +81,7 @@ pub enum Reply {
         unsigned: Option<String>,
     },
     Certificates(Vec<Vec<u8>>),
+    RivalLayout,
 }
 
 /// A host's build, configuration version, certificate and time.

@@ -1,8 +1,8 @@
 //! Reading the cluster's configuration from hosts, and giving them a new one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
+use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed};
 use statite_net::{Certificate, ProcessId};
 
 use super::{Call, HostInfo, Operator, OperatorError, Reply, Survey, done};
@@ -47,11 +47,12 @@ impl Operator {
         self.is_ahead
     }
 
-    /// The newest configuration that any of `hosts` is using. The operator's own is later, if it was signed while no host
-    /// answered.
+    /// The newest configuration that any of `hosts` is using, with what the others have that it lacks. The operator's own
+    /// is later, if it was signed while no host answered.
     pub fn in_force_on(&mut self, hosts: &[ProcessId]) -> Result<Cluster, OperatorError> {
         let stamps = self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp));
-        let (stamp, &host) = stamps.zip(hosts).max().ok_or(OperatorError::NoHostAnswers)?;
+        let mut by_stamp: BTreeMap<_, _> = stamps.zip(hosts.iter().copied()).collect();
+        let (stamp, host) = by_stamp.pop_last().ok_or(OperatorError::NoHostAnswers)?;
         if stamp == Some(self.cluster.configuration.stamp) {
             return Ok(self.cluster.clone());
         }
@@ -62,7 +63,13 @@ impl Operator {
                 Configuration::unsigned(unversioned).recall(signed).ok()
             }
         };
-        theirs.and_then(|it| Cluster::build(it).ok()).ok_or(OperatorError::Garbled(host.host))
+        let mut theirs = theirs.ok_or(OperatorError::Garbled(host.host))?;
+        // Hosts that are cut off from each other can have the newest number and the latest layout between them.
+        for (_, other) in by_stamp.into_iter().filter(|(stamp, _)| stamp.is_some()) {
+            let offer = self.configuration_of(other).map(|(signed, _)| signed).unwrap_or_default();
+            theirs = theirs.merge(&offer).unwrap_or(theirs);
+        }
+        Cluster::build(theirs).map_err(|_| OperatorError::Garbled(host.host))
     }
 
     /// Asks every process in another configuration's address book, which may have some that the operator's lacks.
@@ -94,6 +101,24 @@ impl Operator {
     ) -> Vec<Result<(), OperatorError>> {
         let replies = self.call_each(hosts, &Call::PutConfiguration(configuration.offer()));
         hosts.iter().zip(replies).map(|(host, reply)| done(host.host, reply)).collect()
+    }
+
+    /// The same for a change of the layout `from`, which a host that has taken another change of it declines.
+    pub fn publish_change_of(
+        &mut self,
+        from: LayoutOrigin,
+        hosts: &[ProcessId],
+        configuration: &Configuration,
+    ) -> Vec<Result<(), OperatorError>> {
+        let (to, offer) = (configuration.layout_origin().unwrap_or(from), configuration.offer());
+        let replies = self.call_each(hosts, &Call::ChangeLayout { from, to, offer });
+        let result = |(&host, reply): (&ProcessId, _)| match reply {
+            Ok(Reply::RivalLayout) => Err(OperatorError::RivalLayout(host)),
+            // An earlier build does not know that call. Any other reason is given again.
+            Err(OperatorError::Refused { .. }) => self.publish(&[host], configuration).remove(0),
+            reply => done(host.host, reply),
+        };
+        hosts.iter().zip(replies).map(result).collect()
     }
 
     /// The certificates of all who are connected to those of `hosts` that answer.

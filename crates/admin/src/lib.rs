@@ -51,6 +51,8 @@ pub enum OperatorError {
     Rejected { host: ProcessId, reason: Rejection },
     #[error("host {} refused: {reason}", host.number())]
     Refused { host: ProcessId, reason: String },
+    #[error("host {} has a sky or addresses that another operator has applied meanwhile", .0.number())]
+    RivalLayout(ProcessId),
     #[error("cannot call host {}: {cause}", host.number())]
     Unsendable { host: ProcessId, cause: statite_net::SendError },
     #[error("host {} gave an answer that makes no sense here; is it another version?", .0.0)]
@@ -80,6 +82,8 @@ pub struct Operator {
     give_up: Option<Instant>,
     /// Whether none of the hosts that last answered had this operator's configuration.
     is_ahead: Option<bool>,
+    /// For a command that is to deliver the operator's own version, or compare it with the hosts'.
+    pub keeps_own_version: bool,
 }
 
 impl Operator {
@@ -103,6 +107,7 @@ impl Operator {
             patience: Duration::MAX,
             give_up: None,
             is_ahead: None,
+            keeps_own_version: false,
         })
     }
 

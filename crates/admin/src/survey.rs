@@ -1,6 +1,6 @@
 //! What all hosts say they hold, gathered by session.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use statite_protocol::wire::{HostStatus, Role, SessionStatus, State};
 use statite_protocol::{HostId, Position, SessionId};
@@ -48,13 +48,25 @@ impl Operator {
 
     /// Asks every process in the address book. Fails only if none answers.
     ///
-    /// The operator's own file may be out of date, so a few of those that answer are asked for theirs.
+    /// The operator's own file may be out of date, so a few of those that answer are asked for theirs. It may also have a
+    /// version that has reached no host, and that must hide none of the processes that the hosts have.
     pub fn survey(&mut self) -> Result<Survey, OperatorError> {
         let survey = self.survey_book()?;
         let (book, some) = (self.cluster.file.book.clone(), survey.answering_in(None));
         let some: Vec<_> = some.iter().copied().step_by(some.len().div_ceil(COMPARED)).collect();
-        let is_newer = self.cluster.configuration.stamp.is_versioned() && self.catch_up_with(&some);
-        if is_newer && self.cluster.file.book != book { self.survey_book() } else { Ok(survey) }
+        if self.cluster.configuration.stamp.is_versioned() {
+            self.catch_up_with(&some);
+        }
+        if self.is_ahead == Some(true)
+            && !self.keeps_own_version
+            && let Ok(theirs) = self.in_force_on(&some)
+        {
+            let own = BTreeSet::from_iter(self.cluster.file.book.processes());
+            if !own.is_superset(&BTreeSet::from_iter(theirs.file.book.processes())) {
+                self.use_cluster(theirs);
+            }
+        }
+        if self.cluster.file.book != book { self.survey_book() } else { Ok(survey) }
     }
 
     fn survey_book(&mut self) -> Result<Survey, OperatorError> {

@@ -2,8 +2,8 @@
 //!
 //! There is no master, so two operators can sign different files with the same version. Everybody then follows
 //! the one with the higher hash, but keeps and passes on the other for as long as it has a revocation or adds an
-//! authority that the first lacks. So merging is commutative, and processes that have seen the same versions agree,
-//! whatever the order.
+//! authority that the first lacks, or has a layout of a later [origin](LayoutOrigin). So merging is commutative, and
+//! processes that have seen the same versions agree, whatever the order.
 //!
 //! Once an authority is retired, nothing that it signed counts, whatever its version.
 
@@ -15,6 +15,7 @@ use statite_net::Authority;
 
 use crate::authorities::Authorities;
 use crate::file::{self, ClusterFile, FileError};
+use crate::layout_origin::LayoutOrigin;
 use crate::revoked::Revoked;
 use crate::signed::{Signed, Unusable};
 use crate::stamp::{Stamp, hash};
@@ -22,8 +23,8 @@ use crate::version::Version;
 
 #[derive(Clone, Debug)]
 pub struct Configuration {
-    /// The file in force: the newest version, with every known revocation and authority and this machine's local
-    /// settings.
+    /// The file in force: the newest version, with every known revocation and authority, the latest layout, and this
+    /// machine's local settings.
     pub file: Arc<ClusterFile>,
     pub stamp: Stamp,
     known: Known,
@@ -35,7 +36,7 @@ struct Known {
     /// The file that this process was started with, if that is not as it was signed. It applies to this process
     /// only, until a later version replaces it.
     unsigned: Option<Arc<ClusterFile>>,
-    /// The newest, and then any that revoke more or add an authority.
+    /// The newest, and then any that revoke more, add an authority or have the latest layout.
     signed: Vec<Arc<Version>>,
     /// The versions in which each retired authority added its successor, newest first. They lead a process that
     /// knows only a retired authority to the current one.
@@ -70,12 +71,36 @@ impl Configuration {
         self.known.signed.iter().chain(&self.known.successions).map(|it| it.signed.clone()).collect()
     }
 
-    /// Whether the newest signed version has every revocation in force, and the next authority if there is one.
+    /// Whether the newest signed version has the layout and every revocation in force, and the next authority if there
+    /// is one.
     pub fn is_in_one_version(&self) -> bool {
         self.known.signed.first().is_some_and(|newest| {
             !newest.file.revoked.clone().extend(&self.file.revoked)
                 && newest.file.trust().authorities.contains(self.file.newest_authority())
+                && !self.has_layout_of_a_rival()
         })
+    }
+
+    /// Whether the sky and addresses in force are not those of the newest version, which only carried older ones along.
+    pub fn has_layout_of_a_rival(&self) -> bool {
+        self.known.rival_with_layout().is_some()
+    }
+
+    /// Whether the file at `path` is, or was edited from, a version that has the newest number and is not the one whose
+    /// layout is in force.
+    pub fn has_rival_at(&self, path: &Path) -> Result<bool, FileError> {
+        let Some(newest) = self.known.signed.first() else { return Ok(false) };
+        self.known.rival_with_layout().unwrap_or(newest).signed.has_rival_at(path, newest.file.version)
+    }
+
+    /// `None` if the sky and addresses in force are not from a signed version.
+    pub fn layout_origin(&self) -> Option<LayoutOrigin> {
+        self.known.latest_layout().filter(|_| self.known.unsigned.is_none())
+    }
+
+    /// What a version with the sky and addresses of `file` names as their origin, unless it changes them.
+    pub fn layout_origin_for(&self, file: &ClusterFile) -> Option<LayoutOrigin> {
+        self.layout_origin().filter(|_| file.has_layout_of(&self.file))
     }
 
     /// Whether a process with the stamp `other` may refuse somebody whom this one accepts.
@@ -186,13 +211,25 @@ impl Known {
         Ok(known)
     }
 
+    fn latest_layout(&self) -> Option<LayoutOrigin> {
+        self.signed.iter().map(|it| it.layout_origin).max()
+    }
+
+    fn rival_with_layout(&self) -> Option<&Version> {
+        let latest = self.latest_layout();
+        let at = self.signed.iter().position(|it| Some(it.layout_origin) == latest)?;
+        (at > 0).then(|| &*self.signed[at])
+    }
+
     fn assemble(mut self, local: &ClusterFile) -> Configuration {
         self.signed.sort_by_key(|version| std::cmp::Reverse((version.file.version, version.hash)));
         let (mut revoked, mut added, mut is_newest) = (Revoked::default(), BTreeSet::new(), true);
+        let mut latest_layout = self.latest_layout();
         self.signed.retain(|version| {
             let adds = version.adds().filter(|it| self.authorities.added.contains(it));
             revoked.extend(&version.file.revoked)
                 | adds.is_some_and(|it| added.insert(it.fingerprint()))
+                | latest_layout.take_if(|it| *it == version.layout_origin).is_some()
                 | std::mem::take(&mut is_newest)
         });
 
@@ -203,14 +240,19 @@ impl Known {
         };
         revoked.extend(&newest.revoked);
         let trust = (&revoked.hosts, &revoked.credentials, &revoked.clients, added);
+        let mut trust = postcard::to_stdvec(&trust).expect("sets know their lengths");
+        let mut file = ClusterFile { revoked, ..newest.with_local_settings_of(local) };
+        if let Some(rival) = self.rival_with_layout().filter(|_| self.unsigned.is_none()) {
+            (file.sky, file.book) = (rival.file.sky.clone(), rival.file.book.clone());
+            trust.extend(rival.layout_origin.hash);
+        }
         let stamp = Stamp {
             version: newest.version,
             is_unsigned: self.unsigned.is_some(),
             text,
-            trust: hash(&postcard::to_stdvec(&trust).expect("sets know their lengths")),
+            trust: hash(&trust),
             authority: self.authorities.current.fingerprint(),
         };
-        let file = self.authorities.apply_to(ClusterFile { revoked, ..newest.with_local_settings_of(local) });
-        Configuration { file: file.into(), stamp, known: self }
+        Configuration { file: self.authorities.apply_to(file).into(), stamp, known: self }
     }
 }

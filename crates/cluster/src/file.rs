@@ -145,6 +145,11 @@ impl ClusterFile {
         Self { bind: other.bind, site_binds: other.site_binds.clone(), ..self.clone() }
     }
 
+    /// Whether both have the same sky and addresses.
+    pub fn has_layout_of(&self, other: &Self) -> bool {
+        self.sky == other.sky && self.book == other.book
+    }
+
     /// The current authorities and the retired ones.
     pub fn every_authority(&self) -> BTreeSet<Fingerprint> {
         self.authorities()

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use statite_net::{Authority, ClusterKey};
 
 use crate::file::{self, ClusterFile, FileError, replace_file, wrong};
+use crate::layout_origin::LayoutOrigin;
 use crate::signature_line::{self, SignedPart};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,13 +30,20 @@ pub enum Unusable {
          here; give this host the cluster file, and send SIGHUP"
     )]
     KeyInDoubt,
+    #[error("another operator has changed the sky or the addresses since this change was checked")]
+    RivalLayout,
     #[error("the configuration is wrong: {0}")]
     Sky(#[from] statite_sky::ConfigError),
 }
 
 impl Signed {
     pub fn new(file: &ClusterFile, key: &ClusterKey) -> Self {
-        let text = file.shared_text();
+        Self::carrying(file, None, key)
+    }
+
+    /// Without an `origin`, the file's sky and addresses count as changed by this version.
+    pub fn carrying(file: &ClusterFile, origin: Option<LayoutOrigin>, key: &ClusterKey) -> Self {
+        let text = origin.map(LayoutOrigin::line).unwrap_or_default() + &file.shared_text();
         Self { signature: key.sign(text.as_bytes()), text }
     }
 
@@ -55,14 +63,14 @@ impl Signed {
         Ok(toml::from_str(&self.text).map_err(Box::new)?)
     }
 
-    /// Whether the file at `path` is, or was edited from, another text that was signed with this version's number.
-    pub fn has_rival_at(&self, path: &Path) -> Result<bool, FileError> {
-        let own = self.parse().map_err(|problem| wrong(path, problem))?.version;
+    /// Whether the file at `path` is, or was edited from, another text that was signed with the number `version`.
+    pub(crate) fn has_rival_at(&self, path: &Path, version: u64) -> Result<bool, FileError> {
         let (file, signed) = file::read(path)?;
         Ok(signed.is_some_and(|part| {
             let (noted, other) = (part.version, Self::from_file(part));
             let is_unedited = || other.signer(&file.trust().authorities).is_some();
-            other.signature != self.signature && noted.or(is_unedited().then_some(file.version)) == Some(own)
+            other.signature != self.signature
+                && noted.or(is_unedited().then_some(file.version)) == Some(version)
         }))
     }
 

@@ -3,6 +3,7 @@
 use statite_net::Authority;
 
 use crate::file::ClusterFile;
+use crate::layout_origin::LayoutOrigin;
 use crate::signed::{Signed, Unusable};
 use crate::stamp::{Hash, hash};
 
@@ -12,13 +13,18 @@ pub(crate) struct Version {
     pub signed: Signed,
     pub signer: Authority,
     pub hash: Hash,
+    pub layout_origin: LayoutOrigin,
 }
 
 impl Version {
     pub fn open(signed: Signed) -> Result<Self, Unusable> {
         let file = signed.parse()?;
         let signer = signed.signer(&file.trust().authorities).ok_or(Unusable::Untrusted)?.clone();
-        Ok(Self { hash: hash(&signed.text), file, signed, signer })
+        let own = LayoutOrigin { version: file.version, hash: hash(&signed.text) };
+        // The next version must be able to change the layout, whatever this one claims.
+        let layout_origin =
+            LayoutOrigin::named_in(&signed.text).filter(|it| it.version <= own.version).unwrap_or(own);
+        Ok(Self { hash: own.hash, layout_origin, file, signed, signer })
     }
 
     /// The authority that its signer adds. A key that has only been added cannot add another.

@@ -110,6 +110,29 @@ fn rival_versions_merge_to_the_same_in_any_order_and_no_revocation_is_lost() {
 }
 
 #[test]
+fn a_version_that_only_carries_a_layout_does_not_replace_a_later_one() {
+    let key = ClusterKey::generate();
+    let first = loaded(&version(&key, 1), &key, |text| text);
+    let mut applied = version(&key, 2);
+    applied.sky.sites.push("north".into());
+    let carrying = |file| Signed::carrying(&file, first.layout_origin(), &key);
+    let rivals =
+        [version(&key, 2), revoking(7, version(&key, 2)), revoking(7, version(&key, 3))].map(carrying);
+    for rival in rivals {
+        let [mut a, mut b] = [Signed::new(&applied, &key), rival].map(|it| first.merge(&[it]).unwrap());
+        for _ in 0..4 {
+            if a.stamp.may_lack(&b.stamp) {
+                a = a.merge(&b.offer()).unwrap();
+            }
+            std::mem::swap(&mut a, &mut b);
+        }
+        assert!(a.stamp == b.stamp && a.file == b.file && a.file.sky == applied.sky);
+        assert_eq!(first.recall(a.offer()).unwrap().file, a.file);
+        assert_eq!(a.merge(&[Signed::new(&version(&key, 4), &key)]).unwrap().file.sky, first.file.sky);
+    }
+}
+
+#[test]
 fn only_a_trusted_authority_changes_anything_and_a_retired_one_stays_retired() {
     let (old, new) = (ClusterKey::generate(), ClusterKey::generate());
     let first = loaded(&version(&old, 1), &old, |text| text);

@@ -143,21 +143,36 @@ fn a_token_waits_for_hosts_that_are_slow_to_say_that_its_cluster_file_is_old() {
     assert_eq!(token.grant().unwrap().cell, CellId(1));
 }
 
-/// As an operator with an old file leaves it who revokes twice while no host answers.
-#[test]
-fn a_file_that_is_ahead_and_lacks_a_cell_does_not_remove_it() {
-    let (fleet, service) = (Fleet::with_cells(2), Service::start());
-    let client = fleet.client(&fleet.create_probe("job --cell 1", &service), 0);
+/// As an operator with an old file and an earlier build leaves it who revokes twice while no host answers.
+fn sign_without_the_second_cell(fleet: &Fleet) {
     let mut file = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
     file.version = 3;
     file.book.hosts.retain(|it| it.cell.is_first());
     let key = read_secret(&fleet.path("cluster.key")).unwrap();
     Signed::new(&file, &key).save(&fleet.path("signed.toml"), &file).unwrap();
+}
+
+#[test]
+fn a_file_that_is_ahead_and_lacks_a_cell_does_not_remove_it() {
+    let (fleet, service) = (Fleet::with_cells(2), Service::start());
+    let client = fleet.client(&fleet.create_probe("job --cell 1", &service), 0);
+    sign_without_the_second_cell(&fleet);
 
     assert!(fleet.failure(2, "cluster apply --cluster signed.toml").contains("cell 1 would be removed"));
     fleet.json(&format!("cluster revoke credential {:032} --cluster signed.toml", 1));
     assert_eq!(ClusterFile::load(&fleet.path("signed.toml")).unwrap().book.cells(), 2);
     assert_eq!(client.ask(".").count, 1);
+}
+
+#[test]
+fn commands_with_a_file_that_is_ahead_cover_a_cell_that_it_lacks() {
+    let (fleet, service) = (Fleet::with_cells(2), Service::start());
+    let id = fleet.create_probe("job --cell 1", &service);
+    sign_without_the_second_cell(&fleet);
+    assert_eq!(fleet.json("session list --cluster signed.toml")[0]["id"], *id);
+    let source = fleet.show("job")["source"].clone();
+    fleet.json(&format!("host drain {source} --cluster signed.toml"));
+    assert_ne!(fleet.show("job")["source"], source);
 }
 
 #[test]

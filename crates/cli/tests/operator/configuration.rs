@@ -1,5 +1,6 @@
 //! Changing the configuration of a cluster that is serving.
 
+use std::cmp::Ordering;
 use std::fs;
 
 use nix::sys::signal::Signal;
@@ -261,6 +262,11 @@ fn hosts_are_restarted_one_at_a_time_and_a_caller_of_another_version_is_told_whi
 
 /// Returns a fleet whose `cluster.toml` is a version 2 that has lost to one with another site, and the winner.
 fn after_losing_to_a_rival(revokes: bool) -> (Fleet, ClusterFile) {
+    after_a_rival(revokes, Ordering::Greater)
+}
+
+/// The same if the hash of the version that the hosts have compares so with that of `cluster.toml`.
+fn after_a_rival(revokes: bool, hashes: Ordering) -> (Fleet, ClusterFile) {
     let fleet = Fleet::start();
     fleet.copy_keys("other");
     let key = read_secret(&fleet.path("cluster.key")).unwrap();
@@ -275,7 +281,7 @@ fn after_losing_to_a_rival(revokes: bool) -> (Fleet, ClusterFile) {
         let mut loser = start.clone();
         loser.sky.sites.push(format!("east{attempt}").as_str().into());
         winner.sky.sites = vec!["farm".into(), format!("north{attempt}").as_str().into()];
-        if save(&winner, "other/cluster.toml") > save(&loser, "cluster.toml") {
+        if save(&winner, "other/cluster.toml").cmp(&save(&loser, "cluster.toml")) == hashes {
             break;
         }
     }
@@ -291,6 +297,14 @@ fn applying_the_version_that_lost_keeps_the_winners_sky_and_adds_its_own_revocat
     fleet.json("cluster pull");
     let file = ClusterFile::load(&fleet.path("cluster.toml")).unwrap();
     assert_eq!((file.sky, file.revoked.hosts.len()), (winner.sky, 1));
+}
+
+#[test]
+fn a_version_that_reached_no_host_does_not_replace_another_with_its_number() {
+    let (fleet, confirmed) = after_a_rival(false, Ordering::Less);
+    let (_, said) = fleet.output("cluster apply");
+    fleet.json("cluster pull");
+    assert_eq!(ClusterFile::load(&fleet.path("cluster.toml")).unwrap().sky, confirmed.sky, "{said}");
 }
 
 #[test]

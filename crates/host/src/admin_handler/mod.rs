@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use statite_admin::{Call, Reply};
+use statite_cluster::Unusable;
 use statite_membrane::Bundle;
 use statite_net::{Endpoint, Peer};
 use statite_protocol::SessionSpec;
@@ -16,11 +17,11 @@ use statite_store::{Bases, Bundles, Log};
 
 use self::download::Downloads;
 use self::upload::Uploads;
-use crate::bundles;
 use crate::configuration::Configurator;
 use crate::mail::{Mail, Mailbox};
 use crate::telemetry::Telemetry;
 use crate::threads::{Spawner, Worker};
+use crate::{HostError, bundles};
 
 const MOST_WAITING: usize = 64;
 /// Larger calls are decoded on the worker thread, so that they cannot stall the live thread.
@@ -125,6 +126,12 @@ impl AdminWorker {
             }
             Call::PutConfiguration(offer) => {
                 self.configurator.learn(&offer).map(|()| Reply::Done).map_err(|error| error.to_string())?
+            }
+            Call::ChangeLayout { from, to, offer } => {
+                match self.configurator.learn_unless(&offer, |own| own > from && own != to) {
+                    Err(HostError::Configuration(Unusable::RivalLayout)) => Reply::RivalLayout,
+                    taken => taken.map(|()| Reply::Done).map_err(|error| error.to_string())?,
+                }
             }
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use statite_admin::HostInfo;
-use statite_cluster::{Cluster, Configuration, Signed, Unusable, read_secret};
+use statite_cluster::{Cluster, Configuration, LayoutOrigin, Signed, Unusable, read_secret};
 use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
 use statite_protocol::wire::Layout;
 
@@ -61,10 +61,23 @@ impl Configurator {
         self.cluster.newest()
     }
 
+    pub fn learn(&self, offer: &[Signed]) -> Result<(), HostError> {
+        self.learn_unless(offer, |_| false)
+    }
+
+    /// Takes nothing if the layout in force `is_rival`.
+    ///
     /// A host that is shut out may only have missed a new key, so it still takes versions. But its key may also have
     /// leaked, and the holder must not replace the peers that have shown it to be out of date with hosts of their own.
-    pub fn learn(&self, offer: &[Signed]) -> Result<(), HostError> {
+    pub fn learn_unless(
+        &self,
+        offer: &[Signed],
+        is_rival: impl FnOnce(LayoutOrigin) -> bool,
+    ) -> Result<(), HostError> {
         self.update(|newest| {
+            if newest.layout_origin().is_some_and(is_rival) {
+                return Err(Unusable::RivalLayout);
+            }
             let merged = newest.merge(offer)?;
             let (old, new) = (&newest.file, &merged.file);
             let changes_hosts = new.book != old.book || new.revoked.hosts != old.revoked.hosts;

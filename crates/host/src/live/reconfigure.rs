@@ -38,7 +38,10 @@ impl Live {
         !self.gossip.admits_clients()
             && !matches!(
                 wire::decode(call),
-                Ok(Call::HostInfo | Call::GetConfiguration | Call::PutConfiguration(_))
+                Ok(Call::HostInfo
+                    | Call::GetConfiguration
+                    | Call::PutConfiguration(_)
+                    | Call::ChangeLayout { .. })
             )
     }
 

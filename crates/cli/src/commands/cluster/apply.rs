@@ -10,7 +10,7 @@ use statite_admin::{Operator, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration};
 use statite_net::{CellId, Plane};
 
-use super::change::{Change, catch_up};
+use super::change::{Change, catch_up, connect};
 use super::difference::differences;
 use crate::cluster_files::warn_of;
 use crate::exit;
@@ -31,7 +31,7 @@ struct Review {
 }
 
 pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
-    let mut operator = out.connect()?;
+    let mut operator = connect(out)?;
     catch_up(&mut operator)?;
     let Review { changes, mistakes, stranded, only_merges, .. } =
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
@@ -73,7 +73,7 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force:
             change.amend(|_| ())?
         }
         () if changes.is_empty() && is_signed => change.repeat(),
-        () => change.commit(file)?,
+        () => change.apply(file)?,
     };
     let mut json = outcome.json();
     json["changes"] = json!(changes);
@@ -102,8 +102,7 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
         file.next_authority.clone_from(&old.file.next_authority);
         file.rival_authorities.clone_from(&old.file.rival_authorities);
     }
-    let newest = old.configuration.offer().into_iter().next();
-    let has_lost = newest.map_or(Ok(false), |it| it.has_rival_at(path)).into_diagnostic()?;
+    let has_lost = old.configuration.has_rival_at(path).into_diagnostic()?;
     let is_unedited = !Configuration::load(path).into_diagnostic()?.stamp.is_unsigned;
     let mut changes = differences(&old.file, &file);
     let is_outdated = !changes.is_empty() && (has_lost || file.version < old.file.version);

@@ -1,12 +1,13 @@
 //! The steps of every configuration change: find the version in force, sign the next, and send it to the hosts.
 
+use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use miette::{IntoDiagnostic, Result, ensure};
+use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
 use statite_admin::{Operator, OperatorError};
-use statite_cluster::{Cluster, ClusterFile, Configuration, Signed};
+use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed, replace_file};
 use statite_net::{Authority, ClusterKey, Plane, ProcessId};
 
 use super::difference::differences;
@@ -25,11 +26,13 @@ pub struct Change<'a> {
     pub key: ClusterKey,
     out: &'a OperatorArgs,
     /// What the operator's cluster file says.
-    local: ClusterFile,
+    local: Configuration,
     /// False if the cluster file has edits that are no part of this change.
     pub updates_cluster_file: bool,
     /// False if no host has said what is in force. One that answered a moment later would be given an unchecked file.
     may_publish: bool,
+    /// The layout that this change was checked against, if it replaces that and no other.
+    replaced: Option<LayoutOrigin>,
 }
 
 /// Who has the new version.
@@ -46,12 +49,12 @@ impl<'a> Change<'a> {
         let key = signing_key(&local, out.cluster_path(), key)?;
         // Use a fresh credential from the key, because this change may revoke the operator's usual one.
         let mut operator = Operator::new(&local, key.operator(), None).into_diagnostic()?;
-        operator.timeout = TIMEOUT;
+        (operator.timeout, operator.keeps_own_version) = (TIMEOUT, true);
         catch_up(&mut operator)?;
         let (own, current) = (local.configuration.stamp, operator.cluster().configuration.stamp);
         let updates_cluster_file = !own.is_unsigned || !own.is_versioned() || own == current;
-        let local = ClusterFile::clone(&local.file);
-        Ok(Self { operator, key, out, local, updates_cluster_file, may_publish: true })
+        let local = Configuration::clone(&local.configuration);
+        Ok(Self { operator, key, out, local, updates_cluster_file, may_publish: true, replaced: None })
     }
 
     /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
@@ -73,7 +76,7 @@ impl<'a> Change<'a> {
     fn begin_keeping_layout(
         out: &'a OperatorArgs,
         key: Option<&Path>,
-        is_carried_along: impl FnOnce(&ClusterFile, &ClusterFile) -> bool,
+        is_carried_along: impl Fn(&ClusterFile, &ClusterFile) -> bool,
     ) -> Result<Self> {
         let mut change = Self::begin(out, key)?;
         let operator = &mut change.operator;
@@ -89,8 +92,22 @@ impl<'a> Change<'a> {
         };
         let theirs = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
         let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
-        let differs = sky != own.file.sky || book != own.file.book;
-        if !own.configuration.stamp.is_unsigned && differs && is_carried_along(&own.file, &theirs.file) {
+        let [own_origin, their_origin] =
+            [own, &theirs].map(|it| it.configuration.layout_origin().map(|it| it.version));
+        let are_some_silent = survey.answering().count() < survey.hosts.len();
+        let keeps_theirs = match () {
+            () if own.configuration.stamp.is_unsigned => false,
+            // Hosts of an earlier build would follow the newest version's layout.
+            () if own.file.has_layout_of(&theirs.file) => {
+                own.configuration.has_layout_of_a_rival() && is_carried_along(&own.file, &theirs.file)
+            }
+            // Another operator's change of the same layout has reached these hosts, and this one has not.
+            () if their_origin == own_origin => true,
+            // It was applied after theirs, and the hosts that confirmed it may be the silent ones.
+            () if are_some_silent && their_origin.is_some() && their_origin < own_origin => false,
+            () => is_carried_along(&own.file, &theirs.file),
+        };
+        if keeps_theirs {
             out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
             change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
         }
@@ -102,13 +119,18 @@ impl<'a> Change<'a> {
     }
 
     pub fn cluster_file_trusts(&self, authority: &Authority) -> bool {
-        self.local.trust().authorities.contains(authority)
+        self.local.file.trust().authorities.contains(authority)
     }
 
     /// The operator's own file, with the authorities in force.
     pub fn own(&self) -> ClusterFile {
         let ClusterFile { authority, next_authority, rival_authorities, revoked, .. } = self.current();
-        let mut own = ClusterFile { authority, next_authority, rival_authorities, ..self.local.clone() };
+        let mut own = ClusterFile {
+            authority,
+            next_authority,
+            rival_authorities,
+            ..ClusterFile::clone(&self.local.file)
+        };
         own.revoked.authorities = revoked.authorities;
         own
     }
@@ -139,6 +161,14 @@ impl<'a> Change<'a> {
         self.commit_and_keep(file, None)
     }
 
+    /// Commits an edited file. If that changes the layout, hosts that have taken another change of it since this one was
+    /// checked decline it, and if all do, nothing is changed.
+    pub fn apply(&mut self, file: ClusterFile) -> Result<Outcome> {
+        let checked = &self.operator.cluster().configuration;
+        self.replaced = checked.layout_origin().filter(|_| !file.has_layout_of(&checked.file));
+        self.commit(file)
+    }
+
     /// `kept` is saved as the cluster file in place of the new version.
     fn commit_and_keep(&mut self, mut file: ClusterFile, kept: Option<ClusterFile>) -> Result<Outcome> {
         let old = self.operator.cluster().clone();
@@ -150,28 +180,49 @@ impl<'a> Change<'a> {
             is_trusted(&old.file) && is_trusted(&file),
             "this key has been replaced; name the new one with --key"
         );
-        let signed = Signed::new(&file, &self.key);
+        let carried = old.configuration.layout_origin_for(&file).filter(|_| !is_renumbered);
+        let signed = Signed::carrying(&file, carried, &self.key);
         old.learn(std::slice::from_ref(&signed)).into_diagnostic()?;
+        let path = self.out.cluster_path();
+        let unchanged = fs::read(path).into_diagnostic()?;
         if self.updates_cluster_file {
-            self.local = kept.unwrap_or_else(|| file.clone());
-            Signed::new(&self.local, &self.key).save(self.out.cluster_path(), &old.file).into_diagnostic()?;
+            let sign = |kept| Signed::carrying(&kept, self.local.layout_origin_for(&kept), &self.key);
+            kept.map_or_else(|| signed.clone(), sign).save(path, &old.file).into_diagnostic()?;
+            self.local = Configuration::load(path).into_diagnostic()?;
         }
 
-        // Send it to the old addresses first, so that removed hosts get it too. A host that has moved may be at either
-        // address.
         let new = old.newest();
-        let mut told = self.publish(&new.configuration, by_urgency(&old));
-        self.operator.use_cluster(new.clone());
-        let mut rest = by_urgency(&new);
-        rest.retain(|&it| old.file.book.address(it, Plane::Live) != new.file.book.address(it, Plane::Live));
-        rest.retain(|it| !told.iter().any(|(host, result)| host == it && result.is_ok()));
-        told.retain(|(host, _)| !rest.contains(host));
-        told.extend(self.publish(&new.configuration, rest));
+        let mut told = self.publish_change(&old, &new);
+        let declined = told.iter().filter(|(_, result)| matches!(result, Err(OperatorError::RivalLayout(_))));
+        let declined: Vec<_> = declined.map(|&(host, _)| host).collect();
+        if !declined.is_empty() {
+            if told.iter().all(|(_, result)| result.is_err()) {
+                if self.updates_cluster_file {
+                    replace_file(path, &unchanged, 0o644).into_diagnostic()?;
+                }
+                bail!(
+                    "nothing was changed, because another operator has just changed the sky or the addresses. Run \
+                     `statite cluster pull --force`, and make the change again"
+                );
+            }
+            // Each change has reached some hosts first. Gossip would bring them together anyway.
+            self.replaced = None;
+            self.operator.use_cluster(old.clone());
+            told = self.publish_change(&old, &new);
+            self.operator.catch_up_with(&declined);
+        }
         let mut outcome = Outcome::new(&new.file, told);
 
         catch_up(&mut self.operator)?;
         let winner = &self.operator.cluster().configuration;
-        if winner.stamp.version == file.version && winner.offer().first() != Some(&signed) {
+        let has_lost = if carried.is_some() {
+            winner.stamp.version == file.version && winner.offer().first() != Some(&signed)
+        } else {
+            // A later number may be that of a change to this one.
+            let is_rival = winner.layout_origin().is_some_and(|it| it.version == file.version);
+            (is_rival || !declined.is_empty()) && !winner.file.has_layout_of(&file)
+        };
+        if has_lost {
             outcome.problems.push(
                 "another operator signed this version at the same time, and theirs won. Your revocations apply all \
                  the same; for anything else, run `statite cluster pull` and make the change again"
@@ -179,6 +230,21 @@ impl<'a> Change<'a> {
             );
         }
         Ok(outcome)
+    }
+
+    /// Sends it to the old addresses first, so that removed hosts get it too. A host that has moved may be at either
+    /// address.
+    fn publish_change(&mut self, old: &Cluster, new: &Cluster) -> Vec<Told> {
+        let mut told = self.publish(&new.configuration, by_urgency(old));
+        self.operator.use_cluster(new.clone());
+        let mut rest = by_urgency(new);
+        rest.retain(|&it| old.file.book.address(it, Plane::Live) != new.file.book.address(it, Plane::Live));
+        let has_answered =
+            |result: &Result<_, _>| matches!(result, Ok(()) | Err(OperatorError::RivalLayout(_)));
+        rest.retain(|it| !told.iter().any(|(host, result)| host == it && has_answered(result)));
+        told.retain(|(host, _)| !rest.contains(host));
+        told.extend(self.publish(&new.configuration, rest));
+        told
     }
 
     /// Gives the hosts the version in force once more.
@@ -191,7 +257,10 @@ impl<'a> Change<'a> {
         if !self.may_publish {
             return hosts.into_iter().map(|host| (host, Err(OperatorError::Unreachable(host)))).collect();
         }
-        let results = self.operator.publish(&hosts, configuration);
+        let results = match self.replaced {
+            Some(from) => self.operator.publish_change_of(from, &hosts, configuration),
+            None => self.operator.publish(&hosts, configuration),
+        };
         hosts.into_iter().zip(results).collect()
     }
 }
@@ -234,6 +303,12 @@ impl Outcome {
         lines.extend(self.problems.iter().map(|problem| format!("But {problem}")));
         lines.join("\n")
     }
+}
+
+pub fn connect(out: &OperatorArgs) -> Result<Operator> {
+    let mut operator = out.connect()?;
+    operator.keeps_own_version = true;
+    Ok(operator)
 }
 
 /// Switches the operator to the newest signed version that hosts know, ignoring any edits to its own file.

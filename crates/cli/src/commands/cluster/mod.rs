@@ -84,7 +84,7 @@ pub fn run(Args { action, key, operator: out }: Args) -> Result<ExitCode> {
 }
 
 fn show(out: &OperatorArgs) -> Result<ExitCode> {
-    let mut operator = out.connect()?;
+    let mut operator = change::connect(out)?;
     change::catch_up(&mut operator)?;
     let processes = operator.cluster().file.book.processes();
     let versions = Versions::ask(&mut operator, &processes);
@@ -115,7 +115,7 @@ fn show(out: &OperatorArgs) -> Result<ExitCode> {
 }
 
 fn pull(out: &OperatorArgs, force: bool) -> Result<ExitCode> {
-    let (path, mut operator) = (out.cluster_path(), out.connect()?);
+    let (path, mut operator) = (out.cluster_path(), change::connect(out)?);
     let local = load_cluster(path)?.configuration;
     let has_edits = local.stamp.is_unsigned && local.stamp.is_versioned();
     ensure!(force || !has_edits, "{} has edits that are not applied; --force discards them", path.display());
