@@ -25,8 +25,7 @@ class Attackers(Ground):
         names = self.options.stories or stories.stories_for(self.options.plan)
         if "scripts" in names:
             self.scripts()
-        self.began, self.sink.reachable = time.time(), multiprocessing.Event()
-        self.sink.reachable.set()
+        self.began = time.time()
         self.deadline = self.began + self.options.duration + SETTLE_S
         self.sources = multiprocessing.Array("i", len(names), lock=False)
         (self.out / "run.json").write_text(json.dumps({"seed": self.options.seed, "stories": names}))

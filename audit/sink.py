@@ -1,8 +1,10 @@
 """The outside service, written from docs/operating.md. It honours the key, and is rude now and then."""
 
 import json
+import multiprocessing
 import random
 import threading
+import time
 from collections import defaultdict
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -24,6 +26,23 @@ def xxh3_of_16_bytes(body, seed):
     return total ^ total >> 32
 
 
+class SharedFlag:
+    """An event for several processes. Setting a multiprocessing.Event hangs for good if one has ended while it waited."""
+
+    def __init__(self):
+        self.flag = multiprocessing.RawValue("b", True)
+
+    def set(self):
+        self.flag.value = True
+
+    def clear(self):
+        self.flag.value = False
+
+    def wait(self):
+        while not self.flag.value:
+            time.sleep(0.005)
+
+
 class Account:
     def __init__(self):
         self.answers, self.digest, self.term = {}, 0, 0
@@ -37,8 +56,7 @@ class Sink(ThreadingHTTPServer):
         self.record, self.random, self.lock = record, random.Random(seed), threading.Lock()
         self.accounts, self.without_position = defaultdict(Account), {}
         self.is_down = False
-        self.reachable = threading.Event()
-        self.reachable.set()
+        self.reachable = SharedFlag()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, request, client_address):

@@ -1,11 +1,15 @@
 """The audit's own faults must not break a run."""
 
+import multiprocessing
 import tempfile
+import threading
+import time
 import unittest
 from pathlib import Path
 
 from deployment import Program
 from faults import Faults
+from sink import SharedFlag
 
 
 class OldDisks(unittest.TestCase):
@@ -29,3 +33,22 @@ class OldDisks(unittest.TestCase):
 
     def test_a_host_that_does_not_start_keeps_its_last_copy(self):
         self.assertEqual(self.rolled_back("exit 2"), ["earlier"])
+
+
+class StalledSink(unittest.TestCase):
+    def test_a_stall_holds_other_processes_and_ends_although_one_has_died_in_it(self):
+        reachable = SharedFlag()
+        reachable.clear()
+        dies, lives = (multiprocessing.Process(target=reachable.wait, daemon=True) for _ in range(2))
+        dies.start()
+        lives.start()
+        time.sleep(0.3)
+        self.assertTrue(dies.is_alive() and lives.is_alive())
+        dies.kill()
+        dies.join()
+        ending = threading.Thread(target=reachable.set, daemon=True)
+        ending.start()
+        ending.join(30)
+        self.assertFalse(ending.is_alive(), "ending the stall hangs")
+        lives.join(30)
+        self.assertEqual(lives.exitcode, 0)
