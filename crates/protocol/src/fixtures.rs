@@ -1,12 +1,15 @@
 //! Short ways to write the values that unit tests need.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::context::Context;
+use crate::member::{Bases, Consensus, LogBounds, Member, Projection, Versions};
 use crate::{
-    Crew, Entry, EntryKind, Evidence, HostId, Index, MemberId, Position, SessionSpec, StoredLog, Term, Time,
-    wire,
+    Crew, Entry, EntryKind, Evidence, HostId, Index, Ledger, MemberId, Needs, Origin, Position, SessionSpec,
+    StoredLog, Term, Time, wire,
 };
 
 pub fn ms(milliseconds: u64) -> Time {
@@ -85,4 +88,21 @@ pub fn evidence(crew: &Crew, committed: Position) -> Evidence {
         ended: None,
         unexpected_base: Position::GENESIS,
     }
+}
+
+/// Host 0's member, with an empty log and a copy that has this ledger.
+pub fn member_with(ctx: &mut Context, spec: SessionSpec, crew: Crew, ledger: Ledger) -> Member {
+    let (bundle, log) = (spec.bundle, StoredLog::default());
+    let consensus = Consensus::new(
+        ctx,
+        Arc::new(spec),
+        member(0),
+        crew,
+        log,
+        Versions::only(bundle),
+        LogBounds::default(),
+    );
+    let mut copy = Projection::build(ctx, &consensus, Origin::Genesis, bundle);
+    copy.on_ready(ctx.now, Position::GENESIS, ledger);
+    Member::new(consensus, Bases::default(), Some(copy), Needs::default())
 }

@@ -55,3 +55,16 @@ impl FromIterator<(HostId, DiskId)> for KnownDisks {
         Self(Arc::new(disks.into_iter().collect()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A disk that has only lost records may still speak for a session, and one that was replaced may not.
+    #[test]
+    fn a_disk_counts_as_damaged_only_if_it_is_the_same_directory() {
+        let disks = |ids: [u64; 3]| KnownDisks::from_iter((0..).map(HostId).zip(ids.map(DiskId)));
+        let damaged = disks([1, 2, 1 << 32]).damaged_since(&disks([1; 3]), &[0, 1, 2].map(HostId));
+        assert_eq!(Vec::from_iter(damaged.iter()), [(HostId(1), DiskId(2))]);
+    }
+}

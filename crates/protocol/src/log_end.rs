@@ -50,4 +50,11 @@ mod tests {
         assert!(!end.is_free(Index(7)) && !end.try_take(Index(7)));
         assert_eq!(end.take_from(Index(12)), Index(12));
     }
+
+    #[test]
+    fn the_last_index_that_a_batch_has_taken_is_not_free_either() {
+        let end = LogEnd::default();
+        let taken = end.take_from(Index(5));
+        assert!(!end.is_free(taken) && !end.try_take(taken) && end.is_free(taken.next()));
+    }
 }

@@ -126,3 +126,20 @@ fn the_askers_own_answer_counts_too() {
     asker.list(&[]);
     assert_eq!(Vec::from_iter(asker.census.answers(HostId(0)).map(|(host, _)| host)), [HostId(0)]);
 }
+
+#[test]
+fn a_list_that_has_already_come_does_not_void_a_later_one() {
+    let mut asker = Asker::new();
+    asker.list(&[]);
+    asker.meet(1, clock(60));
+    asker.run(1000, Census::poll);
+    asker.list(&[5]);
+    assert_eq!(asker.silent(1000), Some(vec![HostId(5)]));
+}
+
+#[test]
+fn a_confirmed_crew_goes_on_asking_the_sky_for_hosts() {
+    let mut asker = Asker::new();
+    asker.run(2000, Census::poll_late);
+    assert_eq!(asker.lists.len(), 2);
+}

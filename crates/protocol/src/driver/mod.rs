@@ -8,6 +8,8 @@
 
 mod copies;
 mod runner;
+#[cfg(test)]
+mod tests;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -220,4 +220,12 @@ mod tests {
         assert!(!transfers.on_end(A, TransferId(1), None));
         assert!(matches!(poll(&mut transfers)[..], [Action::SaveBase { session: B, .. }]));
     }
+
+    #[test]
+    fn a_save_that_is_given_up_while_it_waits_is_never_begun() {
+        let mut transfers = Transfers::default();
+        transfers.save(A, false, &mut Vec::new());
+        transfers.copy_dropped(A, &mut Vec::new());
+        assert!(poll(&mut transfers).is_empty());
+    }
 }

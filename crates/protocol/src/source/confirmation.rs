@@ -238,8 +238,9 @@ fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objec
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::HostId;
-    use crate::fixtures::{at, members, recovered_crew};
+    use crate::fixtures::{at, members, ms, recovered_crew, spec};
+    use crate::member::LocalClient;
+    use crate::{Digest, HostId, ServicePosition, Step};
 
     fn unopposed() -> Confirmation {
         let mut confirmation = Confirmation::of(&Ledger::default(), Term(9)).unwrap();
@@ -302,5 +303,42 @@ mod tests {
         let rivals = Rivals { running: Some(HostId(5)), ..Rivals::default() };
         assert!(unopposed().waive(resume.clone()).is_ok());
         assert!(Confirmation { rivals, ..unopposed() }.waive(resume).is_err());
+    }
+
+    #[test]
+    fn an_objection_needs_a_seal_only_from_a_stranger_to_a_log_that_knows_other_clients() {
+        let (client, seals) = (ClientId(1), SealKey::of(&spec()));
+        let heard = |history: &[Step], is_sealed: bool| {
+            let mut ledger = Ledger::default();
+            history.iter().for_each(|step| ledger.then(step.clone()));
+            let seal = if is_sealed { seals.seal(client, Term(1)) } else { 0 };
+            let hello = Hello { acknowledged: Seq(5), term: Term(1), seal, ..Hello::default() };
+            let local = LocalClient { hello, at: ms(0), answered: false, warned: false, complaint: None };
+            let mut confirmation = unopposed();
+            confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
+            (confirmation.is_disputed(), confirmation.is_in_doubt())
+        };
+        let joins = Step::Joined(client);
+        let has_expired = [
+            Step::Joined(ClientId(2)),
+            joins.clone(),
+            Step::Note(Note::Left(client)),
+            Step::Note(Note::Expired(client)),
+        ];
+        for history in [&[][..], &[joins], &has_expired] {
+            assert_eq!(heard(history, false), (true, false));
+        }
+        assert_eq!([false, true].map(|it| heard(&has_expired[..1], it)), [(false, false), (true, true)]);
+    }
+
+    #[test]
+    fn a_service_that_is_ahead_of_the_log_is_noted_once() {
+        let (mut confirmation, mut effects) = (unopposed(), Effects::after(Seq(0)));
+        effects.position = Some(Some(ServicePosition { effects: Seq(1), digest: Digest(1), term: Term(1) }));
+        let is_noted = [(); 2].map(|()| {
+            let (ledger, clients) = Default::default();
+            confirmation.hear_objections(&ledger, &clients, &effects, SealKey::default()).is_some()
+        });
+        assert_eq!((is_noted, confirmation.is_disputed()), ([true, false], true));
     }
 }

@@ -131,3 +131,6 @@ pub(super) fn hellos_of_known_clients(member: &Member) -> impl Iterator<Item = (
     let clients = member.local_clients().iter().filter(move |&(&client, _)| could_confirm(client));
     clients.map(|(&client, it)| (client, &it.hello))
 }
+
+#[cfg(test)]
+mod tests;

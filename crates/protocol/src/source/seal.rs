@@ -27,3 +27,19 @@ impl SealKey {
         hello.seal == self.seal(client, hello.term)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{member, restarted, spec};
+
+    #[test]
+    fn a_seal_proves_one_term_of_one_client_of_one_session() {
+        let (key, client) = (SealKey::of(&spec()), ClientId(1));
+        let hello = Hello { term: Term(5), seal: key.seal(client, Term(5)), ..Hello::default() };
+        assert!(key.proves(client, &hello));
+        assert!(!key.proves(ClientId(2), &hello) && !key.proves(client, &Hello { term: Term(6), ..hello }));
+        let other = SessionSpec { founders: [member(0), member(1), restarted(2)], ..spec() };
+        assert!(!SealKey::of(&other).proves(client, &hello));
+    }
+}

@@ -25,3 +25,19 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
     });
     runs.collect::<Option<_>>().ok_or_else(|| D::Error::custom("a run ends beyond the last number"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire;
+
+    #[derive(Debug, PartialEq, serde::Serialize, Deserialize)]
+    struct Runs(#[serde(with = "super")] Vec<Range<Seq>>);
+
+    #[test]
+    fn runs_arrive_as_they_were_sent_and_none_may_end_beyond_the_last_number() {
+        let runs = Runs(vec![Seq(3)..Seq(5), Seq(9)..Seq(10)]);
+        assert_eq!(wire::decode::<Runs>(&wire::encode(&runs)).unwrap(), runs);
+        assert!(wire::decode::<Runs>(&wire::encode(&vec![(u64::MAX, 1_u64)])).is_err());
+    }
+}

@@ -203,3 +203,25 @@ fn a_timer_that_fills_every_batch_takes_turns_with_the_inputs() {
         assert_eq!(order, "titititt");
     }
 }
+
+/// A base could otherwise be cut from a state that is of no position in the log.
+#[test]
+fn a_runner_has_no_instance_after_a_failed_turn_a_divergence_or_a_failed_delta_sync() {
+    let has_instance = |job: fn(&mut Runner<Tally>)| {
+        let mut runner = Runner::new(SessionId::default(), CopyId::default());
+        runner.install(0, Ok(fresh()));
+        job(&mut runner);
+        runner.machine().is_some()
+    };
+    fn run(runner: &mut Runner<Tally>, payload: &'static str) {
+        runner.run(1, batch(&fresh(), vec![input(1, payload)]), || true, |_, _| Usage::default());
+    }
+    assert!(has_instance(|runner| run(runner, "input")));
+    assert!(!has_instance(|runner| run(runner, "trap")));
+    assert!(!has_instance(|runner| drop(runner.install(1, Err("its donor is gone".into())))));
+    assert!(!has_instance(|runner| assert!(runner.take_machine().is_some())));
+    assert!(!has_instance(|runner| {
+        let damaged = Entry { data: "x".into(), ..entry(&fresh().run(batch(&fresh(), Vec::new()))) };
+        runner.replay(1, [damaged].iter(), |_, _| Usage::default());
+    }));
+}

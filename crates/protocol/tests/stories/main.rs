@@ -22,6 +22,7 @@ mod lease;
 mod log_paths;
 mod machine;
 mod new_disks;
+mod other_histories;
 mod outages;
 mod owners;
 mod recovery;

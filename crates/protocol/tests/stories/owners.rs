@@ -1,7 +1,7 @@
 //! Of a session and its restored copies only one may run, and the hosts of the one that may decide who is next.
 
-use statite_protocol::wire::{Request, Response, Resume, State, Trace};
-use statite_protocol::{ClientId, Owner, SessionId, Tenure};
+use statite_protocol::wire::{OpenCaller, Request, Response, Resume, State, Trace};
+use statite_protocol::{ClientId, Owner, Rejected, Seq, SessionId, Tenure};
 
 use crate::stage::{Pid, Stage};
 
@@ -201,4 +201,54 @@ fn a_close_is_taken_as_announced_only_for_as_long_as_other_sessions_are_told_of_
     stage.operate(source, Request::AnnounceClose(session));
     assert_eq!(stage.operate(source, Request::CloseAsAnnounced(session)), Response::Done);
     stage.await_state(|state| !matches!(state, State::Suspended { .. }));
+}
+
+fn own_caller(stage: &mut Stage) -> OpenCaller {
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
+    let Response::Callers(mut callers) = stage.operate(source, Request::Callers(session)) else {
+        panic!("it names no callers");
+    };
+    assert_eq!(callers.len(), 1);
+    callers.remove(0).open.unwrap()
+}
+
+fn log_rejection(stage: &mut Stage, effect: u64) -> Response {
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
+    let rejections = vec![(Seq(effect), Rejected { status: 400, body: "no".into(), original: 400 })];
+    stage.operate(source, Request::LogRejections { session, rejections })
+}
+
+/// The service has not answered either of two effects.
+fn owing_two_effects() -> Stage {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.sink_away = true;
+    stage.send_many(pid, "effect", 2);
+    stage.settle(pid);
+    stage
+}
+
+#[test]
+fn a_rejection_that_another_session_has_had_is_confirmed_only_once_it_is_committed() {
+    let mut stage = owing_two_effects();
+    assert_eq!(log_rejection(&mut stage, 3), Response::Done, "there is no such effect");
+    stage.stall_followers(true);
+    for _ in 0..10 {
+        assert_eq!(log_rejection(&mut stage, 2), Response::Pending);
+        stage.run(10);
+    }
+    stage.stall_followers(false);
+    stage.run_until("it is committed", |stage| log_rejection(stage, 2) == Response::Done);
+    assert_eq!(own_caller(&mut stage).to_call, [Seq(1)]);
+}
+
+/// Otherwise two sessions could tell their apps different things of one effect.
+#[test]
+fn an_answer_that_a_source_has_had_stands_before_it_is_committed() {
+    let mut stage = owing_two_effects();
+    stage.stall_followers(true);
+    stage.sink_away = false;
+    stage.run_until("both are answered", |stage| own_caller(stage).answered == Seq(2));
+    assert_eq!(own_caller(&mut stage).to_call, [Seq(1), Seq(2)], "the answers are committed");
+    assert_eq!([1, 2].map(|effect| log_rejection(&mut stage, effect)), [Response::Done, Response::Done]);
 }

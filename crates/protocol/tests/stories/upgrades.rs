@@ -1,7 +1,7 @@
 //! Moving a session to a new version of its app, while its client offers 500 inputs a second.
 
 use statite_protocol::wire::{Request, Response, Resume, State};
-use statite_protocol::{BundleHash, EntryKind, Event, Upgrade};
+use statite_protocol::{BundleHash, EntryKind, Event, Notice, Upgrade};
 
 use crate::stage::{BROKEN, Stage};
 
@@ -211,4 +211,55 @@ fn an_upgrade_waits_for_the_steps_of_an_event_unless_they_never_end() {
         let run = stage.history().iter().filter(|(event, _)| matches!(event, Event::Timer { .. })).count();
         assert!(run >= 20_000, "it was upgraded after {run} of {steps} steps");
     }
+}
+
+#[test]
+fn the_source_gives_notice_of_each_upgrade_and_of_why_one_failed() {
+    let mut stage = Stage::serving();
+    refusal(&mut stage, 1, BROKEN);
+    upgrade(&mut stage, 2, SECOND);
+    let failures = stage.notices.iter().filter_map(|(_, notice)| match notice {
+        Notice::Upgraded { failure, .. } => Some(failure.is_some()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(failures), [true, false]);
+}
+
+#[test]
+fn a_bundle_that_the_source_cannot_load_is_refused_after_two_seconds_and_holds_up_no_other() {
+    let mut stage = Stage::serving();
+    let (began, mut answer) = (stage.now, Response::Pending);
+    stage.run_until("it is refused", |stage| {
+        let upgrade = Upgrade { number: 1, bundle: SECOND };
+        answer = stage.operate(0, Request::Upgrade { session: stage.spec.id(), upgrade });
+        answer != Response::Pending
+    });
+    assert!(matches!(&answer, Response::Refused(why) if why.contains("cannot load")), "{answer:?}");
+    assert!((2001..2500).contains(&(stage.now - began)), "after {} ms", stage.now - began);
+    upgrade(&mut stage, 1, THIRD);
+}
+
+/// Members then report that bundle, and nobody could tell whether they have the one that runs.
+#[test]
+fn no_former_member_is_released_while_an_upgrade_is_asked_for() {
+    let mut stage = Stage::serving();
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("the crew has changed", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+    assert!(!stage.hosts[2].disk.is_retired());
+    stage.hosts[..4].iter_mut().for_each(|host| host.disk.bundles.push(SECOND));
+    stage.hosts[0].copy_stalled = true;
+    assert_eq!(ask_for(&mut stage, 1000, 1, SECOND), Response::Pending);
+    assert!(!stage.hosts[2].disk.is_retired());
+}
+
+#[test]
+fn followers_fetch_the_first_version_again_if_a_session_has_gone_back_to_it() {
+    let mut stage = Stage::serving();
+    upgrade(&mut stage, 1, SECOND);
+    stage.hosts[2].transfers_stalled = true;
+    upgrade(&mut stage, 2, FIRST);
+    stage.run(100);
+    assert!(!stage.hosts[2].disk.bundles.contains(&FIRST));
+    stage.hosts[2].transfers_stalled = false;
+    stage.run_until("it has the bundle", |stage| stage.hosts[2].disk.bundles.contains(&FIRST));
 }

@@ -118,3 +118,29 @@ fn a_member_remembers_which_host_has_contradicted_its_crew() {
     });
     assert_eq!(remembered, [None, Some(HostId(7))]);
 }
+
+/// A crew that counts as running cannot be overruled, and others give their logs up to it.
+#[test]
+fn a_member_that_hears_no_source_does_not_say_that_its_crew_is_running() {
+    let (mut alone, _) = Alone::joined();
+    alone.node.replicas.get_mut(&spec().id()).unwrap().member.start_from(at(2, 20));
+    assert!(alone.node.replicas[&spec().id()].member.base().is_some());
+    assert!(!answer(&mut alone).evidence.unwrap().is_running);
+}
+
+#[test]
+fn a_member_that_is_contradicted_gives_up_its_identity_and_contradicts_a_running_rival_in_turn() {
+    for is_running in [false, true] {
+        let mut alone = Alone::empty();
+        let mut welcome = welcome(alone.accept());
+        welcome.crew =
+            Crew { reformed: Term(2), confirmed: Term(2), gaps: vec![(at(1, 5), Term(2))], ..welcome.crew };
+        assert!(alone.is_admitted_by(1, welcome));
+        let evidence = Box::new(Evidence { is_running, ..evidence(&crew(at(1, 2), &[5, 6, 7]), at(1, 6)) });
+        let sent = alone.hear(7, PeerBody::Contradiction { by: HostId(7), evidence });
+        let told = sent.iter().filter(|it| matches!(it, PeerBody::Contradiction { .. })).count();
+        assert_eq!(told, if is_running { 3 } else { 0 });
+        alone.sync();
+        assert!(alone.node.replicas.is_empty());
+    }
+}

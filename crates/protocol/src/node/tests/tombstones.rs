@@ -139,3 +139,18 @@ fn a_member_says_that_it_keeps_a_former_ones_save_only_once_that_is_on_its_disk(
     alone.sync();
     assert!(says_so(&mut alone, 7) && !says_so(&mut alone, 2));
 }
+
+#[test]
+fn a_host_says_that_it_remembers_a_save_only_if_it_holds_the_session_and_has_that_synced_at_once() {
+    assert!(matches!(Alone::empty().node.remember_save(ms(0), spec().id()), Response::Refused(_)));
+    let (mut alone, _) = Alone::joined();
+    alone.sync();
+    assert_eq!(alone.node.remember_save(ms(0), spec().id()), Response::Pending);
+    alone.hear(1, PeerBody::HaveTombstone);
+    assert!(
+        alone
+            .actions
+            .iter()
+            .any(|it| matches!(it, Action::Write { longest_delay, .. } if longest_delay.is_zero()))
+    );
+}
