@@ -347,6 +347,22 @@ fn wasm_toolchain_a_line_that_sleeps_and_then_exits_fails_at_once() {
     assert!(sleeps_and_exits(100).is_err_and(|why| why.contains("exited")), "the command will be wedged");
 }
 
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_line_that_sleeps_and_then_takes_much_memory_fails_at_once_if_it_ever_will() {
+    let main = "(local $pages i32) (loop (local.set $pages (i32.wrap_i64 (call $argument)))
+        (i32.store (i32.const 216) (i32.const 1)) (i64.store (i32.const 224) (i64.const 3600_000_000_000))
+        (drop (call $poll (i32.const 200) (i32.const 300) (i32.const 1) (i32.const 8)))
+        (loop (if (i32.lt_s (memory.grow (i32.const 16)) (i32.const 0)) (then (call $exit (i32.const 1))))
+            (br_if 0 (i32.lt_u (memory.size) (local.get $pages))))
+        (br 0))";
+    let bundle =
+        command("[capabilities]\nclock = true\n[limits]\nturn_time = '1m'\nmemory_mib = 128", "", main);
+    let grow_to = |mib: u64| record(&mut started(&bundle, Engine::Winch), &input(16 * mib)).map(drop);
+    grow_to(100).unwrap();
+    assert!(grow_to(200).is_err_and(|trap| trap.why.contains("exited")), "the command will be wedged");
+}
+
 /// Known issue H7: the turns of a line are tried in advance only so far.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]

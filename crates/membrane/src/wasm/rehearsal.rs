@@ -7,18 +7,19 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use statite_protocol::{App, Event, Trap};
+use statite_sys::thread_time;
 
 use super::Wasm;
 use crate::{Bindings, LogLevel, command::Reading, time_limit::TimeLimit};
 
 /// A program may never read again. This many turns are 4 GiB of output.
 const MOST_TURNS: usize = 4096;
-/// How far the duplicate may grow.
-const GROWTH: usize = 16 << 20;
+/// How far the first duplicate may grow. If that is too little, the next may grow four times as far.
+const FIRST_GROWTH: usize = 16 << 20;
 
 struct Silent {
     most_bytes: u64,
@@ -43,26 +44,40 @@ impl Bindings for Silent {
 }
 
 impl Wasm {
-    /// Call it after a turn. Sleeps only move the clocks on, and no further turn begins after `turn_time`.
+    /// Call it after a turn. No further turn begins after `turn_time`, which counts only this thread's processor time.
     pub(super) fn rehearse_rest_of_line(&mut self) -> Result<(), Trap> {
-        let Some((mut duplicate, skipped)) = self.duplicate_within_a_line() else { return Ok(()) };
-        let (began, time) = (Instant::now(), self.program.bundle().manifest().limits.turn_time);
-        for _ in 0..MOST_TURNS {
-            let Some((deadline, id)) = duplicate.membrane().state.timers.earliest() else { break };
-            let sleep = deadline.saturating_sub(duplicate.membrane().clock_estimate.now());
-            skipped.store(skipped.load(Relaxed).saturating_add(sleep), Relaxed);
-            duplicate.membrane().advance_clock(deadline);
-            duplicate.membrane().tape.record();
-            let outcome = duplicate.turn(&Event::Timer { id }, TimeLimit::of(time), &mut Vec::new());
-            // From there on it depends on inputs that have yet to come.
-            if duplicate.membrane().reading == Reading::AskedForMore || duplicate.lacks_memory() {
-                break;
-            }
-            if let Err(trap) = outcome {
+        let (mut growth, mut ends_at) = (FIRST_GROWTH, None);
+        while let Some((mut duplicate, skipped)) = self.duplicate_within_a_line(growth) {
+            let time = self.program.bundle().manifest().limits.turn_time;
+            let ends_at = *ends_at.get_or_insert_with(|| thread_time() + time);
+            if let Err(trap) = duplicate.run_rest_of_line(&skipped, ends_at) {
                 self.broken = true;
                 return Err(Trap { why: format!("in a later turn for this line, {}", trap.why), ..trap });
             }
-            if began.elapsed() > time {
+            if !duplicate.lacks_memory() || thread_time() > ends_at {
+                break;
+            }
+            growth *= 4;
+        }
+        Ok(())
+    }
+
+    /// Sleeps only move the clocks on.
+    fn run_rest_of_line(&mut self, skipped: &AtomicU64, ends_at: Duration) -> Result<(), Trap> {
+        let time = self.program.bundle().manifest().limits.turn_time;
+        for _ in 0..MOST_TURNS {
+            let Some((deadline, id)) = self.membrane().state.timers.earliest() else { break };
+            let sleep = deadline.saturating_sub(self.membrane().clock_estimate.now());
+            skipped.store(skipped.load(Relaxed).saturating_add(sleep), Relaxed);
+            self.membrane().advance_clock(deadline);
+            self.membrane().tape.record();
+            let outcome = self.turn(&Event::Timer { id }, TimeLimit::of(time), &mut Vec::new());
+            // From there on it depends on inputs that have yet to come.
+            if self.membrane().reading == Reading::AskedForMore || self.lacks_memory() {
+                break;
+            }
+            outcome?;
+            if thread_time() > ends_at {
                 break;
             }
         }
@@ -70,8 +85,9 @@ impl Wasm {
     }
 
     /// `None` unless the last turn has left a line unfinished, and the host has room.
-    fn duplicate_within_a_line(&mut self) -> Option<(Self, Arc<AtomicU64>)> {
-        let (held, most_bytes) = (self.memory_held(), self.memory_len() + GROWTH);
+    fn duplicate_within_a_line(&mut self, growth: usize) -> Option<(Self, Arc<AtomicU64>)> {
+        let limit = self.program.outline.summary.max_memory as usize;
+        let (held, most_bytes) = (self.memory_held(), limit.min(self.memory_len() + growth));
         let membrane = self.membrane();
         if membrane.reading != Reading::TookSome || membrane.state.timers.earliest().is_none() {
             return None;
