@@ -353,6 +353,25 @@ fn a_client_hears_of_an_input_that_failed_after_its_turn_before_it_hears_of_the_
     assert_eq!(stage.processes[waiting].failed, [1]);
 }
 
+/// The first process only says hello, as a terminal does for a headset whose link has faded.
+#[test]
+fn a_process_that_takes_over_during_a_close_is_not_told_closed_without_a_late_failure() {
+    for pause in [0, 200, 500, 1000] {
+        let mut stage = Stage::without_clients();
+        let [first, other] = [1, 2].map(|client| stage.join(client));
+        stage.send(first, "begin");
+        stage.expect_exact_service(first);
+        stage.send(other, "abandon");
+        stage.settle(other);
+        let outputs = stage.processes[first].outputs.len();
+        stage.close(false);
+        stage.run(pause);
+        let second = stage.reopen(first, 1, outputs);
+        let is_closed = stage.final_refusal(second).reason == CLOSED;
+        assert!(!is_closed || stage.processes[second].failed == [1], "only `closed`, after {pause} ms");
+    }
+}
+
 #[test]
 fn a_client_that_has_gone_for_good_holds_up_no_close_through_any_fault() {
     let faults: [fn(&mut Stage); 4] =
