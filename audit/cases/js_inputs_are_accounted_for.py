@@ -27,10 +27,16 @@ def is_stored(session, note):
     return any(note in each for each in session.client.outputs())
 
 
+def demand_not_undone(session, number):
+    """O93. A client can tell these reports from that of a turn which left no trace."""
+    demand(number not in session.client.undone, f"input {number} was said to be undone: {session}")
+
+
 def demand_not_both(session, number, note):
     """Waits for what earlier inputs have set off."""
     session.send("statite.broadcast('end')")
     wait_for(lambda: session.client.last_output == b"end", "the last answer")
+    demand_not_undone(session, number)
     is_both = is_stored(session, note) and number in session.client.failed
     demand(not is_both, f"input {number} was reported as failed and done: {session}")
 
@@ -54,7 +60,6 @@ def an_input_wakes_the_most_that_can_wait():
 
 
 @case("O84", seconds=90, online=True)
-@expected_to_fail("[16385] were reported as failed")
 def the_first_of_them_runs_out_of_memory():
     wakes(MOST_UNFINISHED, first="gate.then(() => new Uint8Array(1 << 30))")
 
@@ -121,6 +126,7 @@ def an_upgrade_comes_before_its_handler_returns():
     session = Session()
     number = session.send("store('A'), sleep(600e3)")
     data = session.upgrade()
+    demand_not_undone(session, number)
     demand(data != b"A" or number not in session.client.failed, f"it was reported as failed and done: {session}")
 
 
@@ -131,6 +137,7 @@ def the_export_wakes_a_handler_that_awaits_its_work():
     session.send("exporting = async () => (await open(), notes.join())")
     number = session.send("(async () => await (async () => await storeAfter(gate, 'A'))())()")
     data = session.upgrade()
+    demand_not_undone(session, number)
     demand(data != b"A" or number not in session.client.failed, f"it was reported as failed and done: {session}")
 
 

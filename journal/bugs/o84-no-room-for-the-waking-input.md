@@ -1,4 +1,4 @@
-Open. **O84: with 16,384 JavaScript inputs unfinished, the input that would wake them always failed.** It still does if one of them runs out of memory, time or stack before any has finished. They then wait until an upgrade reports them.
+Fixed. **O84: with 16,384 JavaScript inputs unfinished, the input that would wake them always failed.** They then waited until an upgrade reported them.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -9,18 +9,19 @@ Found by a tester of an earlier fix.
 Since [O51](o51-exception-swallowed-after-waking.md) a waking input is unfinished until the work that it woke is over, so it was one too many.
 
 ## Fix
-At the limit, the woken handlers run in the waking input's own turn until one has finished and made room. If that much fails, the waking input is undone with it.
+The host has room for one more input, which only a turn that has called `turn_continues` can take. So the waking turn ends as it does below the limit.
+If the waking input still waits when the work that it woke is over, and none of the others has finished, it is reported as failed. The room is therefore free for the next.
 
-These were considered for what is left, and not built:
-- Ending the turn without keeping track of the waking input. Its own later failure could not be reported, which is O51 again.
-- Failing a waiting input to make room. Its work may be done all the same ([O87](o87-failed-and-done-all-the-same.md)).
-- A higher limit for waking inputs. One that goes on waiting takes that room too, and logs that met the old limit would replay differently.
+The first fix ran the woken handlers in the waking input's own turn until one had finished. If that one ran out of memory, time or stack, every input that woke it was undone.
+Ending the turn without keeping track of the waking input was rejected, since its own later failure could not be reported.
 
 ## Cost
-None found.
+A turn that takes the room has one more byte on its tape, so earlier logs replay as they ran. An earlier build cannot replay that turn. The app must be built again, and needs hosts that have the fix.
+A waking input that is one too many is failed late, where it used to be undone.
 
 ## Tests
-`an_input_wakes_the_most_that_can_wait` in `audit/cases/js_inputs_are_accounted_for.py` failed without the fix. Expected to fail: `the_first_of_them_runs_out_of_memory`.
+`an_input_wakes_the_most_that_can_wait` in `audit/cases/js_inputs_are_accounted_for.py` failed with no fix, and `the_first_of_them_runs_out_of_memory` with the first.
+`wasm_toolchain_an_input_that_wakes_the_most_that_can_wait_leaves_room_for_the_next` has waking inputs that return, that go on waiting, and that make room.
 
 ## Attacks
-The expected failure came of attacking the fix. An input that wakes nobody still fails at the limit.
+The second case came of attacking the first fix. An input that wakes nobody still fails at the limit.

@@ -19,8 +19,9 @@
   const TICK_MS = 1e3;
   // This timer only makes sure that there is a turn in which to tick. The app's timers count from 1.
   const WATCHDOG = 0;
-  // The host's limit.
+  // The host's limit. It has room for one more, which is kept for an input that wakes the others.
   const MOST_UNFINISHED = 16384;
+  const TOO_MANY = "too many inputs are waiting for their handlers to finish";
 
   const timers = new Map();
   const effects = new Map();
@@ -235,7 +236,7 @@
     if (host.input_continues(client, ticket) !== 0) {
       collected();
       // Nobody could be told if it failed later.
-      if (host.input_continues(client, ticket) !== 0) throw "too many inputs are waiting for their handlers to finish";
+      if (host.input_continues(client, ticket) !== 0) throw TOO_MANY;
     }
     unfinished.set(ticket, { client, handling: new WeakRef(handling), idleTicks: 0, busyUntil: 0, effect: 0 });
   }
@@ -262,7 +263,7 @@
   }
 
   function abandon(ticket, failure = abandoned.message) {
-    hasAbandoned = true;
+    hasAbandoned = isDamaged = true;
     end(ticket, failure);
   }
 
@@ -282,6 +283,7 @@
     if (unfinished.has(waker?.ticket)) {
       if (failure) abandon(waker.ticket, failure);
       else if (waker.hasReturned) end(waker.ticket, "");
+      else if (unfinished.size > MOST_UNFINISHED) abandon(waker.ticket, TOO_MANY);
       else resumed.add(waker.ticket);
     }
     waker = suspension = undefined;
@@ -379,8 +381,6 @@
     },
     // An event that has failed already must fail in its own turn, which is then undone.
     get mayYield() {
-      // The waking input would be one too many, and its failure would keep all the others waiting.
-      if (waker && unfinished.size >= MOST_UNFINISHED) return false;
       return isClientsTurn && unfinished.size > 0 && unhandled.size === 0 && !host.is_rejected(returned);
     },
     // The app's code cannot resolve a promise through these.

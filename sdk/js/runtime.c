@@ -288,8 +288,9 @@ static void run_jobs(void) {
         if (has_yielded) break;
         run_job();
     }
-    call("finish", 1, (JSValue[]){JS_NewBool(js, has_yielded)});
+    /* This comes first, so that the host has room for the waking input. */
     if (has_yielded) statite_turn_continues();
+    call("finish", 1, (JSValue[]){JS_NewBool(js, has_yielded)});
 }
 
 static void turn(const char *name, int argc, JSValue *argv) {

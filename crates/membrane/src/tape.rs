@@ -21,6 +21,8 @@ pub(crate) enum Revision {
     Inodes = 5,
     /// A binary input that a command has yet to read is kept apart from other inputs.
     BinaryInputs = 6,
+    /// An input whose turn continues in steps may be unfinished although that is one too many.
+    RoomToWake = 7,
 }
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
@@ -50,7 +52,7 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
     }
     let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
     std::iter::from_fn(move || {
-        for revision in [Revision::Inodes, Revision::BinaryInputs] {
+        for revision in [Revision::Inodes, Revision::BinaryInputs, Revision::RoomToWake] {
             tape = tape.strip_prefix(&[revision as u8]).unwrap_or(tape);
         }
         let [tag] = take(&mut tape)?;

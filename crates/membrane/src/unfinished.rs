@@ -7,12 +7,12 @@
 //! An input cannot be given again, since its client has been told that it failed. So an app whose input wakes others
 //! ends that turn first, and has the rest run as steps.
 
-use std::{collections::VecDeque, mem};
+use std::{cmp::Ordering, collections::VecDeque, mem};
 
 use serde::{Deserialize, Serialize};
 use statite_protocol::{ClientId, Emission, Event, Handling};
 
-use crate::{abi::Declined, clock::PULSE, limits, membrane::Membrane};
+use crate::{abi::Declined, clock::PULSE, failure::Failure, limits, membrane::Membrane, tape::Revision};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Unfinished {
@@ -84,17 +84,27 @@ impl Unfinished {
 }
 
 impl Membrane {
-    pub fn input_continues(&mut self, client: ClientId, ticket: u64) -> Result<(), Declined> {
+    pub fn input_continues(
+        &mut self,
+        client: ClientId,
+        ticket: u64,
+    ) -> Result<Result<(), Declined>, Failure> {
         if self.turn.input_from != Some(client) {
-            return Err(Declined::Invalid);
+            return Ok(Err(Declined::Invalid));
         }
-        if self.state.unfinished.inputs >= limits::UNFINISHED_INPUTS {
-            return Err(Declined::TooMany);
+        let has_room = match self.state.unfinished.inputs.cmp(&limits::UNFINISHED_INPUTS) {
+            Ordering::Less => true,
+            // Otherwise no input could wake the others, and so make room.
+            Ordering::Equal => self.turn.continues && self.tape.has(Revision::RoomToWake)?,
+            Ordering::Greater => false,
+        };
+        if !has_room {
+            return Ok(Err(Declined::TooMany));
         }
         self.turn.input_from = None;
         self.state.unfinished.inputs += 1;
         self.turn.emitted.push(Emission::Handling(Handling::Continues { client, ticket }));
-        Ok(())
+        Ok(Ok(()))
     }
 
     pub fn input_ended(&mut self, client: ClientId, ticket: u64, failure: Option<String>) {

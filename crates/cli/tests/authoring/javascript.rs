@@ -450,6 +450,26 @@ fn wasm_toolchain_an_input_fails_if_too_many_are_unfinished_to_keep_track_of_it(
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_an_input_that_wakes_the_most_that_can_wait_leaves_room_for_the_next() {
+    let main = "const wakers = [], never = new Promise((it) => wakers.push(it));
+        const watch = async () => { for (;;) await new Promise((it) => wakers.push(it)) };
+        export const input = (client, payload) => eval(statite.text(payload));";
+    let program = Program::load(&with_main(&BUILT, 128, main), Engine::Winch).unwrap();
+    let mut app = Moving::start_on(&program, String::new());
+    app.run("watch()").unwrap();
+    app.run("new Promise((it) => (globalThis.open = it)).then(() => new Uint8Array(1 << 30))").unwrap();
+    let input = Event::Input { client: ClientId(2), payload: "never".into() };
+    (2..16_384).for_each(|_| app.unmoved.record(&input, &mut Vec::new(), &mut Vec::new()).unwrap());
+    for (code, emitted) in
+        [("wakers.pop()()", ""), ("wakers.pop()(), never", "16386 failed"), ("open(), never", "2 failed")]
+    {
+        assert_eq!([app.run(code).unwrap(), app.run_steps()], ["", emitted], "{code}");
+    }
+    assert!(app.run("never").is_err_and(|why| why.contains("too many inputs")));
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail() {
     let main = "const ready = new Promise((wake) => setTimeout(wake));
         ready.then(async () => { for (let i = 0; i < 3000; i++) await i; null.x });

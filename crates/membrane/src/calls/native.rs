@@ -128,8 +128,8 @@ fn turn_continues(mut caller: Caller) {
     caller.data_mut().turn.continues = true;
 }
 
-fn input_continues(mut caller: Caller, client: u32, ticket: u64) -> i32 {
-    status(caller.data_mut().input_continues(ClientId(client), ticket))
+fn input_continues(mut caller: Caller, client: u32, ticket: u64) -> Result<i32> {
+    Ok(status(caller.data_mut().input_continues(ClientId(client), ticket)?))
 }
 
 fn input_ended(mut caller: Caller, client: u32, ticket: u64, at: u32, len: u32) -> Result<()> {
