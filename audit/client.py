@@ -18,6 +18,7 @@ class Client:
         self.connect_at = self.confirm_at = self.heard_at = self.output_at = 0
         self.window = self.carried = self.cost = self.last_confirm = 0
         self.congested, self.abandoned, self.failed, self.refusal = False, [], set(), None
+        self.undone = set()
 
     def offer(self, payload, due):
         self.offered += 1
@@ -112,6 +113,8 @@ class Client:
                 self.ending = message["code"]
             elif kind == "failed":
                 self.failed.add(message["input"])
+                if message.get("undone"):
+                    self.undone.add(message["input"])
             elif kind == "reopened":
                 self.refusal = None
             elif kind == "refused":

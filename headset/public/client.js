@@ -186,7 +186,7 @@ export class Session {
             case "acknowledged":
                 return this.onAcknowledged(message.through);
             case "failed":
-                return this.handlers.inputFailed?.(message.input, message.message);
+                return this.handlers.inputFailed?.(message.input, message.message, message.undone === true);
             case "congested":
                 return this.setCongested(message.congested);
             case "refused":

@@ -39,8 +39,11 @@ export interface Handlers {
   moved?(host: number, term: number): void;
   /** Inputs up to this one will never be lost. */
   acknowledged?(through: number): void;
-  /** The app failed on this input, and the session carried on without it. Its acknowledgement follows, unless the app took several turns over it. */
-  inputFailed?(input: number, message: string): void;
+  /**
+   * The app failed on this input. Its acknowledgement follows, unless the app took several turns over it.
+   * If it was `undone` it left no trace. Otherwise any part of its work may have been done, or may yet be.
+   */
+  inputFailed?(input: number, message: string, undone: boolean): void;
   output?(number: number, payload: Uint8Array): void;
   congested?(congested: boolean): void;
   refused?(refusal: Refusal): void;
@@ -68,7 +71,7 @@ type Control =
   | ({ type: "refused" } & Refusal)
   | { type: "moved"; host: number; term: number }
   | { type: "acknowledged"; through: number }
-  | { type: "failed"; input: number; message: string }
+  | { type: "failed"; input: number; message: string; undone?: boolean }
   | { type: "congested"; congested: boolean }
   | { type: "error"; code: string; message: string }
   | { type: "reopened" | "alive" };
@@ -263,7 +266,7 @@ export class Session {
       case "acknowledged":
         return this.onAcknowledged(message.through);
       case "failed":
-        return this.handlers.inputFailed?.(message.input, message.message);
+        return this.handlers.inputFailed?.(message.input, message.message, message.undone === true);
       case "congested":
         return this.setCongested(message.congested);
       case "refused":

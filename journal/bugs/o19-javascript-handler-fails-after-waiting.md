@@ -92,5 +92,6 @@ A third tester, on real hosts, found inputs that were reported and then handled 
 one that was never reported ([O74](o74-no-report-without-timers.md)), and work that was ended in silence ([O76](o76-work-ends-with-a-failed-handler.md)).
 A session that the earlier build had left suspended on a late failure was resumed, upgraded and saved by this one, and both builds' saves replayed.
 
-A fourth showed on real hosts that what is left to the app is still a wrong answer or a loss. It is open as [O84](o84-no-room-for-the-waking-input.md), [O87](o87-failed-and-done-all-the-same.md), [O88](o88-waking-input-is-blamed.md),
+A fourth showed on real hosts that what is left to the app is still a wrong answer or a loss. It is open as [O87](o87-failed-and-done-all-the-same.md), [O88](o88-waking-input-is-blamed.md),
 [O89](o89-upgrade-fails-a-done-input.md), [O90](o90-neither-done-nor-reported.md) and [O91](o91-failed-handler-keeps-a-lock.md).
+[O84](o84-no-room-for-the-waking-input.md) has been fixed since, and a report now says whether its input was undone ([O93](o93-failed-does-not-say-undone.md)).

@@ -1,4 +1,4 @@
-Open. **O87: a JavaScript input that is reported as failed while its work is in the app's own queue can be done all the same.** A client that sends it again has it done twice.
+Open. **O87: a JavaScript input that is reported as failed while its work is in the app's own queue can be done all the same.** The report says that it was not undone ([O93](o93-failed-does-not-say-undone.md)). A client that sends it again all the same has it done twice.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -9,13 +9,18 @@ An input waited in a queue that a later input empties. It was reported by the wa
 After a failure that is not undone, [O19](o19-javascript-handler-fails-after-waiting.md) reports the inputs that may be waiting for the failed code. It can stop their handlers, but the queue is ordinary data, and it cannot take their work out.
 
 ## Fix
-None. In one history the failed code was all that emptied the queue, and the input must be reported. In another a client empties it tomorrow, and it must not be. Until then the two have the same events, and only the meaning of the app's code differs.
-So any report is false in the second, unless the app is never run again. Both ends were tried:
+None is possible. Take one app, whose handler puts its work in a queue that only some later input empties, and let a timer of it fail.
+1. In one history that later input never comes, or it was the timer that would have emptied the queue. The input must be reported, at some time T, or it is lost in silence.
+2. The other is the same up to T, so the input has been reported. The later input then comes, and does the work.
+
+Nothing can take the work out of the queue, which is ordinary data, or tell which events would reach it. So the report stays true only if no event runs after T.
+One failure and one long wait would then end a sound session for good, against rows 29 and 58 of [the promises](../../audit/promise-list.md). Going back to before the input would undo the inputs that were acknowledged since.
+Both ends were tried:
 - With no reports but those of unreachable handlers, `wasm_toolchain_every_input_is_answered_or_reported_however_a_loop_fails` left an input waiting for ever behind a dead loop.
 - With every input refused after the watchdog's first report, `wasm_toolchain_a_handler_does_not_go_on_once…` had its sound inputs fail. One bad input and one long poll would stop a session until an upgrade.
   Timers, answers and `exportData` could still empty the queue, and the upgrade needs the last of those.
 
-An outcome of "unknown" in the terminal's protocol would be true in both. It was not built, since every client would have to learn it, and it would tell them less than was promised.
+What is true in both histories is that the handler has not finished and that nothing was undone, and the report now says so.
 
 ## Cost
 None.

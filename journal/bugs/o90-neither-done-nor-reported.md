@@ -13,11 +13,15 @@ In each of these an input was acknowledged, and had no answer and no report 25 s
 The watchdog of [O19](o19-javascript-handler-fails-after-waiting.md) starts only after a failure that nothing caught, watches only handlers that have not returned, and waits for their timers.
 
 ## Fix
-None. Each has a sound twin that the runtime cannot tell from it: a background task that logs its error while a later input empties the queue, a handler whose work is to store an entry in an array, and a timer that is what empties the queue.
+None is possible. Each has a sound twin that the runtime cannot tell from it: a background task that logs its error while a later input empties the queue, a handler whose work is to store an entry in an array, and a timer that is what empties the queue.
 A report would be false there, as in [O87](o87-failed-and-done-all-the-same.md). In the fourth, letting the reported handler go on makes its own report false.
 
+For the first and third, the twins have the same events for as long as one likes. A report at any time fails a sound input, and in the first it does so in an app that has never failed.
+In the second and fourth the handler has returned, which is all that any app ever says of an input that it has handled. Its turn writes an entry to memory and ends, as that of a sound input does.
+To report it, every input after a failure would have to be reported or refused.
+
 A watchdog that runs from the start and ignores timers was tried, for the first and third. It failed an input that waited for another client in an app that had never failed (`wasm_toolchain_a_handler_does_not_go_on_once…`),
-and one that waited for its own timer (`wasm_toolchain_after_a_failure_inputs_that_make_progress_may_take_long`). For the second and fourth, every input after a failure would have to be refused until an upgrade.
+and one that waited for its own timer (`wasm_toolchain_after_a_failure_inputs_that_make_progress_may_take_long`).
 
 ## Cost
 None.

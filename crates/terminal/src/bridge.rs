@@ -241,7 +241,7 @@ impl<'a> Bridge<'a> {
                 ToHeadset::Moved { term, host }.into()
             }
             ClientEvent::Failed(failed) => {
-                ToHeadset::Failed { input: failed.number, message: failed.why }.into()
+                ToHeadset::Failed { input: failed.number, message: failed.why, undone: failed.undone }.into()
             }
             ClientEvent::Acknowledged(through) => ToHeadset::Acknowledged { through }.into(),
             ClientEvent::Congested(congested) => ToHeadset::Congested { congested }.into(),

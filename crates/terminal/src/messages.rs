@@ -46,7 +46,7 @@ fn hexadecimal<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Dige
 pub(crate) enum ToHeadset {
     Opened { session: String, client: u32, site: String, max_payload: usize, window: usize },
     Moved { term: Term, host: HostId },
-    Failed { input: Seq, message: String },
+    Failed { input: Seq, message: String, undone: bool },
     Acknowledged { through: Seq },
     Congested { congested: bool },
     Refused { reason: &'static str, message: String, saved_through: Seq, can_reopen: bool },

@@ -124,7 +124,10 @@ fn show_clients_side(session: &Session, is_command: bool) {
             }
             ClientEvent::Output { payload, .. } => say("output", &describe(&payload)),
             ClientEvent::Refused(refusal) => say("refused", &refusal.reason.to_string()),
-            ClientEvent::Failed(failed) => say("failed", &format!("input {}: {}", failed.number, failed.why)),
+            ClientEvent::Failed(failed) => {
+                let caveat = if failed.undone { "" } else { " (its work may be done all the same)" };
+                say("failed", &format!("input {}: {}{caveat}", failed.number, failed.why))
+            }
             ClientEvent::Reopened => say("reopened", "the session answers again"),
             ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
         }

@@ -41,6 +41,7 @@ fn a_headset_is_told_which_input_failed_and_why_and_the_app_carries_on_from_befo
     headset.input(2, b"T");
     let failed = headset.expect("failed");
     assert!(failed["input"] == 2 && failed["message"].as_str().unwrap().contains("unreachable"), "{failed}");
+    assert_eq!(failed["undone"], true);
     assert_eq!(headset.expect("acknowledged")["through"], 2);
     headset.input(3, b".");
     assert_eq!(count(&mut headset), 2);

@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{Client, ClientEvent, INPUT_OVERHEAD};
+use super::{Client, ClientEvent, INPUT_OVERHEAD, InputFailure};
 use crate::back_pressure::OWN_CONGESTION_BYTES;
 use crate::backlog::ITEM_OVERHEAD;
 use crate::stream::Outbound;
 use crate::timing::SEARCH_AFTER;
-use crate::wire::{Emit, Reason, Received, Refusal};
+use crate::wire::{END_OF_UNDONE, Emit, Reason, Received, Refusal};
 use crate::{FailedInput, HostId, Seq, Time};
 
 /// A source repeats failures, but remembers fewer than this.
@@ -111,8 +111,11 @@ impl Client {
     fn report_failures(&mut self, runs: Vec<Range<Seq>>, failed: Vec<FailedInput>, saved: Seq) {
         let without_reasons =
             runs.into_iter().flat_map(|run| run.start.0..run.end.0).take(REPORTS_REMEMBERED);
-        let without_reasons = without_reasons.map(|number| (Seq(number), None));
-        for (number, why) in without_reasons.chain(failed.into_iter().map(|it| (it.number, Some(it.why)))) {
+        let without_reasons = without_reasons.map(|number| (Seq(number), None, false));
+        let undone_count = failed.iter().position(|it| it.number == END_OF_UNDONE).unwrap_or(0);
+        let with_reasons =
+            failed.into_iter().zip(0..).map(|(it, place)| (it.number, Some(it.why), place < undone_count));
+        for (number, why, undone) in without_reasons.chain(with_reasons) {
             if number > saved || self.reported_failures.contains(&number) {
                 continue;
             }
@@ -121,7 +124,7 @@ impl Client {
             }
             self.reported_failures.insert(number);
             let why = why.unwrap_or_else(|| NO_REASON.into());
-            self.events.push_back(ClientEvent::Failed(FailedInput { number, why }));
+            self.events.push_back(ClientEvent::Failed(InputFailure { number, why, undone }));
         }
     }
 

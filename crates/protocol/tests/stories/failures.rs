@@ -289,6 +289,24 @@ fn a_late_failure_is_reported_to_a_process_that_confirms_outputs_before_it_repea
     assert_eq!(stage.processes[second].failed, [1]);
 }
 
+/// The second process hears of each failure before its acknowledgement, so the order tells it nothing.
+#[test]
+fn only_an_input_whose_own_turn_was_rolled_back_is_said_to_be_undone() {
+    let mut stage = Stage::without_clients();
+    let first = stage.join(1);
+    stage.processes[first].hoards = true;
+    ["begin", "trap", "abandon", "begin", "abandon", "trap"].into_iter().for_each(|it| stage.send(first, it));
+    stage.settle(first);
+    stage.quit(first);
+    let second = stage.reopen(first, 0, 0);
+    repeat_inputs(&mut stage, first, second);
+    for pid in [first, second] {
+        let process = &mut stage.processes[pid];
+        process.failed.sort();
+        assert_eq!((&process.failed[..], &process.undone[..]), (&[1, 2, 4, 6][..], &[2, 6][..]));
+    }
+}
+
 #[test]
 fn every_late_failure_is_reported_however_many_there_are() {
     let (mut stage, first, second) = taking_over_after_late_failures(65);

@@ -24,6 +24,8 @@ pub struct Process {
     pub outputs: Vec<Digest>,
     pub acknowledged: usize,
     pub failed: Vec<u64>,
+    /// Those of `failed` that it was told had left no trace.
+    pub undone: Vec<u64>,
     pub refusals: Vec<Refusal>,
     pub congested: bool,
     /// Whether a source has ever answered it.
@@ -55,7 +57,10 @@ impl Process {
         while let Some(event) = self.client.next_event() {
             match event {
                 ClientEvent::Moved { .. } => self.admitted = true,
-                ClientEvent::Failed(failed) => self.failed.push(failed.number.0),
+                ClientEvent::Failed(failed) => {
+                    self.failed.push(failed.number.0);
+                    self.undone.extend(failed.undone.then_some(failed.number.0));
+                }
                 ClientEvent::Acknowledged(through) => self.acknowledged = through.0 as usize,
                 ClientEvent::Output { payload, .. } => {
                     self.outputs.push(self.outputs.last().copied().unwrap_or_default().chain(&payload))
@@ -100,6 +105,7 @@ impl Stage {
             outputs,
             acknowledged,
             failed,
+            undone: Vec::new(),
             refusals,
             congested,
             admitted,
