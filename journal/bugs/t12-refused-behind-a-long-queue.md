@@ -29,18 +29,22 @@ That alone left two routes, which runs with other links showed:
 - A source holds a client's inputs while 4 MiB of its outputs are unconfirmed. The client excused that only if it had left them unconfirmed itself, and now does so too while they keep arriving.
 - A hello that a report had overtaken made the source send its whole window again. It now does so only if the hello has no more outputs than the one before.
 
+A third route showed in virtual time. With 5% of packets lost, hellos took 400 to 840 ms on a link that was full one way only. A repeat moved the time from which the link's rate was measured, so the window grew too large.
+A small item was also repeated again while its first repeat was still in the queue. The rate is now measured from an item's first sending, and every repeat carries a probe number.
+
 **Still open:**
 
 - One payload that takes over a quarter of a second on the link, such as 64 KiB at 2 Mbit/s or less, delays a hello by itself. Left to try: have the transport pace a message's fragments, and let hellos pass them.
-- A link that is full both ways was still refused once or twice in 10 s if the session was moved meanwhile, or if it lost 5% of its packets. Those runs were not traced.
+  A source could not do that as things are, since the transport cannot check the lease before each fragment.
+- A link that is full both ways was still refused once or twice in 10 s if the session was moved meanwhile, or if it lost 5% of its packets. Those runs were not repeated. In virtual time its hellos under loss now take 180 to 420 ms, where they took 240 to 750.
 - Each client has a window of its own. Four with backlogs on one uplink of 2 Mbit/s were each refused once, and before the fix two or three times.
 - A link that suddenly becomes slower is sent one window of the old size.
 
 Not chosen: to count any acknowledgement as an answer, which is T4 again. Nor to have the source advance its echo whenever inputs arrive, since a link that is cut ahead of the queue would then go unanswered for over 2 s.
 
 ## Cost
-One more byte in `Hello` and in `Emit`, in version 4 of the connections. A client's first burst of over 12 KiB takes up to two more round trips, each way. A path whose delay rises far enough
-is sent as little as 12 KiB in each round trip: [T15](t15-window-shrinks-on-a-longer-path.md).
+One more byte in `Hello` and in `Emit`, in version 4 of the connections. A client's first burst of over 12 KiB takes up to two more round trips, each way. A long path can
+carry less than it did: [T15](t15-window-shrinks-on-a-longer-path.md).
 
 The pause was compared only on an overloaded machine, with debug builds at the reference rate. Over 33 handovers each, its median was 13 ms before and 15 ms after, and its p95 63 ms and 40 ms.
 
@@ -48,7 +52,7 @@ The pause was compared only on an overloaded machine, with debug builds at the r
 In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each` is expected to fail.
 
 `a_burst_fills_a_link_without_delaying_hellos_as_a_fault_would` runs in virtual time, and fails with a fixed window. `a_client_takes_both_windows_to_the_next_source` and `a_new_source_sends_as_much_at_once_as_the_last_one_did` have the handover.
-The other routes are `a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage` and `a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees`.
+The route under loss is `a_lossy_link_gets_no_longer_a_queue`, which failed without its fix. The other routes are `a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage` and `a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees`.
 
 The stories in `batches.rs` need 64 KiB of inputs to arrive at once. Their client now sends one large input beforehand, and they expect the same batches.
 

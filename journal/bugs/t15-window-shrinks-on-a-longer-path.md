@@ -1,27 +1,48 @@
 Open. **T15: a client falls ever further behind once its path's delay has risen by over 100 ms.** Nothing is lost. [T12's fix](t12-refused-behind-a-long-queue.md) brought this in.
-It is fixed for round trips of up to about 150 ms, if the stream has ever had a burst above its usual rate.
+It is fixed for a rise of any size, unless the stream also needs over half of a link that is both long and lossy, or that is full the other way.
 
 ## How it showed
 Found by a tester of that fix. A client sent 4,000 inputs a second, and 60 ms of delay were then added each way. It was 33,000 inputs behind after 12 s, where the build before stayed about 520 behind.
 When a follower was killed behind such a backlog, the client was refused as `overloaded`, and 12 s later was still falling behind. A path that is as long from the start does no harm.
 
 ## Cause
-The window took any delay above the shortest round trip for the stream's own queue, and shrank to 12 KiB. Only a new source starts that measure again.
+The window took any delay above the shortest round trip for the stream's own queue, and shrank to 12 KiB. Only a new source started that measure again.
+Items that had arrived behind a lost one also counted against the window, so on a long path each loss stopped the stream for a round trip.
 
 ## Fix
-If even the least window takes too long, the stream works out how much of that it can have caused, at the best rate that the link has shown. The rest counts as the path's delay, up to 100 ms (`protocol/src/stream/window.rs`).
+A stream that its window holds back while its round trips are late lets all its items arrive, and times a probe that has nothing ahead of it (`protocol/src/stream/path.rs`). If the path has become longer,
+the window grows with it at once. A report with holes now also says how far the receiver has got, and what has arrived takes no room in the window. On a path of over 200 ms the window is twice what the path holds.
 
-A first attempt counted 100 ms as the path's whatever the link's rate. On links of 1 Mbit/s that brought T12's refusals back.
+A probe also waits in the queues of other streams, so most of the work was to keep those from passing for the path. These attempts failed, the first two on real hosts and the rest in virtual time:
 
-**Still open:** the window still shrinks if the round trip rises to about 180 ms or more. At 140 ms with 2% of loss, the client fell behind by a fifteenth of what it sent. The build before kept up with both, and with 220 ms.
-The window also grows back only to 100 ms at that best rate, which is too little for a stream that has been perfectly even. A first version of the unit test showed that, and no run on real hosts has.
-A higher bound is no answer, since the delay may be the other way's queue: each end would allow for the other's until hellos came too late. Left to try: have reports carry the receiver's time, so that each way's delay is known by itself.
+| Attempt | What went wrong |
+|---|---|
+| Count 100 ms as the path's, whatever the link's rate | T12's refusals came back on links of 1 Mbit/s |
+| Work out the stream's own share from the best rate seen, and count up to 100 ms of the rest | It failed from 180 ms on, and with jitter from 100 ms |
+| Believe every probe, and have the source follow the way back by the stamps of hellos | On a link that was full both ways, hellos took 350 to 760 ms |
+| Have each end drain when the other probes | The same, and two clients on one link made each other's hellos take 300 to 400 ms |
+
+Now a probe is believed only if the stream had room to spare until its round trips became late, or has been starved for 12 of them while every other stream has drained.
+
+**Still open:** on a link of 4 Mbit/s with 2% of loss and 300 ms more delay, two streams of 300 kB a second fall behind by a fifth, and items of 64 KiB can from 140 ms on. With a fixed window they kept up.
+Three times the path's worth of window did not help. A stream also gets as little as 12 KiB in each round trip for as long as the other way is full.
+Left to try: have reports carry the receiver's time, so that each way's queue is known by itself and nothing needs to drain. That changes the protocol.
+
+T12's fix stays. Without it, any backlog on a link under 6 Mbit/s with a long queue is refused and moves its session, with no fault at all.
 
 ## Cost
-A link that is full both ways, or has fallen to about 1 Mbit/s, can have round trips of 200 ms where it had about 100.
+These figures are from virtual time.
+
+- A sudden rise puts a stream behind for a few seconds: by 0.7 s if it is 220 ms, and 1.7 s if it is 500 ms. One that had a backlog at the time is starved for 12 round trips first.
+- A stream that fills its link leaves it idle for one trip in every nine or so. Of two that fill a link both ways, the slower gets a half to nine tenths of its way, where it got about nine tenths.
+- Hellos take about 50 ms longer where several clients fill one link. They take 370 ms, and took 210, on a link of 0.6 Mbit/s that is full both ways. Four clients with backlogs on 1 Mbit/s make them take over 500 ms, as they nearly did before.
+- No message has a new field. A report with holes has one more, which is empty, and an earlier build ignores it.
 
 ## Tests
-`a_stream_keeps_its_rate_when_its_path_becomes_longer` and `by_140_ms` in `audit/cases/run T15` failed without the fix. `by_220_ms` is expected to fail.
+In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_longer` and `so_does_one_that_had_a_backlog_at_the_time` fail without the fix. The first replaces a test of the same name, which drove the window alone and stopped at 170 ms.
+`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` is expected to fail.
+
+On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before.
 
 ## Attacks
-Links of 1 to 3 Mbit/s with queues of 2 s were filled both ways with payloads of 1 to 8 kB, and one fell to 1 Mbit/s after a burst. None of nine runs had a refusal, with the fix or without it.
+After the second attempt, links of 1 to 3 Mbit/s with queues of 2 s were filled both ways with payloads of 1 to 8 kB, and none of nine runs had a refusal. The present fix has been attacked only by its author.

@@ -4,14 +4,19 @@
 //! gates every retransmission and a stream carries on from one host to the next.
 
 #[cfg(test)]
+mod duplex_tests;
+mod path;
+#[cfg(test)]
 mod tests;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::path::{PathDelay, Restraint};
 use self::window::{InFlight, MOST_BYTES, SendWindow};
 use crate::wire::Received;
 use crate::{Seq, Time};
@@ -115,17 +120,23 @@ impl Inbound {
             }
             expected = present.next();
         }
+        if (1..HOLES_REPORTED).contains(&holes.len()) {
+            holes.push(self.announced.next()..self.announced.next());
+        }
         Received { through: self.through, holes, probe: self.probe }
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Flight {
+    first_sent: Time,
     sent: Time,
     bytes: usize,
     in_flight: InFlight,
     repeated: bool,
-    /// If it takes several packets and has been repeated: the probe number that went with it.
+    /// It has arrived, after one that is still missing.
+    is_early: bool,
+    /// If it has been repeated: the probe number that went with it.
     probe: Option<u32>,
     /// Its next sending is a spare copy, and no sign that it was lost.
     spare: bool,
@@ -144,7 +155,12 @@ pub(crate) struct Outbound {
     /// One for each item after `through` that has been sent.
     flights: VecDeque<Flight>,
     bytes: usize,
+    /// Those of the items that have arrived early, and so take no room on the link.
+    early_bytes: usize,
+    /// Each item up to here has been reported, as arrived or as missing.
+    reported: Seq,
     window: SendWindow,
+    path: PathDelay,
     lost: BTreeSet<Seq>,
     /// Items up to here have had their spare copy, or will never get one.
     spared: Seq,
@@ -162,7 +178,10 @@ impl Outbound {
             through,
             flights,
             bytes: 0,
+            early_bytes: 0,
+            reported: through,
             window: SendWindow::starting_at(window),
+            path: PathDelay::new(),
             lost,
             spared: through,
             round_trip: FIRST_ROUND_TRIP,
@@ -189,18 +208,28 @@ impl Outbound {
     }
 
     pub fn has_room(&self) -> bool {
-        self.bytes < self.window.bytes() && (self.flights.len() as u64) < WINDOW_ITEMS
+        let is_draining = self.path.awaits_probe() && !self.flights.is_empty();
+        self.restraint() == Restraint::None && (self.flights.len() as u64) < WINDOW_ITEMS && !is_draining
+    }
+
+    fn restraint(&self) -> Restraint {
+        self.window.restraint(self.bytes, self.bytes - self.early_bytes)
     }
 
     /// The receiver may be ahead of anything sent from here, having had items by another way.
     pub fn on_received(&mut self, now: Time, received: &Received) {
+        if let Some((before, after)) = self.path.on_report(now, received.probe, self.probe) {
+            self.window.on_longer_path(before, after);
+        }
         self.on_arrived(now, received.through.beyond(self.through).min(self.flights.len() as u64) as usize);
         self.through = self.through.max(received.through);
         while self.lost.first().is_some_and(|&number| number <= self.through) {
             self.lost.pop_first();
         }
 
-        for hole in received.holes.iter().take(HOLES_REPORTED) {
+        let holes = &received.holes[..received.holes.len().min(HOLES_REPORTED)];
+        self.on_arrived_early(now, holes);
+        for hole in holes {
             for number in (hole.start.max(self.through.next()).0..hole.end.min(self.next_unsent()).0).map(Seq)
             {
                 let flight = &self.flights[number.beyond(self.through.next()) as usize];
@@ -215,19 +244,48 @@ impl Outbound {
     }
 
     fn on_arrived(&mut self, now: Time, count: usize) {
-        let (mut newest, mut has_repair) = (None, false);
+        let (mut newest, mut has_repair, restraint) = (None, false, self.restraint());
         for flight in self.flights.drain(..count) {
             (self.bytes, self.timer_from) = (self.bytes - flight.bytes, now);
             has_repair |= flight.repeated;
             if !flight.repeated {
                 self.window.on_arrived_at_first_try(flight.bytes);
+            }
+            if flight.is_early {
+                self.early_bytes -= flight.bytes;
+            } else if !flight.repeated {
                 newest = Some(flight);
             }
         }
-        let Some(Flight { sent, in_flight, .. }) = newest else { return };
-        self.window.on_round_trip(in_flight, now.since(sent), has_repair);
-        if !has_repair {
-            self.round_trip = (self.round_trip * 7 + now.since(sent).min(10 * FIRST_ROUND_TRIP)) / 8;
+        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, has_repair));
+    }
+
+    /// Whatever comes before the end of the last hole, and is in none, has arrived.
+    fn on_arrived_early(&mut self, now: Time, holes: &[Range<Seq>]) {
+        let (mut newest, restraint) = (None, self.restraint());
+        let end = holes.last().map_or(Seq(0), |hole| hole.end).min(self.next_unsent());
+        self.reported = self.reported.max(self.through);
+        while self.reported.next() < end {
+            let flight = &mut self.flights[self.reported.beyond(self.through) as usize];
+            self.reported = self.reported.next();
+            if !holes.iter().any(|hole| hole.contains(&self.reported)) {
+                (flight.is_early, self.early_bytes) = (true, self.early_bytes + flight.bytes);
+                newest = Some(*flight).filter(|it| !it.repeated).or(newest);
+            }
+        }
+        // With more holes than a report names, an item may have arrived long before.
+        let is_cut_short = holes.last().is_some_and(|hole| !hole.is_empty());
+        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, is_cut_short));
+    }
+
+    fn on_round_trip(&mut self, now: Time, flight: Flight, restraint: Restraint, followed_a_repair: bool) {
+        let took = now.since(flight.sent);
+        // On a very long path the timer repeats something in each round trip, so the window never shrinks to the least.
+        let is_stuck = followed_a_repair && restraint == Restraint::HeldBack;
+        self.path.on_round_trip(now, took, if is_stuck { Restraint::Starved } else { restraint });
+        self.window.on_round_trip(flight.in_flight, took, self.path.get(), followed_a_repair);
+        if !followed_a_repair {
+            self.round_trip = (self.round_trip * 7 + took.min(10 * FIRST_ROUND_TRIP)) / 8;
         }
     }
 
@@ -279,6 +337,11 @@ impl Outbound {
             self.probe = self.probe.wrapping_add(1);
             return Some((self.next_unsent(), Vec::new()));
         }
+        if self.path.awaits_probe() && self.flights.is_empty() {
+            self.probe = self.probe.wrapping_add(1);
+            self.path.on_probe_sent(now, self.probe);
+            return Some((self.next_unsent(), Vec::new()));
+        }
         let first = self.lost.first().copied().unwrap_or(self.next_unsent());
         let (mut run, mut run_bytes) = (Vec::new(), 0);
         loop {
@@ -292,13 +355,16 @@ impl Outbound {
             }
             if is_new {
                 self.bytes += bytes;
-                let span = self.flights.front().map_or(Duration::ZERO, |oldest| now.since(oldest.sent));
-                let (in_flight, probe) = (InFlight { bytes: self.bytes, span }, None);
+                let oldest = self.flights.get(self.reported.beyond(self.through) as usize);
+                let span = oldest.map_or(Duration::ZERO, |oldest| now.since(oldest.first_sent));
+                let (in_flight, probe) = (InFlight { bytes: self.bytes - self.early_bytes, span }, None);
                 self.flights.push_back(Flight {
+                    first_sent: now,
                     sent: now,
                     bytes,
                     in_flight,
                     repeated: false,
+                    is_early: false,
                     probe,
                     spare: false,
                 });
@@ -319,10 +385,8 @@ impl Outbound {
         }
         (flight.sent, flight.repeated) = (now, true);
         self.window.on_repeated(flight.bytes);
-        if !flight.is_one_packet() {
-            self.probe = self.probe.wrapping_add(1);
-            flight.probe = Some(self.probe);
-        }
+        self.probe = self.probe.wrapping_add(1);
+        flight.probe = Some(self.probe);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn at(ms: u64) -> Time {
+pub(super) fn at(ms: u64) -> Time {
     Time::at(Duration::from_millis(ms))
 }
 
@@ -124,23 +124,4 @@ fn an_item_of_several_packets_is_repeated_once_for_each_loss() {
 fn a_fast_link_has_the_whole_window_after_two_round_trips() {
     let crossing = cross(1000, (12 + 64 + 256, 1022), 0);
     assert!(crossing.took_ms < 70, "{crossing:?}");
-}
-
-/// The window after some seconds in which a stream of 300 kB a second has had this much more delay. Its link
-/// has once carried twice that.
-fn window_after_a_rise(ms: u64) -> usize {
-    let mut window = SendWindow::starting_at(0);
-    window.on_round_trip(InFlight { bytes: 7200, span: Duration::ZERO }, Duration::from_millis(12), false);
-    for took in [12; 20].into_iter().chain([12 + ms; 50]) {
-        let in_flight = InFlight { bytes: window.bytes().min(300 * took as usize), span: Duration::ZERO };
-        window.on_round_trip(in_flight, Duration::from_millis(took), false);
-    }
-    window.bytes()
-}
-
-#[test]
-fn a_stream_keeps_its_rate_when_its_path_becomes_longer() {
-    for ms in [50, 110, 140, 170] {
-        assert!(window_after_a_rise(ms) >= 300 * (12 + ms as usize), "{ms} ms more");
-    }
 }

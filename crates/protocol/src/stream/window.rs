@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::path::Restraint;
 use crate::timing::SEARCH_AFTER;
 
 /// It paces the burst after an outage.
@@ -37,24 +38,13 @@ pub(super) struct InFlight {
 pub(super) struct SendWindow {
     by_delay: usize,
     by_loss: usize,
-    shortest_round_trip: Duration,
-    /// The most that the link has been seen to carry, in bytes a second.
-    best_rate: u64,
-    /// Even the least window has taken too long ever since, so the path may have become longer.
-    is_delayed: bool,
 }
 
 impl SendWindow {
     /// `size` is what an earlier stream to or from the same client had reached, or zero.
     pub fn starting_at(size: u8) -> Self {
         let by_delay = ((usize::from(size) + 1) << 10).max(LEAST_BYTES);
-        Self {
-            by_delay,
-            by_loss: MOST_BYTES,
-            shortest_round_trip: Duration::MAX,
-            best_rate: 1,
-            is_delayed: false,
-        }
+        Self { by_delay, by_loss: MOST_BYTES }
     }
 
     /// The limit for delay, in KiB less one.
@@ -62,22 +52,27 @@ impl SendWindow {
         ((self.by_delay >> 10) - 1) as u8
     }
 
-    pub fn bytes(&self) -> usize {
-        self.by_delay.min(self.by_loss)
+    /// Of the `outstanding` bytes, those that have arrived behind a hole are no longer `on_the_link`.
+    pub fn restraint(&self, outstanding: usize, on_the_link: usize) -> Restraint {
+        match self.by_delay {
+            LEAST_BYTES if on_the_link >= LEAST_BYTES => Restraint::Starved,
+            bytes if on_the_link >= bytes || outstanding >= self.by_loss => Restraint::HeldBack,
+            _ => Restraint::None,
+        }
     }
 
     /// An item was reported `took` after it was sent, so the link carries at least what was in flight in that time. It
     /// carries no more only if the stream had filled it, and the report had not waited for a repair.
-    pub fn on_round_trip(&mut self, in_flight: InFlight, took: Duration, followed_a_repair: bool) {
-        self.shortest_round_trip = self.shortest_round_trip.min(took);
+    pub fn on_round_trip(
+        &mut self,
+        in_flight: InFlight,
+        took: Duration,
+        path: Duration,
+        followed_a_repair: bool,
+    ) {
         // Reports that were held up come together, and make the link seem faster than anything was sent.
         let time = took.max(in_flight.span).max(SHORTEST_SAMPLE);
-        self.best_rate = self.best_rate.max(in_flight.bytes as u64 * 1_000_000 / time.as_micros() as u64);
-        if !followed_a_repair {
-            let is_late = took > self.shortest_round_trip + QUEUE_TARGET;
-            self.is_delayed = is_late && (self.is_delayed || self.by_delay == LEAST_BYTES);
-        }
-        let target = self.path_delay(in_flight, took) + QUEUE_TARGET;
+        let target = longest_round_trip(path);
         let fits = (in_flight.bytes as u128 * target.as_micros() / time.as_micros()) as usize;
         let fits = fits.clamp(LEAST_BYTES, MOST_BYTES);
         if fits > self.by_delay || (took > target && in_flight.bytes > LEAST_BYTES && !followed_a_repair) {
@@ -85,12 +80,10 @@ impl SendWindow {
         }
     }
 
-    /// The part of a round trip that sending less would not shorten. It may be the other way's queue, and each end would
-    /// then allow for the other's without end. So a rise counts only up to the length of that queue.
-    fn path_delay(&self, in_flight: InFlight, took: Duration) -> Duration {
-        let own = Duration::from_micros(in_flight.bytes as u64 * 1_000_000 / self.best_rate);
-        let risen = if self.is_delayed { took.saturating_sub(own).min(QUEUE_TARGET) } else { Duration::ZERO };
-        self.shortest_round_trip.max(risen)
+    /// It takes more in flight to keep the same rate.
+    pub fn on_longer_path(&mut self, before: Duration, after: Duration) {
+        let factor = longest_round_trip(after).div_duration_f64(longest_round_trip(before));
+        self.by_delay = ((self.by_delay as f64 * factor) as usize).min(MOST_BYTES);
     }
 
     pub fn on_arrived_at_first_try(&mut self, bytes: usize) {
@@ -102,4 +95,9 @@ impl SendWindow {
             self.by_loss = (self.by_loss / 2).max(LEAST_AFTER_LOSS);
         }
     }
+}
+
+/// On a path that makes hellos late by itself, a short queue gains nothing, and the window would grow too slowly.
+fn longest_round_trip(path: Duration) -> Duration {
+    if path > 2 * QUEUE_TARGET { 2 * path } else { path + QUEUE_TARGET }
 }
