@@ -155,7 +155,10 @@ impl Answer {
                     return NEEDED_HEADERS.contains(&name).then(|| format!("{name}: {value}"));
                 }
                 let has_effect = |coding: &&str| !["", "identity"].contains(coding);
-                let codings: Vec<_> = value.split(',').map(str::trim).filter(has_effect).collect();
+                let mut codings: Vec<_> = value.split(',').map(str::trim).filter(has_effect).collect();
+                // No body may be chunked twice, so a second `chunked` is a proxy's repetition.
+                let mut has_chunked = *is_chunked;
+                codings.retain(|&it| it != "chunked" || !std::mem::replace(&mut has_chunked, true));
                 *is_chunked |= *codings.last()? == "chunked";
                 return Some(format!("{name}: {}", codings.join(", ")));
             }

@@ -209,6 +209,17 @@ fn an_answer_is_taken_however_many_headers_and_chunk_extensions_it_has() {
 }
 
 #[test]
+fn an_answer_is_taken_if_a_proxy_has_repeated_that_it_is_chunked() {
+    let heads = ["chunked\r\nTransfer-Encoding: chunked", "chunked, chunked"]
+        .map(|it| format!("200 OK\r\nTransfer-Encoding: {it}"));
+    for head in heads {
+        let (service, _) = service_answering(&[(&head, "2\r\nok\r\n0\r\n\r\n")]);
+        let answer = call(&service, &effect("/")).unwrap_or_else(|why| panic!("{head}: {why}"));
+        assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: "ok".into() });
+    }
+}
+
+#[test]
 fn an_answer_is_taken_in_forms_that_are_old_but_legal() {
     let chunked = "200 OK\r\nTransfer-Encoding:\r\n\tchunked";
     let padded = format!("{}2\r\nok\r\n0\r\nH: {}\r\n\r\n", "0".repeat(30), "v".repeat(300_000));
