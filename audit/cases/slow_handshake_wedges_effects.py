@@ -9,7 +9,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, say, wait
+from harness import Cluster, apps, case, demand, machine, need, say, wait
 
 APP = f"""(module {apps.IMPORTS}
  (import "statite_v1" "effect" (func $effect (param i32 i32 i32 i32) (result i64)))
@@ -85,6 +85,5 @@ def roots_cannot_be_read_at_first():
 
 
 @case("H34", seconds=25)
-@expected_to_fail("the effect was not sent")
 def handshake_of_2500_ms():
     answers(2.5)

@@ -1,19 +1,19 @@
-Open. **H34: a service whose handshakes all take over 2 s gets no effect.** Nothing is lost, and the effects are sent once it is faster.
+Fixed. **H34: a service whose handshakes all took over 2 s got no effect.** Nothing was lost.
 
 ## How it showed
 Found by a tester of the fix of [H22](h22-slow-handshake-wedges-effects.md), with a handshake of 2.5 s.
 
 ## Cause
-Every attempt is allowed 2 s to connect.
+Every attempt was allowed 2 s to connect.
 
 ## Fix
-None has been tried. Left to try: allow more after each attempt that runs out.
+An attempt that runs out of time to connect doubles that time for the next, up to 32 s. Any other outcome, or running out of those, sets it back to 2 s.
 
 ## Cost
-None.
+Each connection to such a service begins with an attempt that is too short. A service that drops all packets for a while can be found some seconds later than before, since the system repeats a long attempt's first packet ever more rarely.
 
 ## Tests
-Expected to fail: `handshake_of_2500_ms` in `audit/cases/slow_handshake_wedges_effects.py`.
+`handshake_of_2500_ms` in `audit/cases/slow_handshake_wedges_effects.py` failed with "the effect was not sent" without the fix.
 
 ## Attacks
-None, since there is no fix.
+None yet.

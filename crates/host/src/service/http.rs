@@ -14,12 +14,15 @@ use statite_protocol::{
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::resolver::{DefaultResolver, Resolver};
-use ureq::{Agent, Body};
+use ureq::{Agent, Body, RequestBuilder, Timeout};
 
 use super::gate::LeaseGate;
 use super::resolver::RememberingResolver;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
+/// Each attempt that runs out of time to connect doubles it for the next, up to this. Then it begins again, since a
+/// service that has been out of reach is found sooner by short attempts.
+const LONGEST_CONNECT_TIME: Duration = Duration::from_secs(32);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 // `ANSWER_TIME` covers the whole call, so it must leave time after connecting.
 const _: () = assert!(CONNECT_TIME.as_micros() < ANSWER_TIME.as_micros());
@@ -62,6 +65,8 @@ pub(super) struct ServiceClient {
     address: String,
     agent: Mutex<Agent>,
     gate: LeaseGate,
+    /// For the next attempt.
+    connect_time: Mutex<Duration>,
 }
 
 impl ServiceClient {
@@ -78,7 +83,15 @@ impl ServiceClient {
         let gate = LeaseGate::closed();
         let agent = Mutex::new(agent(roots, resolver, address, &gate));
         let (ancestors, inherited_terms) = Default::default();
-        Self { session, ancestors, inherited_terms, address: address.to_owned(), agent, gate }
+        Self {
+            session,
+            ancestors,
+            inherited_terms,
+            address: address.to_owned(),
+            agent,
+            gate,
+            connect_time: CONNECT_TIME.into(),
+        }
     }
 
     pub fn restored_from(self, ancestors: &[Ancestor]) -> Self {
@@ -96,7 +109,24 @@ impl ServiceClient {
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
             *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address, &self.gate);
         }
+        let mut connect_time = self.connect_time.lock();
+        let has_run_out = matches!(outcome, Err(Unanswered::Http(ureq::Error::Timeout(Timeout::Connect))));
+        *connect_time = if has_run_out && *connect_time < LONGEST_CONNECT_TIME {
+            2 * *connect_time
+        } else {
+            CONNECT_TIME
+        };
         outcome
+    }
+
+    fn with_timeouts<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        let connect_time = *self.connect_time.lock();
+        // A request with settings of its own cannot resume an earlier TLS session.
+        if connect_time == CONNECT_TIME {
+            return request;
+        }
+        let in_all = connect_time + (ANSWER_TIME - CONNECT_TIME);
+        request.config().timeout_connect(Some(connect_time)).timeout_global(Some(in_all)).build()
     }
 
     fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
@@ -116,7 +146,7 @@ impl ServiceClient {
         };
         let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
-        let request = self.agent.lock().post(target);
+        let request = self.with_timeouts(self.agent.lock().post(target));
         let response = request
             .header("Idempotency-Key", format!("{session}/{key}"))
             .header("Statite-Session", session.to_string())
@@ -167,7 +197,8 @@ impl ServiceClient {
             term: Term,
         }
 
-        let request = self.agent.lock().get(format!("{}/.statite/position", self.address));
+        let request =
+            self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position", self.address)));
         let response =
             request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()?;
         match response.status() {
