@@ -8,7 +8,7 @@ Only a process that starts checked that its cell exists. Commands ask the proces
 
 ## Fix
 A process whose cell has been removed drops its clients and takes no others. It keeps its sessions, and says so in its log and at `/health`. It serves again once the cell is back.
-Its apps' timers still run, and can make effects, until the process is stopped.
+Its apps' effects were still sent, which is [H36](h36-removed-cell-calls-the-service.md).
 
 ## Cost
 None.

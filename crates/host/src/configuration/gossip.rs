@@ -107,7 +107,7 @@ impl Gossip {
         self.admits_clients() && self.has_own_cell()
     }
 
-    fn has_own_cell(&self) -> bool {
+    pub fn has_own_cell(&self) -> bool {
         self.own.cell.0 < self.cluster.file.book.cells()
     }
 
