@@ -2,6 +2,8 @@
 
 import json
 import os
+import shutil
+import signal
 import time
 
 from forwarder import FIRST_HOST, OPERATOR
@@ -51,3 +53,33 @@ def with_a_log_that_is_trimmed_meanwhile():
     copy = json.loads(cluster.operate("session", "restore", "copy", "--from", cluster.directory / "saved", "--json"))["id"]
     answer = cluster.client(copy).must_be_answered(apps.read_note(1))
     demand(apps.note_text(answer) == "before the save", "the save lacks what was acknowledged before it")
+
+
+@case("O97")
+def with_a_rollback_meanwhile():
+    """The first attempt has a confirmed end. The later ones find logs of another history."""
+    cluster = Cluster(has_network=True)
+    session, client = cluster.serve("job", apps.notes(8))
+    client.must_be_served(*[b"h" + os.urandom(1000) for _ in range(3000)])
+    cluster.freeze(*cluster.hosts)
+    shutil.copytree(cluster.directory / "data", cluster.directory / "backup")
+    cluster.thaw(*cluster.hosts)
+    client.must_be_served(apps.note("before the save"))
+
+    links = [(FIRST_HOST + host, OPERATOR) for host in cluster.hosts]
+    cluster.network.impose(links, mbit=1, queue_s=0.2)
+    saved = cluster.directory / "saved"
+    save = cluster.operate_in_background("session", "save", "job", "--out", saved)
+    wait_for((saved / "turns.log").exists, "the save to begin", every=0.01)
+    save.send_signal(signal.SIGSTOP)
+    cluster.kill(*cluster.hosts)
+    cluster.empty(*cluster.hosts)
+    shutil.copytree(cluster.directory / "backup", cluster.directory / "data", dirs_exist_ok=True)
+    cluster.empty(2)
+    cluster.start(*cluster.hosts)
+    wait_for(lambda: cluster.state(session) == "disputed", "the dispute", every=0.2)
+    cluster.network.impose(links)
+    save.send_signal(signal.SIGCONT)
+    save.wait()
+    said = cluster.log("operator")
+    demand("No source confirmed" in said, f"what is left was not saved as unconfirmed: {said}")

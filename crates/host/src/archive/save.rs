@@ -70,8 +70,10 @@ impl Archive {
         for attempt in 1..=ATTEMPTS {
             // A session can write its log faster than a slow link carries it. The base that has had it trimmed will do
             // for an earlier end, with no log at all.
-            let end = confirmed_end.unwrap_or_else(|| newest_end(operator, &mut session));
-            confirmed_end = Some(end).filter(|&end| end.confirmed && will_do(end));
+            // But a crew that has been recovered since may have another history, which that end says nothing of.
+            let earlier = confirmed_end.filter(|&(_, reformed)| reformed == session.status().crew.reformed);
+            let end = earlier.map_or_else(|| newest_end(operator, &mut session), |(end, _)| end);
+            confirmed_end = (end.confirmed && will_do(end)).then(|| (end, session.status().crew.reformed));
             session = operator.resurvey(&session).unwrap_or(session);
             let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
             if !will_do(end) {
