@@ -180,10 +180,22 @@ def close_without_a_source(cluster):
 
 
 @case("O92")
-@expected_to_fail("was refused")
 def never_called_before_a_forced_close_without_a_source():
     cluster = Cluster()
-    _, _, _, saved = save_with_five_unanswered(cluster)
+    service, _, _, saved = save_with_five_unanswered(cluster)
+    close_without_a_source(cluster)
+    done = cluster.attempt("session", "restore", "copy", "--from", saved)
+    demand(done.status == 0, f"the service took no effect, and the restore was refused: {done.text}")
+    deliver_from_the_copy(cluster, service, "copy")
+    demand(service.order() == [1, 3, 4, 5], f"the service applied the effects in the order {service.order()}")
+
+
+@case("O92")
+@expected_to_fail("was refused")
+def never_called_by_a_service_that_keeps_no_position():
+    cluster = Cluster()
+    service, _, _, saved = save_with_five_unanswered(cluster)
+    service.keeps_position = False
     close_without_a_source(cluster)
     done = cluster.attempt("session", "restore", "copy", "--from", saved)
     demand(done.status == 0, f"the service took no effect, and the restore was refused: {done.text}")

@@ -1,4 +1,4 @@
-Open. **O92: after a forced close without a source, a save with unanswered effects is refused although none was rejected.** Nothing is lost. The fix of [R43](r43-restore-repeats-a-rejected-effect.md) brought this in.
+Open, and fixed in part. **O92: after a forced close without a source, a save with unanswered effects was refused although none was rejected.** Nothing is lost. The fix of [R43](r43-restore-repeats-a-rejected-effect.md) brought this in.
 
 ## How it showed
 Found by the check of `55f4e69`, in seeds 717006, 717050 and 717051 of `audit/everything.py`. Every host was up, so the advice to try again could not help. `--accept-doubtful-effects` gets past it.
@@ -7,14 +7,23 @@ Found by the check of `55f4e69`, in seeds 717006, 717050 and 717051 of `audit/ev
 Only a confirmed log, or the tombstone that its source leaves, says which effects were rejected. A forced close without a source leaves neither.
 
 ## Fix
-None has been tried. Going on without the flag would bring back R43, in which the service applies effects out of order, and that is worse.
-Left to try: ask the service for its position, since a rejection can do harm only once a later effect has been applied.
+A rejection does harm only once a later effect has been applied. So if the saved session has ended like that, `restore` has a host ask the service for its position (`cli/src/commands/session/uncalled_effects.rs`).
+It goes on if the service has applied just the effects that the save has had answered with success. It asks again in a later term, so that a call which is still on its way is rejected.
+
+**Still open:** the service keeps no position, does not answer, or has applied one of the unanswered effects. The flag is also needed if another session with the state was closed like that.
+The story `restores` in `audit/stories.py` keeps its service down until the restore is done, so it can still meet this.
+
+- Without a position, the hosts cannot tell a session that had no rejection from one whose disks were put back to before it had one. Going on in both is R43, which is worse.
+- A position that includes unanswered effects proves too little. An app that makes an effect again after its rejection leaves the same count and digest as if the first had been applied.
 
 ## Cost
-None.
+One more call of an operator's. An earlier build refuses it, and the flag is then needed as before.
 
 ## Tests
-Expected to fail: `never_called_before_a_forced_close_without_a_source` in `audit/cases/unlogged_rejection_disputes_recovery.py`.
+`never_called_before_a_forced_close_without_a_source` in `audit/cases/unlogged_rejection_disputes_recovery.py` failed with "the restore was refused" without the fix. It now also demands that the effects are delivered in order.
+`rejected_before_a_forced_close_without_a_source` is still refused.
+
+Expected to fail: `never_called_by_a_service_that_keeps_no_position`.
 
 ## Attacks
-None, since there is no fix.
+None yet.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use statite_cluster::{LayoutOrigin, Signed, Stamp};
 use statite_net::{Lane, Versions};
 use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Entry, Index, Position, SessionId, SessionSpec};
+use statite_protocol::{Entry, Index, Position, ServicePosition, SessionId, SessionSpec, Term};
 
 use super::{Cursor, Page, Topic};
 
@@ -63,6 +63,12 @@ pub enum Call {
         to: LayoutOrigin,
         offer: Vec<Signed>,
     },
+    /// Has the host ask the outside service at this address for its record of a session that has ended.
+    ServicePosition {
+        service: String,
+        session: SessionId,
+        term: Term,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +88,8 @@ pub enum Reply {
     },
     Certificates(Vec<Vec<u8>>),
     RivalLayout,
+    /// `None` if the service keeps none.
+    ServicePosition(Option<ServicePosition>),
 }
 
 /// A host's build, configuration version, certificate and time.

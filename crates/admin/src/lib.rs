@@ -84,6 +84,7 @@ pub struct Operator {
     is_ahead: Option<bool>,
     /// For a command that is to deliver the operator's own version, or compare it with the hosts'.
     pub keeps_own_version: bool,
+    disregarded_caller: Option<SessionId>,
 }
 
 impl Operator {
@@ -108,6 +109,7 @@ impl Operator {
             give_up: None,
             is_ahead: None,
             keeps_own_version: false,
+            disregarded_caller: None,
         })
     }
 

@@ -41,6 +41,9 @@ pub enum OwnerError {
     /// No host can confirm that the session has stopped. If `silent` is empty, no host has any record of it.
     #[error("session {session} could still run")]
     CouldRun { session: SessionId, silent: Vec<ProcessId> },
+    /// Every tombstone is a copy of one that was lost, and may have named a later owner.
+    #[error("session {0} is closed, but its hosts have lost their records of who has had its state since")]
+    RecordsLost(SessionId),
     #[error("session {session} does not give up the state: {cause}")]
     Kept { session: SessionId, cause: OperatorError },
     #[error(
@@ -61,6 +64,8 @@ struct Ownership {
     is_settled: bool,
     /// No record of a later owner can have been lost.
     is_whole: bool,
+    /// Some host has its tombstone, if only a copy.
+    is_closed: bool,
     arbiter: Arbiter,
     /// Hosts that have to answer before the arbiter can be trusted, and do not.
     silent: Vec<ProcessId>,
@@ -183,6 +188,9 @@ impl Operator {
                 // `Resume` checks separately whether the new owner's own recovered log is complete.
                 None if new_owner == Some(owner.session) => return Ok((owner, record)),
                 _ if is_in_doubt && !search.is_vouched_for => {
+                    if record.is_closed && record.silent.is_empty() {
+                        return Err(OwnerError::RecordsLost(record.session));
+                    }
                     return Err(OwnerError::CouldRun { session: record.session, silent: record.silent });
                 }
                 // The operator who began this change may have crashed. Complete it first, or a concurrent
@@ -321,7 +329,7 @@ impl Ownership {
         let silent = silent_among(if is_whole { &voters } else { everyone }, traces);
         voters.retain(|&voter| tombstone(voter).is_some());
         let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };
-        Self { session, owner, is_settled, is_whole, arbiter, silent }
+        Self { session, owner, is_settled, is_whole, is_closed: true, arbiter, silent }
     }
 
     fn open(session: SessionId, traces: &[(ProcessId, Trace)], everyone: &[ProcessId]) -> Self {
@@ -339,7 +347,9 @@ impl Ownership {
         let members: Vec<_> = members.map(|(process, ..)| process).collect();
         let arbiter = if members.is_empty() { Arbiter::Nobody } else { Arbiter::Log(members) };
         let silent = if is_whole { Vec::new() } else { silent_among(everyone, traces) };
-        Self { session, owner, is_settled: true, is_whole, arbiter, silent }
+        let is_closed =
+            traces.iter().any(|(_, trace)| matches!(trace, Trace::Retired(it) if it.ending.is_some()));
+        Self { session, owner, is_settled: true, is_whole, is_closed, arbiter, silent }
     }
 
     /// Whether the hosts that answer are too few to say what became of it.

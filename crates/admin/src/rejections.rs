@@ -93,6 +93,13 @@ impl Callers {
         records.flat_map(owners).flatten().collect()
     }
 
+    /// Whether `session` is closed, and has left no record of how it fared with effects that are still to be called.
+    pub fn has_ended_unrecorded(&self, session: SessionId, awaited: &Awaited) -> bool {
+        self.of(session).next().is_some()
+            && self.of(session).all(|it| it.open.is_none() && !it.is_confirmed)
+            && !self.unrejected(awaited).is_empty()
+    }
+
     /// Fails if there could be more than [`rejections`](Self::rejections) finds.
     pub fn check_complete(&self, awaited: &Awaited) -> Result<(), CallError> {
         let unrejected = self.unrejected(awaited);
@@ -181,7 +188,16 @@ impl Operator {
                 all.extend(callers);
             }
         }
+        // It has no rejections that matter, which is all that its record could say.
+        all.iter_mut()
+            .filter(|it| Some(it.session) == self.disregarded_caller && it.open.is_none())
+            .for_each(|it| it.is_confirmed = true);
         Callers { all, have_all_answered: silent.is_empty() }
+    }
+
+    /// For a closed session of which the service has applied none of the effects that are awaited, and no later one.
+    pub fn disregard_calls_of(&mut self, session: SessionId) {
+        self.disregarded_caller = Some(session);
     }
 
     /// Asks a stopped session's source to close it, once no other session may call its effects. A restore or a

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use serde_json::Value;
 use statite_admin::{Call, OperatorError, Reply};
 use statite_host::archive::Archive;
-use statite_protocol::wire::{Request, Response};
+use statite_protocol::wire::{Request, Response, Trace};
 use statite_protocol::{HostId, Owner, SiteId};
 
 use crate::fleet::{Fleet, HOSTS, eventually};
@@ -40,6 +40,24 @@ fn of_restores_that_race_one_serves_and_the_next_round_takes_over_from_it() {
         fleet.json(&format!("session close {winner}"));
     }
     assert_eq!(fleet.json("session resume job")["state"], "serving");
+}
+
+#[test]
+fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    let id = fleet.create_probe("job", &service).parse().unwrap();
+    let crew = fleet.crew("job");
+    fleet.json("session close job --save saved");
+    let has_tombstone = |fleet: &Fleet, host| matches!(fleet.operator().inspect(HostId(host), id), Ok(Trace::Retired(it)) if it.ending.is_some());
+    eventually("it is deleted", || crew.iter().all(|&host| has_tombstone(&fleet, host)));
+    for host in crew {
+        fleet.wipe(host);
+        fleet.restart(host);
+        eventually("the tombstone is replaced", || has_tombstone(&fleet, host));
+    }
+    let refusal = fleet.failure(2, "session restore job --from saved");
+    assert!(refusal.contains("is closed, but"), "{refusal}");
+    fleet.json("session restore job --from saved --original-will-never-run");
 }
 
 /// With two cells, the copy's crew can be out of reach while all of the original's answers.

@@ -19,6 +19,7 @@ use self::download::Downloads;
 use self::upload::Uploads;
 use crate::configuration::Configurator;
 use crate::mail::{Mail, Mailbox};
+use crate::service::position_of_ended;
 use crate::telemetry::Telemetry;
 use crate::threads::{Spawner, Worker};
 use crate::{HostError, bundles};
@@ -32,6 +33,8 @@ const PART_BYTES: usize = 1 << 20;
 pub(crate) struct AdminHandler {
     admin_worker: Arc<AdminWorker>,
     worker: Worker,
+    /// So that a slow service holds up no other call, such as a revocation.
+    service_worker: Worker,
 }
 
 struct AdminWorker {
@@ -58,7 +61,11 @@ impl AdminHandler {
         let downloads = Downloads::new(bases, spawner.clone());
         let admin_worker =
             Arc::new(AdminWorker { configurator, log, downloads, bundles, uploads, telemetry, mailbox });
-        Self { admin_worker, worker: Worker::new("admin-worker", spawner) }
+        Self {
+            admin_worker,
+            worker: Worker::new("admin-worker", spawner),
+            service_worker: Worker::new("admin-service", spawner),
+        }
     }
 
     /// Returns `None` if the call went to the worker, which posts the reply later.
@@ -70,6 +77,11 @@ impl AdminHandler {
         operate: impl FnOnce(Request) -> Response,
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
+        let worker = if matches!(call, Some(Call::ServicePosition { .. })) {
+            &mut self.service_worker
+        } else {
+            &mut self.worker
+        };
         Some(match call {
             Some(Call::Node(Request::Found(spec))) if !spec.ancestors.is_empty() => {
                 Reply::Refused("a restored session must be founded from its base".into())
@@ -82,12 +94,10 @@ impl AdminHandler {
                 Reply::Certificates(endpoint.certificates().map(|it| it.bytes().to_vec()).collect())
             }
             Some(Call::Node(request)) => Reply::Node(operate(request)),
-            _ if self.worker.backlog() >= MOST_WAITING => {
-                Reply::Refused("the host is busy; try again".into())
-            }
+            _ if worker.backlog() >= MOST_WAITING => Reply::Refused("the host is busy; try again".into()),
             _ => {
                 let (admin_worker, bytes) = (self.admin_worker.clone(), bytes.clone());
-                self.worker.run(move || admin_worker.serve(operator, &bytes));
+                worker.run(move || admin_worker.serve(operator, &bytes));
                 return None;
             }
         })
@@ -132,6 +142,9 @@ impl AdminWorker {
                     Err(HostError::Configuration(Unusable::RivalLayout)) => Reply::RivalLayout,
                     taken => taken.map(|()| Reply::Done).map_err(|error| error.to_string())?,
                 }
+            }
+            Call::ServicePosition { service, session, term } => {
+                Reply::ServicePosition(position_of_ended(&service, session, term)?)
             }
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))

@@ -9,9 +9,11 @@ mod trim;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use statite_protocol::{BundleHash, Call, Input, ServiceAnswer, SessionId, SessionSpec, Term};
+use statite_protocol::{
+    BundleHash, Call, Input, ServiceAnswer, ServicePosition, SessionId, SessionSpec, Term,
+};
 use statite_store::Bundles;
 
 use self::http::ServiceClient;
@@ -89,6 +91,20 @@ impl ServiceCallers {
             telemetry.metrics.calls.inc();
             report(answer);
         });
+    }
+}
+
+/// Asks for an operator, who is to restore the session. So there is no lease to keep within.
+pub(crate) fn position_of_ended(
+    address: &str,
+    session: SessionId,
+    term: Term,
+) -> Result<Option<ServicePosition>, String> {
+    let not_after = Instant::now() + Duration::from_secs(60);
+    match ServiceClient::new(session, address).call(term, &Call::Position, not_after) {
+        Ok(ServiceAnswer::Position(position)) => Ok(position),
+        Ok(_) => unreachable!("only an effect has any other answer"),
+        Err(why) => Err(why.to_string()),
     }
 }
 

@@ -8,6 +8,7 @@ mod later_owners;
 mod restore;
 mod resume;
 mod save;
+mod uncalled_effects;
 mod unlogged_save;
 mod upgrade;
 

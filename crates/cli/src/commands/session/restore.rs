@@ -19,6 +19,7 @@ use statite_protocol::{ClientId, MemberId, Position, Progress, Seq, SessionId};
 use super::create::{ensure_name_is_free, namesakes, site_in_force};
 use super::later_owners::LaterOwner;
 use super::save::{UNCONFIRMED, left_out};
+use super::uncalled_effects::term_if_none_was_applied;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
@@ -99,6 +100,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // This is checked again once the last owner has stopped calling, but a refusal then would leave the state with nobody.
     let awaited = Awaited::in_save_of(original.id(), &original.ancestors, &state.effects_to_call());
     if !args.accept_doubtful_effects {
+        let (callers, id) = (operator.callers(&survey, search.lineage[0]), original.id());
+        if callers.has_ended_unrecorded(id, &awaited)
+            && let Some(term) = term_if_none_was_applied(operator, &survey, &state)
+        {
+            operator.disregard_calls_of(id);
+            state.term = term;
+        }
         operator.callers(&survey, search.lineage[0]).check_complete(&awaited).map_err(explain_doubt)?;
     }
     let is_earlier_attempt = |it: &SessionSurvey| {
@@ -207,6 +215,12 @@ pub fn explain_refusal(error: OwnerError, flag: &str) -> Report {
     let (session, silent) = match error {
         OwnerError::CouldRun { session, silent } => (session, silent),
         OwnerError::Effects(error) => return explain_doubt(error),
+        OwnerError::RecordsLost(_) => {
+            return miette!(
+                "{error}. A session that was restored from it could still run, on disks that are not attached. Make sure \
+             that none can, and give {flag}"
+            );
+        }
         error => return miette!("{error}"),
     };
     let doubt = if silent.is_empty() {
