@@ -1,5 +1,5 @@
 Open. **R81: after a power cut with one bad disk, a second bad disk within 10 s leaves a session waiting for an operator.** That is so even if the second is outside the crew, and two voters have every input.
-That is mended where one source has heard from the second disk before it went bad, and is open otherwise. Nothing is lost. The fix of [R26](r26-former-crew-confirmed-without-the-later-disks.md) brought this in, and lists it as a cost. But promises 27 and 35 of [the list](../../audit/promise-list.md) do not allow it.
+That is mended where the same recovery has heard from the second disk before it went bad. What is left has no fix. Nothing is lost. The fix of [R26](r26-former-crew-confirmed-without-the-later-disks.md) brought this in, and lists it as a cost. But promises 27 and 35 of [the list](../../audit/promise-list.md) do not allow it.
 
 ## How it showed
 Found by the check of the promises. In seed 717042 of `audit/everything.py`, logs were damaged one at a time, about 4 s apart, and all three sessions stopped for the rest of the run.
@@ -14,14 +14,18 @@ A census keeps the last answer of each disk that is replaced while it lasts (`pr
 and none of that host's earlier disks has shown work that the log lacks (`source/rivals.rs`). A later crew is older than the census, so such a disk takes no proof of one with it.
 Each new disk still holds the recovery up until its host has run for 10 s, since a configuration may have been lost with the old one.
 
-Those answers are only in the source's memory. So an operator is still needed if the power fails again or the source changes before the confirmation, or if the second disk goes bad before it has answered a source.
-The first could be mended by logging the answers, which has not been tried. Logging the new disk as a known one would need no new format, but would skip its 10 s.
+While it waits for a new disk, a source logs which known disks have shown nothing (`census/findings.rs`), so the next source knows too. That covers the source's own disk.
+
+**What has no fix** is a second power cut before the confirmation. Copy every disk during the wait. In one history the power is then cut, and a second disk is emptied. In the other the session is confirmed, and moves to the two hosts in question
+and one more. It acknowledges an input of a client that then leaves. Those two lose their disks, and the copies are put back on the others. Every disk and present client is the same in both, so to believe the logged answers in the first is to lose that input in the second.
+The same goes for two disks that are lost before either has answered, which is [R26](r26-former-crew-confirmed-without-the-later-disks.md). Refusing in both costs the operator's `--accept-loss`.
 
 ## Cost
-No format or message changes. The 10 s begin again with the second disk, and with each restart of a host that has a new one.
+No type or message changes. A wait for a new disk adds changes of crew, with an entry for each host, until the confirmation. The 10 s begin again with the second disk, and with each restart of a host that has a new one.
 
 ## Tests
 `a_disk_that_is_replaced_after_it_has_answered_the_census_needs_no_operator` fails without the fix, with "it waits for an operator". So did `on_a_host_outside_the_crew` in `audit/cases/second_bad_disk_during_the_wait.py`, which now passes.
+So does `a_source_whose_disk_is_replaced_after_it_has_taken_the_census_needs_no_operator` if the answers are not logged.
 In `disks_that_are_replaced_after_they_have_shown_a_later_crew_still_count_as_new` a former crew serves if what the earlier disk showed is ignored.
 Expected to fail: `nor_does_one_that_is_replaced_at_a_second_power_cut`.
 

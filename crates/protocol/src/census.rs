@@ -3,11 +3,14 @@
 //! A crew's own disks cannot tell a power cut from a crew that the session left long ago. The hosts that it moved
 //! to can, since each keeps its log or a tombstone.
 
+mod findings;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_sky::SkyTime;
 
+pub(crate) use self::findings::Finding;
 use crate::context::Context;
 use crate::wire::{CensusAnswer, Hello, Layout, PeerBody};
 use crate::{Action, ClientId, Crew, DiskId, Evidence, HostId, MemberId, SiteName, Time};
@@ -51,6 +54,8 @@ pub(crate) struct Census {
     replaced: BTreeMap<HostId, BTreeMap<Option<DiskId>, CensusAnswer>>,
     /// What the asker would answer itself.
     own: Option<CensusAnswer>,
+    /// What a source has made of the answers, with what earlier sources have logged. None is ever withdrawn.
+    pub findings: BTreeSet<Finding>,
 }
 
 impl Census {
@@ -74,6 +79,7 @@ impl Census {
             answers: BTreeMap::new(),
             replaced: BTreeMap::new(),
             own: None,
+            findings: BTreeSet::new(),
         }
     }
 

@@ -175,7 +175,7 @@ impl Confirmation {
     /// given up no other crew.
     pub fn conclude(&self, crew: &Crew) -> Option<Crew> {
         self.is_concluded.then(|| {
-            let crew = Crew { confirmed: self.reformed, outgoing: Vec::new(), ..crew.clone() };
+            let crew = Crew { confirmed: self.reformed, outgoing: Vec::new(), ..crew.with_findings([]) };
             match (&self.waiver, &self.rivals.waivers) {
                 (None, _) => crew,
                 (Some(_), None) if self.is_newest() => Crew { loss_accepted: self.reformed, ..crew },

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use statite_sky::SkyTime;
 
-use crate::census::Census;
+use crate::census::{Census, Finding};
 use crate::context::Context;
 use crate::member::Member;
 use crate::wire::{CensusAnswer, Hello};
@@ -33,6 +33,8 @@ pub(super) struct Rivals {
     pub lacks_configuration: bool,
     /// Some hosts have not had time to answer.
     pub is_early: bool,
+    /// What must be remembered of the present answers.
+    pub findings: Vec<Finding>,
 }
 
 impl Rivals {
@@ -63,17 +65,30 @@ impl Rivals {
         // A later crew is older than this census, so a disk that is lost after it has shown none takes no proof with it.
         let has_answered = |host, known| {
             let earlier = || census.answers_of_replaced_disks(host);
-            earlier().any(|it| it.disk == Some(known)) && !earlier().any(|it| is_ahead(&(host, it)))
+            (census.findings.contains(&Finding::Clear(host)) || earlier().any(|it| it.disk == Some(known)))
+                && !earlier().any(|it| is_ahead(&(host, it)))
         };
         let answers = || census.answers(ctx.host.id);
+        let emptied = member
+            .ledger()
+            .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), it, crew.stopped_at, has_answered));
+        let finding = |(host, answer): (HostId, &CensusAnswer)| {
+            // A rival recovery may yet join this one, and a copy may only be loading.
+            if answer.evidence.as_ref().is_some_and(|it| crew.has_lost(it) || is_beyond(it.unexpected_base)) {
+                return Some(Finding::Ahead(host));
+            }
+            let is_known = answer.disk == Some(member.ledger()?.disks.of(host)?);
+            (is_known && !emptied.is_empty() && !is_ahead(&(host, answer))).then_some(Finding::Clear(host))
+        };
+        let mut ahead: BTreeSet<_> = answers().filter(is_ahead).map(|(host, _)| host).collect();
+        ahead.extend(census.findings.iter().filter_map(|it| it.host_ahead()));
         let others = census.evidence().filter(|(_, it)| crew.lacks_work_of(&it.crew, it.committed));
         Self {
             waivers: others.map(|(_, it)| it.crew.waivers()).reduce(|all, more| &all | &more),
             running: running.map(|(host, _)| host),
-            ahead: answers().filter(is_ahead).map(|(host, _)| host).collect(),
-            emptied: member
-                .ledger()
-                .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), it, crew.stopped_at, has_answered)),
+            ahead: ahead.into_iter().collect(),
+            findings: answers().filter_map(finding).collect(),
+            emptied,
             lacks_configuration: census.lacks_configuration(),
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
             silent,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{self, State};
+use statite_protocol::wire::{self, Response, Resume, State};
 use statite_protocol::{BaseMetadata, DiskId, HostId, KnownDisks};
 
 use crate::former_crews::{REAL, Story, hosts, moved_on_from};
@@ -98,7 +98,7 @@ fn a_disk_that_is_replaced_after_it_has_answered_the_census_needs_no_operator() 
     stage.expect_service();
 }
 
-/// R81: only the source that took the census knows what the earlier disk said.
+/// R81: the crew's disks may be copies from during the wait, after which the session went on to the two hosts.
 #[test]
 #[should_panic(expected = "it waits for an operator")]
 fn nor_does_one_that_is_replaced_at_a_second_power_cut() {
@@ -127,7 +127,7 @@ fn disks_that_are_replaced_after_they_have_shown_a_later_crew_still_count_as_new
     REAL.into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
     story.return_and_send();
     story.stage.run(15_000);
-    assert_eq!(story.stage.state(), Some(State::NewDisks(hosts(&[3, 4]))));
+    assert_eq!(story.stage.state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead: hosts(&[3]) }));
 }
 
 /// Its log may be the most advanced that a later recovery finds.
@@ -174,4 +174,53 @@ fn a_base_keeps_its_disks_and_one_from_an_earlier_build_has_none() {
     metadata.ledger.disks = KnownDisks::from_iter([(HostId(7), DiskId(u64::MAX))]);
     assert!(wire::encode(&metadata).starts_with(without_a_count));
     assert_eq!(wire::decode::<BaseMetadata>(&wire::encode(&metadata)).unwrap(), metadata);
+}
+
+#[test]
+fn a_source_whose_disk_is_replaced_after_it_has_taken_the_census_needs_no_operator() {
+    let mut stage = waiting_for_one_new_disk();
+    let source = stage.source().unwrap();
+    let mut disks = [0, 1, 2 << 32, 3, 4, 5];
+    disks[source] = 9 << 32;
+    stage.kill(source);
+    stage.announce_disks(&disks);
+    stage.restart_with(source, Disk::default());
+    stage.run(15_000);
+    assert!(!matches!(stage.state(), Some(State::NewDisks(_))), "it waits for an operator");
+    stage.expect_service();
+}
+
+/// Host 3 has the only disk of the later crew that has not been put back.
+#[test]
+fn a_proof_that_the_session_went_on_outlasts_the_disk_that_showed_it() {
+    let nothing_more: fn(&mut Stage) = |_| {};
+    for (disk, then) in [(3 << 32, nothing_more), (3, Stage::restart_source), (3 << 32, Stage::cut_power)] {
+        let mut stage = Stage::without_clients();
+        stage.announce_disks(&FIRST);
+        let mut story = moved_on_from(stage);
+        story.stage.quit(story.present);
+        story.stage.kill(3);
+        [4, 5].into_iter().for_each(|host| story.stage.restart_with(host, Disk::default()));
+        story.stage.wanted = vec![0, 1, 2];
+        story.stage.applied.clear();
+        story.bring_back_the_founders(story.old[2].clone());
+        story.stage.run_until("it is re-formed", |stage| stage.source().is_some());
+        story.stage.start(3);
+        story.stage.run(2000);
+
+        story.stage.kill(3);
+        story.stage.announce_disks(&[0, 1, 2, disk, 4, 5]);
+        story.stage.restart_with(3, Disk::default());
+        then(&mut story.stage);
+        story.return_and_send();
+        let Story { mut stage, away, .. } = story;
+        stage.run(15_000);
+        assert!(!stage.processes[away].is_saved(), "the former crew serves");
+        assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead: hosts(&[3]) }));
+        assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+        stage.settle(away);
+        stage.cut_power();
+        stage.send(away, "after the next recovery");
+        stage.settle(away);
+    }
 }
