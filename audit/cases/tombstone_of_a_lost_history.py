@@ -7,7 +7,7 @@ their backups, an operator resumes with `--accept-loss`, and 30 notes are acknow
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 from harness.histories import FIRST, back_up, carry_on_from_the_backups
 
 OTHERS = (1, 3, 4)
@@ -42,7 +42,7 @@ def must_have_the_notes(cluster, session, client):
 
 
 def must_be_recovered(cluster, session, client):
-    """Hosts 3 and 4 are down, and the client stays away until host 1 has joined, because of R83."""
+    """Hosts 3 and 4 are down, and the client stays away until host 1 has joined."""
     is_resumed = wait(lambda: cluster.attempt("session", "resume", session, "--accept-loss").status == 0, 25, 0.5)
     demand(is_resumed or cluster.show(session).get("holders"), "30 acknowledged notes were deleted")
     is_whole = wait(lambda: len(cluster.with_a_base(session)) == 3, 40, 0.5)
@@ -79,13 +79,11 @@ def sent_to_an_emptied_voter():
 
 
 @case("R82", seconds=60)
-@expected_to_fail("notes were deleted")
 def of_a_close_by_force():
     with_a_voters_own_disk(is_confirmed=False)
 
 
 @case("R83", seconds=50)
-@expected_to_fail("its client is ended as closed")
 def outside_the_crew():
     cluster, session, client = in_a_power_cut()
     cluster.start(3, 4)

@@ -1,4 +1,5 @@
-Open. **R83: a host with the tombstone of a history that an operator has given up tells the clients of the crew that carried on that the session is `closed`.** They give up for good, while the session goes on.
+Open, and fixed in part. **R83: a host with the tombstone of a history that an operator has given up tells the clients of the crew that carried on that the session is `closed`.** They give up for good, while the session goes on.
+What is left is a client which that crew has not served, and which asks before the crew has reached that host.
 
 ## How it showed
 Found with [R82](r82-given-up-close-deletes-the-crew.md), by a tester of the fix of [R73](r73-voter-returns-with-more.md). It is older than that fix.
@@ -10,13 +11,25 @@ In another run a client was ended so on its return to a session that was `servin
 A host answers a hello from its tombstone, in a term above the client's own. A hello does not say which history the client knows, and nothing tells a host outside the crew that its tombstone has been given up.
 
 ## Fix
-None has been tried. The source's census finds such hosts, and could have them replace the tombstone with that of a former member. That would leave the time before it has reached them.
+- **A tombstone answers only a client whose term its crew knows** (`Crew::knows_term`). Each recovery draws a term of its own, so a client of the crew that carried on has one that the tombstone has never heard of. That holds while the crew is down, too.
+  A source whose term has jumped logs its crew again, so that its own tombstones know that term.
+- **A crew with a waiver asks every host of its census each 5 s**, and has any that shows a close which it has given up replace the tombstone with a former member's (`node/tombstone_repair.rs`). It used to stop at a host's first answer, but an old disk can return later.
+
+**What is left** is a new client, or one that has been away since before the backups. While the crew is down or out of reach, that has no fix. In one history the session is closed, and its other hosts are down.
+In the other they were put back and resumed first, and this host was down meanwhile. The host and the client have seen the same. To say nothing in both is never to tell a client that a session is closed.
+While the crew serves, it lasts for up to 5 s after the host's return. A client could wait for a source before it believes a tombstone. That would slow every `closed`, and has not been tried.
 
 ## Cost
-None.
+A session that has a waiver sends a census to up to 64 hosts every 5 s. No type changes: the replacement is a `Tombstone` message without an ending.
+The replaced tombstone's last outputs and rejections go, as does all else of a history that has been given up.
+
+A client that was last served by a history which a closed session's crew never heard of, or between two jumps of its term, now hears `unreachable` from its tombstones, and not `closed`.
 
 ## Tests
-Expected to fail: `outside_the_crew` in `audit/cases/tombstone_of_a_lost_history.py`. Its control has no close.
+`outside_the_crew` in `audit/cases/tombstone_of_a_lost_history.py` failed with "its client is ended as closed". Its control has no close.
+`a_close_that_has_been_given_up_does_not_end_a_client_of_the_crew_that_carried_on` and `nor_a_new_one_once_that_crew_has_reached_the_host_however_often_its_disk_comes_back` fail without the fix.
+`a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jumped` shows that a true close is still reported.
+Expected to fail: `nor_a_new_one_before_then`.
 
 ## Attacks
-None yet.
+Only its author's: fresh simulator seeds, plain and harsh.

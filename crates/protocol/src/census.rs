@@ -152,15 +152,19 @@ impl Census {
 
     /// For a crew that has been confirmed. A newer configuration or a corrected clock may yet name other hosts. One that
     /// runs in another crew is asked until it has stopped, since each of its answers has that crew contradicted.
+    ///
+    /// The tombstone of a history that has been given up can come back to any host, so a crew with a waiver asks them all.
     pub fn poll_late(&mut self, ctx: &mut Context, crew: &Crew) {
         self.list_hosts(ctx, crew, LATE_INTERVAL);
         if ctx.now >= self.ask_at {
             self.ask_at = ctx.now + LATE_INTERVAL;
             let is_rival = |it: &Evidence| it.is_running && it.crew.reformed != crew.reformed;
             let is_open = |host: &HostId| {
-                self.answers
-                    .get(host)
-                    .is_none_or(|(answer, _)| answer.evidence.as_ref().is_some_and(is_rival))
+                !crew.waivers().is_empty()
+                    || self
+                        .answers
+                        .get(host)
+                        .is_none_or(|(answer, _)| answer.evidence.as_ref().is_some_and(is_rival))
             };
             let hosts = self.hosts.iter().flatten().copied().filter(is_open);
             self.ask(ctx, hosts.filter(|&host| host != ctx.host.id).collect());

@@ -98,10 +98,7 @@ impl Crew {
     /// Whether a position may be of a history that this crew's recoveries left out, as that of a base is when logs
     /// were put back and bases were not. `term` is one that the crew has reached.
     pub(crate) fn may_lack(&self, it: Position, term: Term) -> bool {
-        // A position does not name its recoveries. But terms rise by one between jumps, so this crew's own are all
-        // close to one that it knows.
-        let mut known = self.recoveries().flat_map(|(end, recovery)| [end.term, recovery]).chain([term]);
-        let is_close = known.any(|known| known.0.abs_diff(it.term.0) < Term::LEAST_JUMP);
+        let is_close = self.is_close_to(it.term, term);
         let follows = |recovery| is_close && (recovery..=term).contains(&it.term);
         self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
     }
@@ -142,11 +139,31 @@ impl Crew {
             && self.waivers().is_subset(&other.waivers())
     }
 
-    /// Whether the close was committed in a history that knows nothing of this crew's confirmed recovery, or of one of its
-    /// waivers. A close by force does not count, since a host that has missed the recovery may have recorded it.
-    pub(crate) fn has_outlived_close(&self, Tombstone { crew: other, progress, .. }: &Tombstone) -> bool {
-        let waived = self.waivers().difference(&other.waivers()).any(|&it| !other.has_recovery(it));
-        progress.is_some() && (waived || !other.has_recovery(self.confirmed))
+    /// Whether the close knows nothing of this crew's confirmed recovery, or of one of its waivers. One by force may have
+    /// been meant for this crew all the same, but an operator can repeat a close, and cannot undo a deletion.
+    pub(crate) fn has_outlived_close(&self, tombstone: &Tombstone) -> bool {
+        self.has_waiver_unknown_to(&tombstone.crew) || !tombstone.crew.has_recovery(self.confirmed)
+    }
+
+    /// Whether an operator has given up the history that was closed, in favour of this crew's.
+    pub(crate) fn has_given_up_close(&self, Tombstone { crew: other, ending, .. }: &Tombstone) -> bool {
+        ending.is_some() && self.has_waiver_unknown_to(other) && self.waivers().is_superset(&other.waivers())
+    }
+
+    fn has_waiver_unknown_to(&self, other: &Self) -> bool {
+        self.waivers().difference(&other.waivers()).any(|&it| !other.has_recovery(it))
+    }
+
+    /// Whether a source of this term was of this crew's history, or of one that its recoveries cut short.
+    pub(crate) fn knows_term(&self, term: Term) -> bool {
+        term.0 < Term::LEAST_JUMP || self.is_close_to(term, self.since.term)
+    }
+
+    /// A term does not name its recoveries. But terms rise by one between jumps, so this crew's own are all close to one
+    /// that it lists, or to one that it has `reached`.
+    fn is_close_to(&self, term: Term, reached: Term) -> bool {
+        let mut known = self.recoveries().flat_map(|(end, recovery)| [end.term, recovery]).chain([reached]);
+        known.any(|known| known.0.abs_diff(term.0) < Term::LEAST_JUMP)
     }
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.

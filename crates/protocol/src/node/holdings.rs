@@ -77,14 +77,7 @@ impl Node {
             return None;
         }
         let has_gone_on = later.is_running && later.crew.is_confirmed() && own.is_contradicted_by(later);
-        let released = Tombstone {
-            crew: later.crew.clone(),
-            ending: None,
-            progress: None,
-            owner: None,
-            undelivered: Default::default(),
-            origin: None,
-        };
+        let released = Tombstone::released_by(later.crew.clone());
         // A close by force may have reached only a minority, which this crew replaced before it served on.
         let is_final =
             |it: &Tombstone| it.progress.is_some() || own.served_end().is_some_and(|end| end < it.crew.since);

@@ -75,9 +75,35 @@ impl Node {
         }
     }
 
+    /// Has `host` replace its tombstone with a former member's, if the close has been given up. It would tell clients of it.
+    pub(super) fn overrule_tombstone(
+        &mut self,
+        now: Time,
+        host: HostId,
+        session: SessionId,
+        its: &Tombstone,
+    ) {
+        let crew = self.replicas.get(&session).map(|replica| replica.member.consensus.crew());
+        if let Some(crew) = crew.filter(|crew| crew.is_confirmed() && crew.has_given_up_close(its)) {
+            let released = Box::new(Tombstone::released_by(crew.clone()));
+            self.host.at(now, session).send(host, PeerBody::Tombstone(released));
+        }
+    }
+
     pub(super) fn on_tombstone(&mut self, now: Time, from: HostId, session: SessionId, tombstone: Tombstone) {
-        let knows_later =
-            self.tombstones.get(&session).is_some_and(|own| own.crew.since > tombstone.crew.since);
+        if tombstone.ending.is_none() {
+            let is_overruled =
+                |own| tombstone.crew.is_well_formed() && tombstone.crew.has_given_up_close(own);
+            if self.tombstones.get(&session).is_some_and(is_overruled) {
+                self.store_tombstone(now, session, tombstone);
+            }
+            return;
+        }
+        let knows_later = self.tombstones.get(&session).is_some_and(|own| {
+            // Terms of different histories say nothing of their order.
+            let is_later = own.crew.since > tombstone.crew.since;
+            is_later || own.crew.has_given_up_close(&tombstone)
+        });
         if !self.lacks_tombstone(session) || knows_later || !tombstone.crew.is_well_formed() {
             return;
         }
@@ -88,10 +114,14 @@ impl Node {
             return;
         }
         self.tombstone_repair.senders.remove(&session);
-        let (copy, ctx) = (tombstone.into_copy(), &mut self.host.at(now, session));
-        ctx.write(Write::Retire(wire::encode(&copy)));
+        self.store_tombstone(now, session, tombstone.into_copy());
+    }
+
+    fn store_tombstone(&mut self, now: Time, session: SessionId, tombstone: Tombstone) {
+        let ctx = &mut self.host.at(now, session);
+        ctx.write(Write::Retire(wire::encode(&tombstone)));
         ctx.sync_within(SHORTEST_PAUSE);
-        self.tombstones.insert(session, copy);
+        self.tombstones.insert(session, tombstone);
     }
 
     /// A host that holds the session's data finds out about the close by its own probes.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{self, PeerBody, Reason, Request, Response, Resume, State, Tombstone};
-use statite_protocol::{Ending, HostId, Notice, Stored, Term};
+use statite_protocol::{Ending, HostId, Notice, Start, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
@@ -496,4 +496,102 @@ fn a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded(
     story.stage.heal();
     story.stage.run(10_000);
     assert!(story.stage.is_deleted(), "{:?}", story.founders_state());
+}
+
+/// The later crew closes the session and goes down. An operator resumes the founders, which serve the client that was away.
+fn resumed_after_a_close(is_logged: bool) -> Story {
+    let mut story = moved_on();
+    let stage = &mut story.stage;
+    if is_logged {
+        stage.close(false);
+    } else {
+        REAL.into_iter().for_each(|host| drop(stage.operate(host, Request::Discard(stage.spec.id()))));
+    }
+    stage.run_until("the deletion", |stage| REAL.iter().all(|&host| stage.hosts[host].disk.is_retired()));
+    stage.quit(story.present);
+    REAL.into_iter().for_each(|host| stage.kill(host));
+    stage.wanted = vec![0, 1, 2];
+    stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story.stage.run(2000);
+    assert_eq!(story.stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+    story.return_and_send();
+    story.stage.settle(story.away);
+    story
+}
+
+#[test]
+fn a_close_that_has_been_given_up_does_not_end_a_client_of_the_crew_that_carried_on() {
+    for is_logged in [true, false] {
+        let Story { mut stage, away, .. } = resumed_after_a_close(is_logged);
+        (0..3).for_each(|host| stage.kill(host));
+        REAL.into_iter().for_each(|host| stage.start(host));
+        stage.run(5000);
+        assert_eq!(stage.processes[away].reason(), Some(&Reason::Unreachable));
+        (0..3).for_each(|host| stage.start(host));
+        stage.send(away, "after the power cut");
+        stage.expect_exact_service(away);
+    }
+}
+
+#[test]
+fn nor_a_new_one_once_that_crew_has_reached_the_host_however_often_its_disk_comes_back() {
+    for is_logged in [true, false] {
+        let Story { mut stage, .. } = resumed_after_a_close(is_logged);
+        let closed = REAL.map(|host| stage.hosts[host].disk.clone());
+        for client in [7, 8] {
+            REAL.into_iter().zip(closed.clone()).for_each(|(host, disk)| stage.restart_with(host, disk));
+            stage.run(5100);
+            let new = stage.open(client, Start::Fresh);
+            stage.run(1000);
+            assert_eq!(stage.processes[new].reason(), None);
+        }
+    }
+}
+
+/// Known issue R83: this client and every host that is up have seen what they would have if the close had stood.
+#[test]
+#[should_panic(expected = "it is told that the session is closed")]
+fn nor_a_new_one_before_then() {
+    let Story { mut stage, .. } = resumed_after_a_close(true);
+    (0..3).for_each(|host| stage.kill(host));
+    REAL.into_iter().for_each(|host| stage.start(host));
+    let new = stage.open(7, Start::Fresh);
+    stage.run(3000);
+    assert_eq!(
+        stage.processes[new].reason(),
+        Some(&Reason::Unreachable),
+        "it is told that the session is closed"
+    );
+}
+
+#[test]
+fn a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jumped() {
+    let Story { mut stage, away, .. } = resumed_after_a_close(true);
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
+    let term = stage.status(source).unwrap().term;
+    let message = wire::PeerMessage { session, body: PeerBody::GivenUp(term) };
+    stage.hosts[source].inbox.push_back(statite_protocol::Input::Peer { from: HostId(3), message });
+    stage.run(2000);
+    stage.send(away, "after the jump");
+    stage.expect_exact_service(away);
+    assert!(stage.emissions.last().unwrap().2 > term + 1000);
+    stage.processes[away].cut_off = true;
+    stage.run(3000);
+    stage.close(false);
+    stage.run_until("the deletion", |stage| stage.is_deleted());
+    stage.processes[away].cut_off = false;
+    assert_eq!(stage.final_refusal(away).reason, Reason::Ended(Ending::Discarded));
+}
+
+#[test]
+fn a_close_by_force_that_has_been_given_up_does_not_delete_the_crew_that_carried_on() {
+    let Story { mut stage, away, .. } = resumed_after_a_close(false);
+    let [first, _, third] = stage.disks();
+    stage.restart_with_disks([first, stage.hosts[3].disk.clone(), third]);
+    stage.run(3000);
+    assert!(!stage.is_deleted(), "acknowledged inputs are deleted");
+    assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+    stage.send(away, "after the power cut");
+    stage.expect_exact_service(away);
 }
