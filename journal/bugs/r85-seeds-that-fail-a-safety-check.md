@@ -11,7 +11,10 @@ The other seeds have other causes.
 | Seeds | Failure |
 |---|---|
 | 120245340, harsh | The check was wrong: [K10](k10-check-asks-a-service-that-cannot-say.md) |
-| 120006528, 120008898, 120014752, 120115002 and 120204891; harsh 120038470, 120041084, 120044569, 120135510 and 120244380 | Limits on service, as in [T5](t5-failing-seeds.md) |
+| 120206110 | A false reason: [R88](r88-recovering-after-a-pause.md) |
+| 120209838 | A wait for an operator that [R19](r19-unseen-rollback.md#cost) lists as a cost. Two voters lost power, and the third's log was cut short behind a base that it had saved meanwhile |
+| 120242814, harsh | A wait that [R7](r7-learner-released-by-a-recovery.md#cost) lists as a cost. The only hosts in range had entries that were never committed, and stayed out of the recovered crew |
+| 120005361, 120005780, 120006528, 120008898, 120014752, 120115002 and 120204891; harsh 120035306, 120038470, 120041084, 120044569, 120135510, 120238799, 120240221 and 120244380 | Limits on service, as in [T5](t5-failing-seeds.md) |
 
 ## Cause
 A base that was found at a start counted as held once the log reached it. `Member::meet_requirements` then deleted older bases and former logs, and trimmed the log, while the base was still being loaded or waiting to be.
@@ -20,11 +23,14 @@ A base that was found at a start counted as held once the log reached it. `Membe
 Nothing is deleted in favour of such a base until a copy has been built from it, or a newer one has been stored (`Bases::checked`). If it is corrupt, the member builds from the older one.
 A full disk does not wait for that, if another member can send it a base.
 
+At first a member could then never get a copy if both bases had rotted (harsh seed 132050955). It doubted only one base at a time, so it tried each in turn for ever. It now remembers every base that has failed.
+
 ## Cost
 After a restart, an older base and the log after it stay until the newer one has been loaded. No format changes.
 
 ## Tests
 `a_base_that_has_not_been_read_since_a_restart_replaces_no_older_state` failed with "the last sound state was deleted". With the fix, the session serves again from the older bases. The seed draws the same faults, and passes.
+`a_member_whose_two_bases_have_both_rotted_fetches_another` failed with the first fix alone.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh.
+Only its author's: fresh simulator seeds, plain and harsh, which found the fault above.

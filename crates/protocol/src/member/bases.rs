@@ -1,5 +1,6 @@
 //! The bases on a member's disk, and the one that is being fetched or saved.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::consensus::Consensus;
@@ -19,8 +20,8 @@ enum BaseJob {
 #[derive(Default)]
 pub(crate) struct Bases {
     pub stored: Vec<Position>,
-    /// A copy built from this base failed. It is kept, in case nothing better can be had.
-    suspect: Option<Position>,
+    /// A copy built from each of these failed. They are kept, in case nothing better can be had.
+    suspect: BTreeSet<Position>,
     /// Those that failed their checks when they were last read.
     corrupt: Vec<Position>,
     /// Those that were found on the disk, and that no copy has been built from since.
@@ -55,7 +56,7 @@ impl Bases {
 
     /// The newest base that others may rely on: trusted, committed, and reached by the synced log.
     pub fn held(&self, consensus: &Consensus) -> Option<Position> {
-        self.usable(consensus).find(|&base| Some(base) != self.suspect && base.index <= consensus.applied())
+        self.usable(consensus).find(|base| !self.suspect.contains(base) && base.index <= consensus.applied())
     }
 
     /// The held base, once older state may be deleted in its favour. If it is corrupt, that state may be the last.
@@ -68,11 +69,12 @@ impl Bases {
     }
 
     pub fn to_build_from(&self, consensus: &Consensus, last_resort: bool) -> Option<Position> {
-        self.usable(consensus).find(|&base| last_resort || Some(base) != self.suspect)
+        let doubt = |base: &Position| (self.suspect.contains(base), self.corrupt.contains(base));
+        self.usable(consensus).filter(|base| last_resort || !self.suspect.contains(base)).min_by_key(doubt)
     }
 
     pub fn distrust(&mut self, base: Position) {
-        self.suspect = Some(base);
+        self.suspect.insert(base);
     }
 
     pub fn note_load(&mut self, base: Position, is_corrupt: bool) {
@@ -86,8 +88,8 @@ impl Bases {
 
     pub fn trusts(&self, origin: Origin) -> bool {
         match origin {
-            Origin::Genesis => self.suspect != Some(Position::GENESIS),
-            Origin::Base(base) => self.suspect != Some(base),
+            Origin::Genesis => !self.suspect.contains(&Position::GENESIS),
+            Origin::Base(base) => !self.suspect.contains(&base),
             Origin::Fetch => true,
         }
     }
@@ -100,7 +102,7 @@ impl Bases {
     /// Whether a base is on disk but the log has not yet reached or committed it.
     pub fn awaits_commit(&self, consensus: &Consensus) -> bool {
         let newest = self.stored.iter().rfind(|&&base| !is_beyond_recovery(consensus, base));
-        newest.is_some_and(|base| base.index > consensus.applied() && Some(*base) != self.suspect)
+        newest.is_some_and(|base| base.index > consensus.applied() && !self.suspect.contains(base))
     }
 
     /// Whether a base is being fetched or saved, or has got to the disk ahead of the log.
@@ -178,7 +180,7 @@ impl Bases {
             self.retry_at = now + RETRY_AFTER;
             return;
         };
-        self.suspect.take_if(|suspect| *suspect == base);
+        self.suspect.remove(&base);
         self.note_sound(base);
         self.log_bytes_then = consensus.log().appended_bytes;
         if let Err(place) = self.stored.binary_search(&base) {

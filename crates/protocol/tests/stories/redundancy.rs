@@ -638,21 +638,26 @@ fn a_voter_whose_bundle_has_gone_is_not_the_second_disk_until_it_is_back() {
     stage.expect_service();
 }
 
-/// Simulator seed 120103189. The power fails before the bases that the newest have replaced are deleted.
-#[test]
-fn a_base_that_has_not_been_read_since_a_restart_replaces_no_older_state() {
-    let mut stage = trimmed();
+/// The disks before the bases that the newest have replaced are deleted. So many of the two have rotted, newest first.
+fn disks_with_two_bases(stage: &mut Stage, rotten: usize) -> [Disk; 3] {
     stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = true);
     stage.run_until("each saves a base", |stage| stage.hosts[..3].iter().all(|host| host.save.is_some()));
     stage.client_idle = true;
     stage.run(100);
     stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = false);
     stage.run(1);
-    let disks = stage.disks().map(|mut disk| {
+    stage.disks().map(|mut disk| {
         assert_eq!(disk.bases.len(), 2);
-        disk.rotten_base = disk.bases.keys().last().copied();
+        disk.rotten_bases = disk.bases.keys().rev().take(rotten).copied().collect();
         disk
-    });
+    })
+}
+
+/// Simulator seed 120103189.
+#[test]
+fn a_base_that_has_not_been_read_since_a_restart_replaces_no_older_state() {
+    let mut stage = trimmed();
+    let disks = disks_with_two_bases(&mut stage, 1);
     let older = disks.clone().map(|disk| *disk.bases.keys().next().unwrap());
     stage.restart_with_disks(disks);
     stage.run_until("it is re-formed", |stage| stage.source().is_some());
@@ -662,4 +667,15 @@ fn a_base_that_has_not_been_read_since_a_restart_replaces_no_older_state() {
     }
     stage.client_idle = false;
     stage.expect_service();
+}
+
+/// Harsh simulator seed 132050955, in which each failure made it trust the other base again.
+#[test]
+fn a_member_whose_two_bases_have_both_rotted_fetches_another() {
+    let mut stage = trimmed();
+    let [_, disk, _] = disks_with_two_bases(&mut stage, 2);
+    stage.restart_with(1, disk);
+    stage.client_idle = false;
+    stage.run(4000);
+    assert!(stage.status(1).unwrap().lag.is_some(), "it has no copy");
 }

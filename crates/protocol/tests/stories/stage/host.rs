@@ -21,8 +21,8 @@ pub struct Disk {
     /// An entry that cannot be read.
     pub rotten: Option<Position>,
     pub bases: BTreeMap<Position, Base>,
-    /// One of those, which fails its checksum once it has been read for half a second.
-    pub rotten_base: Option<Position>,
+    /// Those that fail their checksums, once they have been read for half a second.
+    pub rotten_bases: Vec<Position>,
     /// The versions of the app that upgrades have brought.
     pub bundles: Vec<BundleHash>,
 }
@@ -135,7 +135,7 @@ impl Host {
     }
 
     pub fn load(&mut self, base: Position, now: Duration) {
-        if self.disk.rotten_base != Some(base) {
+        if !self.disk.rotten_bases.contains(&base) {
             return self.restore(self.disk.bases[&base].clone());
         }
         let report = self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Err("it is corrupt".into()))));
@@ -145,6 +145,7 @@ impl Host {
     pub fn store(&mut self, session: SessionId, transfer: TransferId, base: Option<Base>) {
         let position = base.as_ref().map(|(_, base_metadata)| base_metadata.position);
         self.disk.bases.extend(position.zip(base));
+        self.disk.rotten_bases.retain(|&it| Some(it) != position);
         self.inbox.push_back(Input::BaseStored { session, transfer, base: position });
     }
 
