@@ -28,7 +28,7 @@ A client that was last served by a history which a closed session's crew never h
 ## Tests
 `outside_the_crew` in `audit/cases/tombstone_of_a_lost_history.py` failed with "its client is ended as closed". Its control has no close.
 `a_close_that_has_been_given_up_does_not_end_a_client_of_the_crew_that_carried_on` and `nor_a_new_one_once_that_crew_has_reached_the_host_however_often_its_disk_comes_back` fail without the fix.
-`a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jumped` shows that a true close is still reported.
+`a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jumped` shows that a true close is still reported, and fails if the jump is not logged.
 Expected to fail: `nor_a_new_one_before_then`.
 
 ## Attacks

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{self, PeerBody, Reason, Request, Response, Resume, State, Tombstone};
-use statite_protocol::{Ending, HostId, Notice, Start, Stored, Term};
+use statite_protocol::{Ending, HostId, Input, Notice, Start, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
@@ -571,7 +571,7 @@ fn a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jum
     let (source, session) = (stage.source().unwrap(), stage.spec.id());
     let term = stage.status(source).unwrap().term;
     let message = wire::PeerMessage { session, body: PeerBody::GivenUp(term) };
-    stage.hosts[source].inbox.push_back(statite_protocol::Input::Peer { from: HostId(3), message });
+    stage.hosts[source].inbox.push_back(Input::Peer { from: HostId(3), message });
     stage.run(2000);
     stage.send(away, "after the jump");
     stage.expect_exact_service(away);
