@@ -221,6 +221,12 @@ impl Census {
         self.replaced.get(&host).into_iter().flat_map(BTreeMap::values)
     }
 
+    /// Whether it is still among those whose answers are renewed.
+    pub fn asks(&self, crew: &Crew, host: HostId) -> bool {
+        self.hosts.as_ref().is_none_or(|hosts| hosts.contains(&host))
+            || crew.electors().any(|it| it.host() == host)
+    }
+
     pub fn has_answered_lately(&self, now: Time, host: HostId) -> bool {
         self.answers.get(&host).is_some_and(|&(_, asked_at)| now < asked_at + ANSWER_LIFE)
     }
@@ -231,7 +237,8 @@ impl Census {
             self.hosts.as_ref()?.iter().copied().filter(|&host| voters().all(|voter| voter != host));
         let asked: BTreeSet<_> = outside.chain(voters().filter(|_| self.asks_crew)).collect();
         let is_due = |host| self.answers.get(&host).is_none_or(|&(_, asked_at)| ctx.now >= asked_at + span);
-        Some(asked.into_iter().filter(|&host| host != ctx.host.id && is_due(host)).collect())
+        let can_answer = |host| host != ctx.host.id && !ctx.host.revoked.contains(&host);
+        Some(asked.into_iter().filter(|&host| can_answer(host) && is_due(host)).collect())
     }
 }
 

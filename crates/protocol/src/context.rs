@@ -60,6 +60,8 @@ pub(crate) struct Host {
     pub is_disk_newer_than_protocol_3: bool,
     /// Its configuration, from which the hosts that a recovery asks are listed.
     pub configuration: Layout,
+    /// The hosts that it has revoked. They will never answer again.
+    pub revoked: BTreeSet<HostId>,
     /// The disks that it has heard of, and its own.
     pub disks: KnownDisks,
     /// How many sessions it is a member of, as of the last poll.
@@ -99,6 +101,7 @@ impl Host {
             disk_since: Duration::ZERO,
             is_disk_newer_than_protocol_3: false,
             configuration: Layout::default(),
+            revoked: BTreeSet::new(),
             disks: KnownDisks::default(),
             replicas: 0,
             sync_times: SyncTimes::default(),

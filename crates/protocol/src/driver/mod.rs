@@ -230,6 +230,11 @@ impl Driver {
         self.node.set_configuration(layout);
     }
 
+    /// A recovery counts these as empty disks, and does not wait for them.
+    pub fn set_revoked_hosts(&mut self, hosts: BTreeSet<HostId>) {
+        self.node.set_revoked_hosts(hosts);
+    }
+
     /// Says which disks this host has heard of, with its own. A new disk then cannot vouch for what came before it.
     pub fn set_disks(&mut self, disks: crate::KnownDisks) {
         self.node.set_disks(disks);

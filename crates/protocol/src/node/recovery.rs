@@ -59,11 +59,13 @@ pub(super) struct Recovery {
     nonce: u64,
     /// When `crew` became the newest known. Earlier answers may predate their host's joining it.
     since: Time,
+    /// When the asker last woke from a pause. A host that it has not asked meanwhile is not silent.
+    asking_since: Time,
     ask_at: Time,
     answers: BTreeMap<HostId, (Holding, Time)>,
     /// The hosts that last said that they lack a disk.
     lacking: BTreeSet<HostId>,
-    /// The hosts whose last answer was of a history that the crew has given up.
+    /// The hosts that are revoked, or whose last answer was of a history that the crew has given up.
     given_up: BTreeSet<HostId>,
     /// Since when every host has answered and none has had a leader.
     stalemate_since: Option<Time>,
@@ -83,6 +85,7 @@ impl Recovery {
             crew: metadata.newest_crew.clone(),
             nonce: ctx.host.random(),
             since: ctx.now,
+            asking_since: ctx.now,
             ask_at: ctx.now,
             answers: BTreeMap::new(),
             lacking: BTreeSet::new(),
@@ -120,7 +123,8 @@ impl Recovery {
     /// answer may yet name a newer crew.
     pub fn is_needed(&self, now: Time) -> bool {
         let votes = |member: MemberId| matches!(self.answer(member.host()), Some(Holding::Replica { member: joined, .. }) if *joined == member);
-        let is_early = now < self.since + CENSUS_AFTER && !self.silent_hosts().is_empty();
+        let is_early =
+            now < self.since.max(self.asking_since) + CENSUS_AFTER && !self.silent_hosts().is_empty();
         !is_early && !self.hears_of_leader() && !self.crew.majority(votes)
     }
 
@@ -199,6 +203,11 @@ impl Recovery {
             return Some(Finding::Ended(tombstone));
         }
         self.answers.retain(|_, &mut (_, asked_at)| ctx.now.since(asked_at) < ANSWER_LIFE);
+        self.answer_for_revoked_hosts(ctx);
+        // Even the answers to its last round may have expired.
+        if ctx.now > self.ask_at + ANSWER_LIFE / 2 {
+            self.asking_since = ctx.now;
+        }
         if own.is_some() {
             self.take_census(ctx);
         }
@@ -208,6 +217,18 @@ impl Recovery {
         match own {
             None => self.has_no_majority(ctx).then_some(Finding::NoMajority),
             Some(own) => self.decide_recovery(ctx, own),
+        }
+    }
+
+    /// No host can ever be started in the place of one, so it counts as an empty disk, with an identity that nobody takes.
+    fn answer_for_revoked_hosts(&mut self, ctx: &Context) {
+        for &host in ctx.host.revoked.iter().filter(|&&host| host != ctx.host.id) {
+            if self.crew.electors().any(|voter| voter.host() == host) {
+                self.answers
+                    .insert(host, (Holding::Nothing { spare: MemberId::new(host, self.nonce) }, ctx.now));
+                self.given_up.insert(host);
+                self.lacking.remove(&host);
+            }
         }
     }
 

@@ -69,9 +69,12 @@ impl Rivals {
                 && !earlier().any(|it| is_ahead(&(host, it)))
         };
         let answers = || census.answers(ctx.host.id);
-        let emptied = member
-            .ledger()
-            .map_or_else(Vec::new, |it| doubtful_new_disks(answers(), it, crew.stopped_at, has_answered));
+        // A revoked host would be excused if it had never answered.
+        let present = answers().filter(|(host, _)| !ctx.host.revoked.contains(host));
+        let is_asked = |host| census.asks(crew, host);
+        let emptied = member.ledger().map_or_else(Vec::new, |it| {
+            doubtful_new_disks(present, it, crew.stopped_at, has_answered, is_asked)
+        });
         let finding = |(host, answer): (HostId, &CensusAnswer)| {
             // A rival recovery may yet join this one, and a copy may only be loading.
             if answer.evidence.as_ref().is_some_and(|it| crew.has_lost(it) || is_beyond(it.unexpected_base)) {
@@ -122,6 +125,7 @@ fn doubtful_new_disks<'a>(
     ledger: &Ledger,
     stopped_at: SkyTime,
     has_answered: impl Fn(HostId, DiskId) -> bool,
+    is_asked: impl Fn(HostId) -> bool,
 ) -> Vec<HostId> {
     // This build logs disks before it runs a turn, so a log that has served without any is an earlier one's.
     let is_of_protocol_3 = ledger.started && ledger.ownership.tenure != Tenure::Never;
@@ -135,7 +139,9 @@ fn doubtful_new_disks<'a>(
     let new: BTreeMap<_, _> = answers.filter(is_new).collect();
     let may_hide = |host| !ledger.disks.of(host).is_some_and(|known| has_answered(host, known));
     let may_hide_a_crew = new.keys().filter(|&&host| may_hide(host)).count() > 1;
-    new.iter().filter(|(_, it)| may_hide_a_crew || it.has_just_started).map(|(&host, _)| host).collect()
+    // A host that is no longer asked can never say that its wait is over.
+    let must_wait = |host| new[&host].has_just_started && is_asked(host);
+    new.keys().copied().filter(|&host| may_hide_a_crew || must_wait(host)).collect()
 }
 
 /// Those of the clients that could confirm the log. A stranger's word must not hold a recovery up.

@@ -179,12 +179,11 @@ fn a_base_keeps_its_disks_and_one_from_an_earlier_build_has_none() {
 #[test]
 fn a_source_whose_disk_is_replaced_after_it_has_taken_the_census_needs_no_operator() {
     let mut stage = waiting_for_one_new_disk();
-    let source = stage.source().unwrap();
-    let mut disks = [0, 1, 2 << 32, 3, 4, 5];
-    disks[source] = 9 << 32;
-    stage.kill(source);
-    stage.announce_disks(&disks);
-    stage.restart_with(source, Disk::default());
+    stage.move_to(0);
+    stage.run(500);
+    stage.kill(0);
+    stage.announce_disks(&[9 << 32, 1, 2 << 32, 3, 4, 5]);
+    stage.restart_with(0, Disk::default());
     stage.run(15_000);
     assert!(!matches!(stage.state(), Some(State::NewDisks(_))), "it waits for an operator");
     stage.expect_service();
@@ -223,4 +222,16 @@ fn a_proof_that_the_session_went_on_outlasts_the_disk_that_showed_it() {
         stage.send(away, "after the next recovery");
         stage.settle(away);
     }
+}
+
+#[test]
+fn a_host_with_a_new_disk_that_dies_during_the_wait_is_not_waited_for_once_it_is_revoked() {
+    let mut stage = waiting_for_one_new_disk();
+    stage.move_to(0);
+    stage.run(500);
+    stage.kill(2);
+    stage.wanted = vec![0, 1, 3];
+    stage.expect_no_service_for(12_000);
+    stage.revoke(2);
+    stage.expect_service();
 }

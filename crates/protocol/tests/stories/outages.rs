@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{Reason, Refusal};
+use statite_protocol::wire::{ClientMessage, Hello, Reason, Refusal};
+use statite_protocol::{Action, ClientId, Input, Time};
 
 use crate::stage::Stage;
 
@@ -91,4 +92,39 @@ fn a_client_that_leaves_its_outputs_unconfirmed_is_refused_after_a_loss_and_not_
     stage.expect_exact_service(pid);
     stage.run(200);
     assert_eq!(stage.processes[pid].reason(), None);
+}
+
+#[test]
+fn a_client_that_was_told_unreachable_is_told_once_that_the_session_is_recovering() {
+    let mut stage = Stage::serving();
+    (0..3).for_each(|host| stage.kill(host));
+    stage.run(3000);
+    for _ in 0..2 {
+        stage.start(0);
+        stage.run(3000);
+        stage.kill(0);
+        stage.run(3000);
+    }
+    assert_eq!(reasons(&stage.refusals), [Reason::Unreachable, Reason::Recovering]);
+    (0..3).for_each(|host| stage.start(host));
+    stage.expect_service();
+}
+
+/// Simulator seed 120206110. The others have had a source all along.
+#[test]
+fn a_host_that_wakes_from_a_pause_asks_before_it_says_that_the_session_is_recovering() {
+    let mut stage = Stage::serving();
+    stage.restart_source();
+    stage.run(1);
+    stage.hosts[0].frozen = true;
+    stage.run(1500);
+    stage.hosts[0].inbox.clear();
+    stage.hosts[0].frozen = false;
+    stage.run(1);
+    let (session, now) = (stage.spec.id(), Time::at(Duration::from_millis(stage.now)));
+    let (node, mut actions) = (stage.hosts[0].node.as_mut().unwrap(), Vec::new());
+    let message = ClientMessage::Hello(Hello::default());
+    node.handle(now, Input::Client { session, client: ClientId(1), message });
+    node.poll(now, &mut actions);
+    assert!(!actions.iter().any(|it| matches!(it, Action::Reply { .. })), "{actions:?}");
 }

@@ -138,7 +138,7 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
             "`session save`, `session close --force` and `session restore` start anew"
         }
         State::Recovering { .. } => {
-            "if a host is gone for good, start one in its place with an empty disk; or `session save`, \
+            "if a host is gone for good, start one in its place with an empty disk, or revoke it; or `session save`, \
              `session close --force` and `session restore` start anew"
         }
         State::Closing { unconfirmed: true, .. } => {

@@ -61,6 +61,13 @@ impl Stage {
         assert_eq!(self.operate(source, Request::Close { session, force }), Response::Done);
     }
 
+    /// Tells the hosts that are up.
+    pub fn revoke(&mut self, host: u32) {
+        for node in self.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
+            node.set_revoked_hosts([HostId(host)].into());
+        }
+    }
+
     /// Moves the session by a fence.
     #[track_caller]
     pub fn move_to(&mut self, host: usize) {

@@ -1,0 +1,20 @@
+Fixed. **R90: a host that started on a new disk and died within 10 s held a recovery up for good, even once it was revoked.** Nothing was lost.
+
+## How it showed
+Found by a tester of the clients, on five real hosts. After a power cut a host outside the crew ran on an empty disk for 4 s. The operator revoked it, and the session still waited for it "to hear of any hosts that have been added".
+
+## Cause
+A census keeps each host's last answer, and that one said that its host had just started. The host was never asked again.
+
+## Fix
+A revoked host's disk does not count as a new one, since that host would be excused if it had never answered. The 10 s are not waited for at a host that the census no longer asks (`source/rivals.rs`).
+Such a host still counts among the two new disks that need an operator, unless it is revoked. Whatever it has proved stands either way.
+
+## Cost
+None.
+
+## Tests
+`a_host_with_a_new_disk_that_dies_during_the_wait_is_not_waited_for_once_it_is_revoked` fails without the fix. The tester's own case now passes. No test has the sky drop such a host.
+
+## Attacks
+None yet.
