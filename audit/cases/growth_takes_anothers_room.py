@@ -6,7 +6,7 @@ The other is back at once, and asks for 70 MiB, which it would have been refused
 
 import time
 
-from harness import Cluster, advisory, apps, case, demand, wait, wait_for
+from harness import Cluster, apps, case, demand, expected_to_fail, need, wait, wait_for
 
 # Hosts store a session's size with their next record of how far it has committed.
 STORED_WITHIN_S = 5
@@ -68,20 +68,37 @@ def with_one_disk_emptied():
     check(is_stored=True, emptied=[1])
 
 
-@case("H19", seconds=60, cores=3)
-@advisory("the others must move and grow before the large session has replayed its turn")
-def while_every_host_fills_with_a_source():
-    """Each of three others grows on a host of its own, and fits beside no other."""
+def fill_every_host_before_it_loads():
+    """Returns the large session's client, unless a host stored that session's size just before the cut."""
     cluster = Cluster(tables="[limits]\nmemory_mib = 256")
-    _, client = cluster.serve("large", grower(100, 8_000_000_000))
+    _, client = cluster.serve("large", grower(100, 1))
+    bundles = {path: path.read_bytes() for path in cluster.directory.glob("data/*/bases/*.bundle")}
     others = [cluster.serve(f"other{host}", grower(90, 1)) for host in cluster.hosts]
     client.must_be_answered(b"grow")
-    cluster.restart(*cluster.hosts)
+    cluster.kill(*cluster.hosts)
+    # This stands in for a long replay, which the others would have to race.
+    for path in bundles:
+        path.unlink()
+    cluster.start(*cluster.hosts)
     for host, (session, other) in enumerate(others):
         other.must_be_served()
         cluster.attempt("session", "move", session, "--to", host)
     for _, other in others:
         other.send(b"grow")
+    has_grown = lambda host: cluster.metric(host, "statite_state_bytes") >= 90 << 20
+    if not wait(lambda: all(map(has_grown, cluster.hosts)), 15):
+        return cluster.kill(*cluster.hosts)
+    for path, contents in bundles.items():
+        path.write_bytes(contents)
     lacks_room = lambda: all("cannot spare 100 MiB" in cluster.log(host) for host in cluster.hosts)
-    wait(lambda: lacks_room() or client.is_served(1), 180)
+    wait_for(lambda: lacks_room() or client.is_served(1), "every host to try the large session")
+    return client
+
+
+@case("H19", seconds=60, cores=3)
+@expected_to_fail("no host has room")
+def while_every_host_fills_with_a_source():
+    """Each of three others grows on a host of its own, and fits beside no other."""
+    tries = (fill_every_host_before_it_loads() for _ in range(8))
+    client = need(next(filter(None, tries), None), "the others never had room to grow")
     demand(client.is_served(20), f"no host has room for the large session: {client}")

@@ -32,7 +32,8 @@ The first case, which failed with "the host cannot spare 100 MiB". It first dema
 Two unit tests of admission expected hosts to take sessions that left no room for that cut, and now expect them to decline.
 `audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, nor were `just_after_its_growth` and `with_one_disk_emptied` without the making of room.
 Those two now wait as long as the first, and demand that the other session is still served. `on_the_host_that_serves_the_other` needs a move, and `while_every_host_fills_with_a_source` shows what is open.
-That case races a replay: it failed on an overloaded machine, and passed three times running on a quieter one. So it decides nothing.
+That case first raced a replay, passed on a quieter machine, and was made to decide nothing. Another engineer found that **not as strict**: a fix, or a different failure, would have gone unnoticed.
+It is expected to fail again, and no longer races. The large session's bundle is withheld until the others have grown, and the set-up starts afresh if a host stored its size before the cut. It failed as marked in 5 runs of 5.
 `only_as_many_copies_go_as_must_and_only_if_that_is_enough` has the choice.
 
 ## Attacks
