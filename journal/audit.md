@@ -703,7 +703,7 @@ No seeded run had an output with two values, an effect applied twice, a divergen
 | The same | 717006, 717050, 717051 | **Wrong:** after a forced close, a save with unanswered effects could not be restored without `--accept-doubtful-effects`, with every host up. That is a recorded cost of R43's fix, and one of its cases demands it. The story `restores` gives no such flag, and was left as it is |
 | The same | 717036 | **Wrong:** a restarted host could not lock its directory, and exited (H32) |
 | The same | 717058 | **Wrong:** a new client was refused (R17) |
-| The same | 717003 | Broke down. The audit hung as it ended a stall of its own service, so effects stayed unapplied. A story's process had probably ended while it waited for that. That is not fixed. The seed passed at a second try |
+| The same | 717003 | Broke down. The audit hung as it ended a stall of its own service, so effects stayed unapplied. A story's process had probably ended while it waited for that. That has since been fixed (K1). The seed passed at a second try |
 | The same | 717020, 717022, 717023, 717027, 717030 to 717033, 717039, 717041, 717043, 717045, 717046, 717049, 717062, 717063 | Late, at load averages of 76 to 391. Clients were refused after single faults, and answers were timed out of range. The longest wait was 8.1 s at the reference load and 6.2 s otherwise, and one repair of 256 MiB took 21 s |
 | Beside `0a8102b`, at the same time | 717031, 717033 | The two builds were alike, and neither took over 2 s to resume. That points to the machine, and does not undo the first results |
 | Failing file systems | 718001 | **Wrong:** disks were emptied at power cuts, 4 s and more apart, and nothing was served after the first. That resembles R81 and 717040 |

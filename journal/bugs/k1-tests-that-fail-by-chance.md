@@ -53,9 +53,18 @@ the longest wait rose from 0.4 to 0.8 s, and with 300 ms three tests now fail.
 The suite's other fleets stalled these by 280 to 530 ms, where 400 ms makes a source step down. The six now run apart from the rest (`tests/operator/company.rs`), and waited 17 to 60 ms, in one run of each.
 They demand what they did, and the suite takes about 20 s longer. A machine that is starved from outside still fails them.
 
+The audit hung once as it ended a stall of its service. Setting a `multiprocessing.Event` waits for every waiter, and a story's process had probably ended while it was one. The stall is now a flag without a lock.
+`test_a_stall_holds_other_processes_and_ends_although_one_has_died_in_it` hangs with the event.
+
+[O47](o47-reply-to-a-rejected-call.md)'s test is reported to have failed once in 460 runs, and its output was not kept. It then passed 1,600 runs of 1,600, four at a time on one core of a machine with a load of 50 to 130. **The cause was not found.**
+
 ## Attacks
 The changed tests were read against the old ones, and none demands less.
 The change to `give_way` was only read. Beside a live thread that sleeps, the wait is short and nothing changes.
 
 `cuts_wait_for_memory_by_deadline…` gave its bases hours and waited 60 s for each. Beside busy loops it took up to 27 s in 12 runs, and at the throttle's floor it would fail. It now hurries each base once that has been cut,
 and checks the whole order of the cuts, where it checked only the last. It took up to 14 s in 12 such runs. That change has not been checked in turn.
+
+Two later changes were read by an engineer who wrote neither, and both are **as strict**.
+- The audit's `keep_old_disks` waits until a host has made its log's directory. That is before the rest between two faults, so it lengthens that rest by the host's start, and only for a disk that was emptied. A host that never starts is given an older copy than before.
+- `1194ec30` changed `census/tests.rs` for a configuration's new type. Every assertion stayed, and one was added. `f33e6df8` only moved a file, and `ead01933` added stories and took a mark off a case.

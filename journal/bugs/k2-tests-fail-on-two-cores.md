@@ -21,4 +21,5 @@ The tests themselves, under `taskset` on two cores of a machine that other work 
 With this fix alone, the whole suite ran and only `far_handovers_go_through…` failed, for K1's reason.
 
 ## Attacks
-Two runs of the lab, with six hosts and faults, were held to two cores of a 32-core machine whose load was over 100. Both started and passed. The suite itself was not run again that way.
+Two runs of the lab, with six hosts and faults, were held to two cores of a 32-core machine whose load was over 100. Both started and passed.
+At `3a21ace0` every test binary of `cargo test` was run once under `taskset` on two cores, which other work shared: the machine's load was 50 to 170. All 1,437 tests passed, in 20 minutes.
