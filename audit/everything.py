@@ -33,8 +33,8 @@ RUNS += [
     ("attacks", "overload", 1, ""),
     ("attacks", "crews", 1, LANGUAGES),
     ("attacks", "bedlam", 1, LANGUAGES),
-    ("audit", "disks", 1, f"{FULL_SIZE} --await-repair --amid upgrades"),
-    ("audit", "crews", 1, f"{FULL_SIZE} --await-repair"),
+    ("audit", "disks", 1, f"{FULL_SIZE} --amid upgrades"),
+    ("audit", "crews", 1, FULL_SIZE),
 ]
 REFERENCE = f"{FULL_SIZE} --reference"
 RUNS += [
@@ -58,6 +58,8 @@ RUNS += [("disasters", "disasters", 1, "--duration 120 --still --state-mib 256")
 RUNS += [
     ("audit", "stripes", 1, "--duration 120 --sessions 2 --rate 500"),
     ("attacks", "pauses", 1, "--duration 120 --hosts 4 --still --await-repair"),
+    ("audit", "disks", 1, f"{FULL_SIZE} --await-repair --amid upgrades"),
+    ("audit", "crews", 1, f"{FULL_SIZE} --await-repair"),
 ]
 
 
