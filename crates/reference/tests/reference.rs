@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use statite_membrane::{Bundle, Engine, PAGE, Program, Reading, SystemBindings, Wasm};
 use statite_protocol::{App, ClientId, Emission, Event, Seq};
 use statite_reference::{FINAL_INPUT, Kind, Mismatch, Output, Reference, Settings, Verified};
+use statite_store::{BaseWriter, CHUNK, Preamble};
 
 const INPUTS: usize = 2000;
 
@@ -205,4 +206,57 @@ fn state_is_resident_mostly_incompressible_and_different_in_each_session() {
     assert!(lz4_flex::compress(one.memory()).len() >= (32 << 20) * 6 / 10);
     let differing = one.page_hashes().into_iter().zip(other.page_hashes()).filter(|(a, b)| a != b).count();
     assert!(differing >= (32 << 20) / PAGE);
+}
+
+/// By what factor a base grows between the long haul's early period and its late one, at a 32nd of its size. Nothing
+/// is ever moved, so whatever grows is the app's doing.
+fn growth_of_a_base(incompressible: f64) -> f64 {
+    let settings = Settings {
+        state_mib: 8,
+        ring_mib: 1,
+        hot_mib: 1,
+        incompressible,
+        compute_us: 0.0,
+        effect_rate: 0.0,
+        ..settings()
+    };
+    let (mut wasm, client, mut rng) = (born(Engine::Cranelift), ClientId(0), StdRng::seed_from_u64(1));
+    for event in [Event::Start { args: settings.encode() }, Event::Joined { client }] {
+        wasm.record(&event, &mut Vec::new(), &mut Vec::new()).unwrap();
+    }
+    let [early, late] = [5, 27].map(|more_minutes| {
+        for number in 0..more_minutes * 60 * 4000 / 32 {
+            let mut payload = vec![0; if number % 8 == 0 { 1200 } else { 80 }];
+            rng.fill(&mut payload[..]);
+            wasm.record(&Event::Input { client, payload: payload.into() }, &mut Vec::new(), &mut Vec::new())
+                .unwrap();
+        }
+        let image = wasm.image().unwrap();
+        let (session, position, memory_len) = (<_>::default(), <_>::default(), image.memory().len() as u64);
+        let preamble = Preamble { session, position, ledger: Bytes::new(), header: Bytes::new(), memory_len };
+        let mut base = Vec::new();
+        let mut writer = BaseWriter::begin(&mut base, &preamble).unwrap();
+        image
+            .memory()
+            .chunks(CHUNK)
+            .enumerate()
+            .for_each(|(number, chunk)| writer.chunk(number, chunk).unwrap());
+        writer.finish().unwrap();
+        base.len() as f64
+    });
+    late / early
+}
+
+#[test]
+fn bases_of_a_state_that_starts_incompressible_do_not_grow() {
+    let growth = growth_of_a_base(1.0);
+    assert!(growth <= 1.01, "bases grow by {growth:.3}");
+}
+
+/// Known issue T9: the app scatters noise over its state, which then packs less well.
+#[test]
+#[should_panic(expected = "bases grow by")]
+fn bases_of_the_reference_state_grow_by_at_most_a_tenth() {
+    let growth = growth_of_a_base(Settings::default().incompressible);
+    assert!(growth <= 1.1, "bases grow by {growth:.3}");
 }
