@@ -87,6 +87,9 @@ int64_t statite_effect(const char *path, size_t path_len, const void *body, size
 /* During statite_export: appends to the data that the new version gets. Returns 0, or why not. */
 STATITE_CALL(export_data) int32_t statite_export_data(const void *bytes, size_t len);
 
+/* The bytes to which memory can grow. A garbage collector needs it, to run before they are used up. */
+STATITE_CALL(memory_limit) uint64_t statite_memory_limit(void);
+
 /* While this is set, inputs wait and are not acknowledged. It is for an app that needs a timer or an answer before it
  * can handle any, and has no effect while neither is pending. A failed turn clears it. */
 STATITE_CALL(hold_inputs) void statite_hold_inputs(uint32_t holds);

@@ -43,6 +43,12 @@ uint32_t count_jobs(JSContext *js) {
     return count;
 }
 
+/* Has garbage collected by the time that the heap has grown by `bytes`, unless it would be sooner. */
+void collect_within(JSContext *js, size_t bytes) {
+    uint64_t threshold = (uint64_t)js->rt->malloc_state.malloc_size + bytes;
+    if (threshold < JS_GetGCThreshold(js->rt)) JS_SetGCThreshold(js->rt, threshold);
+}
+
 static void push(JSContext *js, JSValueConst array, JSValueConst value) {
     JS_SetPropertyUint32(js, array, JS_VALUE_GET_OBJ(array)->u.array.count, js_dup(value));
 }

@@ -22,7 +22,11 @@ enum { RESERVE_BLOCKS = 128, RESERVE_BLOCK_BYTES = 1 << 10 };
 /* More than taking an answer needs, besides its body. */
 enum { ANSWER_OVERHEAD_BYTES = 16 << 10 };
 
+/* Garbage is collected at most once in so many bytes, however full memory is. */
+enum { LEAST_GARBAGE_BYTES = 16 << 10 };
+
 /* In jobs.c. */
+void collect_within(JSContext *js, size_t bytes);
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
 uint32_t count_jobs(JSContext *js);
@@ -59,6 +63,15 @@ static void fill_reserve(void) {
 
 static void free_reserve(void) {
     while (reserved) free(reserve[--reserved]);
+}
+
+/* The bytes of memory that QuickJS could still take, if none were lost between its blocks. */
+static int64_t room;
+
+/* QuickJS collects cycles once its heap has grown by half, which may be beyond the limit. A turn that runs out is undone,
+ * garbage and all, so every later one would run out too. */
+static void collect_in_time(void) {
+    if (js) collect_within(js, room / 4 > LEAST_GARBAGE_BYTES ? room / 4 : LEAST_GARBAGE_BYTES);
 }
 
 /* An exception that nothing caught fails the turn. */
@@ -297,6 +310,7 @@ static void turn(const char *name, int argc, JSValue *argv) {
     turns++;
     has_yielded = false;
     if (!is_retrying) fill_reserve();
+    collect_in_time();
     call(name, argc, argv);
     if (is_retrying) {
         dropped_jobs = JS_ToBool(js, get("hasUnfinished")) ? 0 : count_jobs(js);
@@ -320,17 +334,23 @@ static JSValue payload(size_t len) {
 static void *granted(void *bytes, size_t size) {
     static const char message[] = "JavaScript is out of memory";
     if (!bytes && size) statite_abort(message, sizeof message - 1);
+    room -= malloc_usable_size(bytes);
+    collect_in_time();
     return bytes;
 }
 
+static void *released(void *bytes) { return room += malloc_usable_size(bytes), bytes; }
+
 static void *heap_calloc(void *unused, size_t count, size_t size) { return granted(calloc(count, size), count && size); }
 static void *heap_malloc(void *unused, size_t size) { return granted(malloc(size), size); }
-static void *heap_realloc(void *unused, void *bytes, size_t size) { return granted(realloc(bytes, size), size); }
-static void heap_free(void *unused, void *bytes) { free(bytes); }
+static void *heap_realloc(void *unused, void *old, size_t size) { return granted(realloc(released(old), size), size); }
+static void heap_free(void *unused, void *bytes) { free(released(bytes)); }
 static size_t heap_size_of(const void *bytes) { return malloc_usable_size((void *)bytes); }
 
 static void create_engine(void) {
     static const JSMallocFunctions heap = {heap_calloc, heap_malloc, heap_free, heap_realloc, heap_size_of};
+    extern char __heap_base;
+    room = statite_memory_limit() - (uintptr_t)&__heap_base - RESERVE_BLOCKS * RESERVE_BLOCK_BYTES;
     JSRuntime *runtime = JS_NewRuntime2(&heap, NULL);
     if (!runtime || !(js = JS_NewContext(runtime))) abort();
     JS_SetMaxStackSize(runtime, STACK_BYTES);
@@ -358,6 +378,7 @@ void statite_export(void) {
     /* Jobs are left only if the session is suspended in one of them, which would fail the upgrade too. */
     while (JS_IsJobPending(JS_GetRuntime(js))) cancel_next_job(js), run_job();
     free_reserve();
+    JS_RunGC(JS_GetRuntime(js));
     turns++;
     call("export", 0, NULL);
     JSValue data = get("data");

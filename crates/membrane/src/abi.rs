@@ -63,6 +63,7 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("input_continues", &[I32, I64], &[I32], None),
     function("input_ended", &[I32, I64, I32, I32], &[], None),
     function("turn_continues", &[], &[], None),
+    function("memory_limit", &[], &[I64], None),
 ];
 
 /// Why a host call declined. Each depends only on the app's state, so every copy is told the same.

@@ -281,6 +281,28 @@ fn no_input_vanishes_at_the_memory_limit(built: &Bundle) {
     assert!(outcome.as_ref().is_err_and(|why| why.contains("out of memory")), "{outcome:?}");
 }
 
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live() {
+    let main = "let kept = [];
+        const litter = (size) => { const cycle = { bytes: new Uint8Array(size) }; cycle.self = cycle };
+        export const input = (client, payload) => void eval(statite.text(payload));";
+    let program = Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap();
+    for fill in [
+        "for (let n = 0; n < 200; n++) kept.push(new Uint8Array(1 << 16))",
+        "for (let n = 0; n < 200; n++) kept.push(new Uint8Array(1 << 16)); kept = []",
+        "for (let n = 0; n < 120e3; n++) kept = { kept }",
+    ] {
+        let mut app = Moving::start_on(&program, String::new()).unmoved;
+        let litter = ["litter(4000)"; 5000].into_iter().chain(["for (let n = 0; n < 2e5; n++) litter(8)"]);
+        for code in [fill].into_iter().chain(litter) {
+            let input = Event::Input { client: ClientId(2), payload: code.into() };
+            let outcome = app.record(&input, &mut Vec::new(), &mut Vec::new());
+            assert!(outcome.is_ok(), "{code}, after {fill}: {outcome:?}");
+        }
+    }
+}
+
 /// Every input waits for the same timer.
 const WAITS_IN_ITS_HANDLER: &str = "const ready = new Promise((wake) => setTimeout(wake, 10));
     export async function input(client, payload) {

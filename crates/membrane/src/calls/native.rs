@@ -35,7 +35,8 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "inputs_held", inputs_held)?
         .func_wrap(MODULE, "input_continues", input_continues)?
         .func_wrap(MODULE, "input_ended", input_ended)?
-        .func_wrap(MODULE, "turn_continues", turn_continues)?;
+        .func_wrap(MODULE, "turn_continues", turn_continues)?
+        .func_wrap(MODULE, "memory_limit", memory_limit)?;
     Ok(())
 }
 
@@ -122,6 +123,10 @@ fn hold_inputs(mut caller: Caller, holds: u32) {
 
 fn inputs_held(caller: Caller) -> u32 {
     caller.data().state.holds_inputs.into()
+}
+
+fn memory_limit(caller: Caller) -> u64 {
+    caller.data().bundle.manifest().limits.memory_bytes()
 }
 
 fn turn_continues(mut caller: Caller) {
