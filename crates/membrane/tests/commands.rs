@@ -329,6 +329,24 @@ fn wasm_toolchain_a_binary_input_that_was_recorded_as_part_of_one_stream_is_repl
     assert_eq!(new.header(), [old.header(), &[1, 1]].concat());
 }
 
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_sleep_whose_last_turn_has_failed_begins_again() {
+    let main =
+        "(i32.store (i32.const 216) (i32.const 1)) (i64.store (i32.const 224) (i64.const 3600_000_000_000))
+        (loop (drop (call $poll (i32.const 200) (i32.const 300) (i32.const 1) (i32.const 8)))
+            (call $say (i64.const 7)) (br 0))";
+    let wake = Event::Timer { id: 0 };
+    let mut moving = Moving::new(command("[capabilities]\nclock = true\noutput = true", "", main));
+    moving.turn(&JOINED);
+    [&mut moving.source, &mut moving.unmoved].into_iter().for_each(|copy| copy.discard(&wake));
+    let moved = restored(&moving.bundle, Engine::Winch, &moving.source.image().unwrap());
+    for copy in [&moving.unmoved, &moved] {
+        assert_eq!(copy.next_timer(), Some((0, Duration::ZERO)), "nothing would wake the program");
+    }
+    assert_eq!([moving.turn(&wake), moving.turn(&wake)], [&[][..], &7u64.to_le_bytes()]);
+}
+
 /// Sleeps for an hour as many times as its input says, and then exits.
 fn sleeps_and_exits(times: u64) -> Result<(), String> {
     let main = "(local $left i64) (local.set $left (call $argument))

@@ -17,7 +17,7 @@ use self::stdin::Stdin;
 use crate::{failure::Failure, limits, membrane::Membrane, state::State, tape::Revision};
 
 /// The timer that resumes a command. It has no others.
-const RESUME: u64 = 0;
+pub(crate) const RESUME: u64 = 0;
 /// How much of what a command last wrote is quoted when it exits.
 const QUOTED_BYTES: usize = 400;
 
@@ -88,6 +88,20 @@ impl State {
             stdin.skip_line(skips);
             self.resume_if_unread();
         }
+    }
+
+    /// Whether a command is blocked, but not in a read, and has no timer. Its timer may have been dropped with a failed
+    /// turn. If not, waking it does no harm, since it blocks again.
+    pub fn may_have_lost_its_timer(&self) -> bool {
+        let is_blocked = |it: &Process| it.stack.is_some() && it.has_client && !it.stdin.is_awaited;
+        self.process.as_ref().is_some_and(is_blocked) && self.timers.earliest().is_none()
+    }
+
+    /// Whether a command has input left to read, or is sleeping or writing and so may not have finished with a line.
+    pub fn is_amid_input(&self) -> bool {
+        let is_busy =
+            |it: &Process| it.stdin.len() > 0 || it.polling_since.is_some() || it.written_so_far > 0;
+        self.process.as_ref().is_some_and(|it| is_busy(it) || self.timers.earliest().is_some())
     }
 
     /// Each line that is left gets a turn, and new inputs wait so that none is blamed for it.
