@@ -1,6 +1,7 @@
 const RECONNECT_MS = 200;
 const REFUSE_MS = 1800;
 const LONGEST_SILENCE_MS = 120_000;
+const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
@@ -24,6 +25,7 @@ export class Session {
     heardAt = 0;
     stage = "opening";
     allowedSilence = REFUSE_MS;
+    allowedOpening = REFUSE_MS;
     silentAt = -Infinity;
     remindedAt = 0;
     awaitsMessage = false;
@@ -91,7 +93,13 @@ export class Session {
     }
     onSilence(now) {
         this.silentAt = now;
-        if (this.stage === "opening" || now - this.heardAt >= this.allowedSilence) {
+        if (this.stage === "opening") {
+            if (now - this.heardAt < this.allowedOpening)
+                return;
+            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+            return this.reconnect();
+        }
+        if (now - this.heardAt >= this.allowedSilence) {
             if (this.stage === "served")
                 this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
             return this.reconnect();
@@ -106,7 +114,7 @@ export class Session {
         }
     }
     onHeard() {
-        this.heardAt = performance.now();
+        [this.heardAt, this.allowedOpening] = [performance.now(), REFUSE_MS];
         if (this.heardAt - this.silentAt >= STEADY_MS)
             this.allowedSilence = REFUSE_MS;
         if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {

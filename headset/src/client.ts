@@ -6,7 +6,9 @@ const RECONNECT_MS = 200;
 const REFUSE_MS = 1800;
 /** Nothing is heard while a large output arrives, which on a slow link looks the same. So that wait can grow, up to this. */
 const LONGEST_SILENCE_MS = 120_000;
-/** It is as at first again once messages have come without a long silence for this long. */
+/** The first message of a connection takes several round trips. The wait for it grows too, up to this. */
+const LONGEST_OPENING_MS = 4 * REFUSE_MS;
+/** The allowed silence is as at first again once messages have come without a long silence for this long. */
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
@@ -90,6 +92,7 @@ export class Session {
   /** Only a connection that is served can be silent because of an output. */
   private stage: "opening" | "served" | "delivering" = "opening";
   private allowedSilence = REFUSE_MS;
+  private allowedOpening = REFUSE_MS;
   /** When a silence of `REFUSE_MS` or more was last seen. */
   private silentAt = -Infinity;
   private remindedAt = 0;
@@ -170,7 +173,12 @@ export class Session {
 
   private onSilence(now: number): void {
     this.silentAt = now;
-    if (this.stage === "opening" || now - this.heardAt >= this.allowedSilence) {
+    if (this.stage === "opening") {
+      if (now - this.heardAt < this.allowedOpening) return;
+      this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+      return this.reconnect();
+    }
+    if (now - this.heardAt >= this.allowedSilence) {
       if (this.stage === "served") this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
       return this.reconnect();
     }
@@ -186,7 +194,7 @@ export class Session {
   }
 
   private onHeard(): void {
-    this.heardAt = performance.now();
+    [this.heardAt, this.allowedOpening] = [performance.now(), REFUSE_MS];
     if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedSilence = REFUSE_MS;
     if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
       this.unservedSince = undefined;
