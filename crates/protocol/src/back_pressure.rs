@@ -10,7 +10,7 @@ pub(crate) const OWN_CONGESTION_BYTES: usize = 1 << 20;
 /// With this much, the source runs no more of that client's inputs.
 pub(crate) const HOLD_CLIENT_BYTES: usize = 4 << 20;
 /// With this much, the source runs no turns at all, provided that the client is confirming promptly. Broadcasts
-/// caused by other clients could otherwise get it removed.
+/// caused by other clients could otherwise get it removed. Any confirming will do if no other client keeps up.
 pub(crate) const HOLD_SESSION_BYTES: usize = 16 << 20;
 /// With this much, the client is removed, since timers and other clients can go on producing output for it.
 pub(crate) const CLIENT_LIMIT: usize = 32 << 20;
