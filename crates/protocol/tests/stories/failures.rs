@@ -322,3 +322,16 @@ fn every_failure_is_reported_once_to_a_process_that_comes_after_hundreds() {
     stage.processes[second].failed.sort();
     assert_eq!(stage.processes[second].failed, Vec::from_iter((1..800).step_by(2)));
 }
+
+/// Its followers would go on committing only until its memory held as much of the log as it may.
+#[test]
+fn a_source_whose_disk_hangs_hands_over_and_is_replaced() {
+    let mut stage = Stage::serving();
+    stage.payload = "long ".repeat(1000).leak();
+    stage.wanted = vec![0, 1, 2, 3];
+    stage.hosts[0].disk_stalled = true;
+    stage.run(15_000);
+    assert!(stage.refusals.is_empty() && stage.worst_wait < 100, "its client waits: {:?}", stage.refusals);
+    let source = stage.source().unwrap();
+    assert_eq!(stage.voters(source), Some(vec![1, 2, 3]));
+}

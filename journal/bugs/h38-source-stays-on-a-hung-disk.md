@@ -1,0 +1,23 @@
+Fixed. **H38: a session stopped for as long as its source's log disk hung,** with two hot voters beside it. Nothing was lost.
+
+## How it showed
+Found by a tester of the clients, who froze the file system under a real source's log. After 18 MiB of entries, which was 15 s at 1,000 inputs a second, nothing more was acknowledged. The session was shown as `serving`.
+
+## Cause
+The two followers commit, so the source kept its lease. Entries that it had not synced stayed in its memory, and turns stop when there are too many.
+Only a follower was passed over for a slow disk, and a host drains itself only for an error.
+
+## Fix
+A source whose write has waited for 2 s excludes its own host, if a majority of the voters report disks that work (`source/review.rs`). It then fences, which needs no sync of its own once the log is committed.
+The next source replaces it like any follower that has stalled. If the other disks are slow too, moving would gain nothing, and it stays.
+
+`/health` still answers 200 for such a host, since no call has failed.
+
+## Cost
+A stall of over 2 s on the source's disk alone now costs a handover.
+
+## Tests
+`a_source_whose_disk_hangs_hands_over_and_is_replaced` failed with a refusal as `unreachable`. The tester's own case, which needs mounts, now passes.
+
+## Attacks
+Only its author's: fresh simulator seeds, plain and harsh, which draw slow and full disks.
