@@ -12,8 +12,8 @@ The other seeds have other causes.
 |---|---|
 | 120245340, harsh | The check was wrong: [K10](k10-check-asks-a-service-that-cannot-say.md) |
 | 120206110 | A false reason: [R88](r88-recovering-after-a-pause.md) |
-| 120209838 | A wait for an operator that [R19](r19-unseen-rollback.md#cost) lists as a cost. Two voters lost power, and the third's log was cut short behind a base that it had saved meanwhile |
-| 120242814, harsh | A wait that [R7](r7-learner-released-by-a-recovery.md#cost) lists as a cost. The only hosts in range had entries that were never committed, and stayed out of the recovered crew |
+| 120209838 | A wait for an operator: [R91](r91-base-ahead-of-a-shortened-log.md) |
+| 120242814, harsh | Another: [R92](r92-uncommitted-entries-keep-a-host-out.md) |
 | 120005361, 120005780, 120006528, 120008898, 120014752, 120115002 and 120204891; harsh 120035306, 120038470, 120041084, 120044569, 120135510, 120238799, 120240221 and 120244380 | Limits on service, as in [T5](t5-failing-seeds.md) |
 
 ## Cause

@@ -327,3 +327,39 @@ fn no_key_is_used_again_for_a_service_that_keeps_no_position() {
     stage.send(next, "effect of another history");
     stage.run(1000);
 }
+
+/// Known issue R91, from simulator seed 120209838.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn one_log_that_is_put_back_behind_its_base_holds_up_no_recovery() {
+    let mut stage = Stage::serving();
+    let mut old = stage.hosts[0].disk.clone();
+    stage.payload = "long ".repeat(200).leak();
+    stage.hosts[0].transfers_stalled = true;
+    stage.run_until("a base is being saved", |stage| stage.hosts[0].save.is_some());
+    (1..3).for_each(|host| stage.kill(host));
+    stage.run(100);
+    stage.hosts[0].transfers_stalled = false;
+    stage.run(10);
+    old.bases = stage.hosts[0].disk.bases.clone();
+    let [_, second, third] = stage.disks();
+    stage.restart_with_disks([old, second, third]);
+    stage.run(5000);
+    assert!(!matches!(stage.state(), Some(State::AwaitsHosts { .. })), "it waits for an operator");
+}
+
+/// Known issue R92, from harsh simulator seed 120242814.
+#[test]
+#[should_panic(expected = "it stays out")]
+fn a_learner_with_entries_that_no_voter_had_synced_joins_the_recovered_crew() {
+    let mut stage = Stage::serving();
+    stage.add_lasting_learner(3);
+    stage.hosts[..3].iter_mut().for_each(|host| host.disk_stalled = true);
+    stage.run(50);
+    stage.restart_with(3, stage.hosts[3].disk.clone());
+    stage.cut_power();
+    stage.expect_service();
+    stage.run(10_000);
+    let source = stage.source().unwrap();
+    assert_eq!(stage.voters(source), Some(vec![0, 1, 3]), "it stays out");
+}
