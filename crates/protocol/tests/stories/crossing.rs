@@ -85,8 +85,17 @@ fn a_successor_without_a_near_voter_keeps_the_route_but_not_for_ever() {
 /// A recovery asks only the voters' hosts, so a swap that left them one base could lose the session.
 #[test]
 fn the_third_voter_is_not_swapped_at_the_fence_while_it_has_one_of_only_two_bases() {
+    expect_no_swap_without_the_bases_of([3, 4]);
+}
+
+#[test]
+fn nor_if_the_other_is_its_replacements() {
+    expect_no_swap_without_the_bases_of([0, 3]);
+}
+
+fn expect_no_swap_without_the_bases_of(hosts: [usize; 2]) {
     let mut stage = approaching(Some(THROUGH_THE_SITE));
-    for host in [3, 4] {
+    for host in hosts {
         stage.hosts[host].transfers_stalled = true;
         let end = stage.hosts[host].disk.entries.last().unwrap().position;
         stage.rot(host, end);

@@ -1,7 +1,7 @@
 //! What a crew does about another history of its session.
 
 use statite_protocol::wire::{PeerBody, PeerMessage, Response, Resume};
-use statite_protocol::{Crew, Evidence, HostId, Input, Notice, Position, Term};
+use statite_protocol::{Crew, EntryKind, Evidence, HostId, Input, Notice, Position, Term};
 
 use crate::stage::Stage;
 
@@ -95,4 +95,18 @@ fn an_operator_who_only_does_without_a_client_gives_up_no_other_history() {
     stage.run(1000);
     let crew = crew(&mut stage);
     assert!(crew.is_confirmed() && crew.gaps.len() == 1, "{crew:?}");
+}
+
+#[test]
+fn an_accepted_loss_is_one_change_of_crew_however_long_its_commit_takes() {
+    let mut stage = recovered();
+    let source = stage.source().unwrap();
+    let changes = |stage: &Stage| {
+        stage.hosts[source].disk.entries.iter().filter(|it| it.kind == EntryKind::Crew).count()
+    };
+    stage.resume(Resume { accept_loss: true, ..Resume::default() });
+    (0..3).for_each(|host| stage.hosts[host].disk_stalled = host != source);
+    let before = changes(&stage);
+    stage.run(200);
+    assert_eq!(changes(&stage), before + 1);
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::{Alone, invite, metadata, stored, welcome};
 use crate::fixtures::{at, crew, evidence, ms, outline, recovered_crew, spec};
 use crate::member::ReplicaMetadata;
-use crate::wire::{CensusAnswer, PeerBody};
-use crate::{Ancestor, Crew, Evidence, HostId, Position, Seq, SessionSpec, Stored, Term, wire};
+use crate::wire::{CensusAnswer, PeerBody, Tombstone};
+use crate::{Ancestor, Crew, Ending, Evidence, HostId, Position, Seq, SessionSpec, Stored, Term, wire};
 
 fn answer(alone: &mut Alone) -> CensusAnswer {
     match &alone.hear(5, PeerBody::Census { round: 0 })[..] {
@@ -143,4 +143,25 @@ fn a_member_that_is_contradicted_gives_up_its_identity_and_contradicts_a_running
         alone.sync();
         assert!(alone.node.replicas.is_empty());
     }
+}
+
+/// A close by force may have reached only a minority, while this crew served on.
+#[test]
+fn a_recovered_log_gives_way_to_a_forced_close_only_by_a_crew_from_beyond_its_end() {
+    let gives_way = |since| {
+        let own = metadata(recovered_crew(at(1, 9), 20));
+        let alone = Alone::starting_with(vec![stored(&own, outline(at(1, 3), at(1, 9)), &[])]);
+        let (crew, ending) = (crew(since, &[3, 4, 5]), Some(Ending::Discarded));
+        let later = evidence(&crew, since);
+        let ended = Tombstone {
+            crew,
+            ending,
+            progress: None,
+            owner: None,
+            undelivered: Default::default(),
+            origin: None,
+        };
+        alone.node.superseded_by(&Evidence { ended: Some(ended), ..later }, spec().id()).is_some()
+    };
+    assert_eq!([at(1, 9), at(1, 10)].map(gives_way), [false, true]);
 }
