@@ -260,7 +260,7 @@ impl Operator {
         Ownership::of(session, &self.traces(survey, session), &self.unrevoked_processes())
     }
 
-    /// A revoked host can no longer take part in any session.
+    /// A revoked host can no longer take part in any session with these.
     pub(super) fn unrevoked_processes(&self) -> Vec<ProcessId> {
         let mut everyone = self.cluster.file.book.processes();
         everyone.retain(|process| !self.cluster.file.revoked.hosts.contains(&process.host));
@@ -323,10 +323,15 @@ impl Ownership {
         // As in a recovery, every voter must answer, since any one disk may be old. If no tombstone has the
         // log's final progress, or a majority of the disks are lost, or a voter has been removed from the cluster, a
         // later owner could be on any host, so every host must answer.
-        let is_whole = tombstones().any(|(_, it)| it.progress.is_some())
+        let is_committed = tombstones().any(|(_, it)| it.progress.is_some());
+        let is_whole = is_committed
             && crew.majority(|voter| tombstone(host(voter)).is_some())
             && voters.iter().all(|voter| everyone.contains(voter));
-        let silent = silent_among(if is_whole { &voters } else { everyone }, traces);
+        let mut silent = silent_among(if is_whole { &voters } else { everyone }, traces);
+        // Hosts that are cut off have not heard of the close, nor that they have been revoked or removed.
+        if !is_committed && crew.majority(|voter| trace(host(voter)).is_none()) {
+            silent.extend(silent_among(&voters, traces).into_iter().filter(|it| !everyone.contains(it)));
+        }
         voters.retain(|&voter| tombstone(voter).is_some());
         let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };
         Self { session, owner, is_settled, is_whole, is_closed: true, arbiter, silent }
