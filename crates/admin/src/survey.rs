@@ -238,6 +238,16 @@ impl SessionSurvey {
         holders.map(|(host, held)| (*host, held.served_end()))
     }
 
+    /// The newest base, if that is ahead of every log, and a host that has it.
+    pub fn base_ahead(&self) -> Option<(HostId, Position)> {
+        let all = self.holders.iter().map(|(_, held)| held);
+        let own = self.holders.iter().filter(|(_, held)| !held.is_stale_crew(all.clone()));
+        let bases = own.clone().filter_map(|(host, held)| Some((*host, held.base_ahead()?)));
+        bases
+            .max_by_key(|&(_, base)| base)
+            .filter(|&(_, base)| own.clone().all(|(_, held)| held.served_end() < base))
+    }
+
     /// The session in which its state began. Sessions with the same one are copies of one app's run.
     pub fn origin(&self) -> SessionId {
         self.status().restored_from.first().copied().unwrap_or(self.id())

@@ -40,7 +40,8 @@ pub(super) struct Stretch {
 }
 
 /// The end of a source's log, once that is committed. Failing that, the end of the most advanced log. A shorter one could
-/// lack an acknowledged input, because members learn of a commit only after they have the entry.
+/// lack an acknowledged input, because members learn of a commit only after they have the entry. If the
+/// logs have been put back, a base may be more advanced than any.
 pub(super) fn newest_end(operator: &mut Operator, session: &mut SessionSurvey) -> End {
     let may_commit = session.holders.iter().any(|(_, held)| held.role != Role::Recovered);
     let committed = may_commit.then(|| committed_end(operator, session)).flatten();
@@ -48,7 +49,10 @@ pub(super) fn newest_end(operator: &mut Operator, session: &mut SessionSurvey) -
     let (served, through) = ends.max().expect("a surveyed session has a holder");
     // A recovery that nobody has confirmed may have missed a disk, which has returned since.
     let is_newest = |end: &End| end.confirmed || served <= session.status().served_end();
-    committed.filter(is_newest).unwrap_or_else(|| unconfirmed_end(session, through))
+    match (committed.filter(is_newest), session.base_ahead()) {
+        (Some(end), ahead) if end.confirmed || ahead.is_none() => end,
+        (_, ahead) => unconfirmed_end(session, ahead.map_or(through, |(_, base)| base)),
+    }
 }
 
 fn committed_end(operator: &mut Operator, session: &mut SessionSurvey) -> Option<End> {

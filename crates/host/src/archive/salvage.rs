@@ -48,11 +48,12 @@ pub(super) fn readable_plans(
 }
 
 /// Each as if it were another holder. Only its start is known to be committed, and not even that if it may be a base
-/// that no log reached, from before the term in which the present log starts.
+/// that no log reached, from before the term in which the present log starts or from beyond its end.
 fn former_logs(host: HostId, held: &SessionStatus) -> impl Iterator<Item = (HostId, SessionStatus)> {
     held.former_logs.iter().map(move |&FormerLog { start, end, base }| {
         let (log_start, log_start_term) = (start.index, start.term);
-        let committed = if start == end && start.term < held.log_start_term { Index(0) } else { start.index };
+        let is_of_another_log = start.term < held.log_start_term || start > held.served_end();
+        let committed = if start == end && is_of_another_log { Index(0) } else { start.index };
         (host, SessionStatus { log_start, log_start_term, log_end: end, committed, base, ..held.clone() })
     })
 }

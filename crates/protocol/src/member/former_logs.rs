@@ -49,6 +49,15 @@ impl FormerLogs {
     }
 }
 
+impl FormerLog {
+    /// The newest of `bases` if it is ahead of the log, as after the log's disk alone has been put back. `served_end`
+    /// is where that ends, without the entries of a recovery that is not confirmed.
+    pub(crate) fn ahead_of(log: &StoredLog, served_end: Position, bases: &[Position]) -> Option<Self> {
+        let base = log.lacking(bases).into_iter().max().filter(|&base| base > served_end)?;
+        Some(Self { start: base, end: base, base: Some(base) })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

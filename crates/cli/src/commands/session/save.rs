@@ -112,7 +112,12 @@ pub fn beyond_the_recovery(session: &SessionSurvey, saved: Option<Position>) -> 
             "{host} holds entries up to {end} that a recovery left out, and that may have been acknowledged."
         )
     };
-    session.left_out().filter(|&(_, end)| !is_saved(end)).map(line).collect()
+    let in_base = session.base_ahead().filter(|&(_, base)| !is_saved(base)).map(|(host, base)| {
+        format!(
+            "{host} has a base at {base}, with entries that no log has, and that may have been acknowledged."
+        )
+    });
+    session.left_out().filter(|&(_, end)| !is_saved(end)).map(line).chain(in_base).collect()
 }
 
 pub fn left_out(through: Position, end: Position) -> String {

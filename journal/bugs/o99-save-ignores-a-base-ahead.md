@@ -1,0 +1,20 @@
+Fixed. **O99: a save passed over a base that was ahead of every log,** and the forced close that followed deleted it. It takes old or lost logs on the whole crew.
+
+## How it showed
+Found by a tester of the commands, who put the logs' directories back to a backup and left the bases'. With early logs the save had 10 of 2,010 notes, and no command named the bases. With later ones nothing could be saved at all.
+
+## Cause
+[R42](r42-base-deleted-for-a-donor.md) and [R57](r57-lone-base-of-an-earlier-term.md) had hosts list a base from before their log's start, but not one from beyond its end.
+
+## Fix
+Hosts list that too. If no source confirms a save's end, and such a base is ahead of all that any log has served, the save is that base. Nothing in it counts as known to be committed.
+`close` names the base before it deletes it, and so does a save that lacks it.
+
+## Cost
+Restoring such a save needs `--accept-doubtful-effects` if it has an unanswered effect.
+
+## Tests
+`audit/cases/save_ignores_a_lone_base.py` is the finder's, and now also demands that the save has more than the old logs. All but its control failed without the fix.
+
+## Attacks
+None yet.
