@@ -173,7 +173,8 @@ pub(crate) fn read(path: &Path) -> Result<(ClusterFile, Option<SignedPart>), Fil
 
 /// A crash leaves either the old contents or the new.
 pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), FileError> {
-    let draft = path.with_added_extension("new");
+    // Whatever has this name is removed, so it is none that a person would choose.
+    let draft = path.with_added_extension("statite-draft");
     let replace = || {
         let mut file = create_anew(&draft, mode)?;
         file.write_all(contents)?;

@@ -41,6 +41,15 @@ fn a_credential_that_is_being_replaced_is_whole_at_every_moment() {
     });
 }
 
+#[test]
+fn replacing_a_file_leaves_a_persons_draft_of_it_alone() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, draft] = ["cluster.toml", "cluster.toml.new"].map(|name| directory.path().join(name));
+    fs::write(&draft, "edits").unwrap();
+    replace_file(&path, b"pulled", 0o644).unwrap();
+    assert_eq!(fs::read_to_string(draft).ok().as_deref(), Some("edits"));
+}
+
 fn version(key: &ClusterKey, version: u64) -> ClusterFile {
     ClusterFile {
         version,
