@@ -60,6 +60,23 @@ fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
     fleet.json("session restore job --from saved --original-will-never-run");
 }
 
+#[test]
+fn finishing_a_restore_says_that_the_original_has_run_on() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.ask(".A");
+    fleet.await_state("job", "suspended");
+    fleet.json("session save job --out saved");
+    let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
+    state.restore(&mut fleet.operator(), "copy", SiteId(0)).unwrap();
+    fleet.await_state("copy", "restoring");
+    fleet.json("session resume job");
+    client.ask("...");
+    fleet.json("session close job --discard-unsaved");
+    let said = fleet.text("session resume copy");
+    assert!(said.contains("has acknowledged 5 inputs in all"), "{said}");
+}
+
 /// With two cells, the copy's crew can be out of reach while all of the original's answers.
 #[test]
 fn a_copy_that_is_out_of_reach_stops_a_resumption_and_another_restore() {

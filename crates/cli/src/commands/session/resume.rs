@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
-use statite_admin::{Call, Operator, OperatorError, Search, SessionSurvey, Survey};
+use statite_admin::{Call, Liveness, Operator, OperatorError, Search, SessionSurvey, Survey};
 use statite_protocol::wire::{Request, Resume, State, Trace};
 use statite_protocol::{ClientId, Dispute};
 
@@ -14,7 +14,7 @@ use super::later_owners::LaterOwner;
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
-use crate::output::list;
+use crate::output::{count, list};
 
 /// Let a suspended session carry on
 #[derive(clap::Args)]
@@ -100,9 +100,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
             ensure_no_other_copy_runs(&survey, session.id(), session.origin())?;
             // First, since the state may be taken over although this command fails, and then a repeat finds none.
-            for owner in later_owners(operator, &survey, &session) {
-                out.say(&owner.to_string());
-                risks.push(owner.to_string());
+            let owners = later_owners(operator, &survey, &session).into_iter().map(|it| it.to_string());
+            for line in owners.chain(since_the_save(operator, &survey, &session)) {
+                out.say(&line);
+                risks.push(line);
             }
             take_over(operator, &survey, &session, &args)?;
         }
@@ -141,6 +142,22 @@ fn later_owners(operator: &mut Operator, survey: &Survey, session: &SessionSurve
     let id = session.id();
     let next = operator.callers(survey, session.origin()).owner_known_to(id).filter(|it| it.session != id);
     next.map_or_else(Vec::new, |_| LaterOwner::all(operator, survey, &session.lineage(), next, id))
+}
+
+/// For a restore that was cut short. Its original may have run on since, and only the save shows from where.
+fn since_the_save(operator: &mut Operator, survey: &Survey, session: &SessionSurvey) -> Option<String> {
+    let &original =
+        session.status().restored_from.last().filter(|_| session.state() == Some(&State::Restoring))?;
+    let in_all = match operator.liveness(survey, original) {
+        Liveness::Stopped(Some(progress)) => {
+            format!(", which has acknowledged {} in all", count(progress.inputs, "input"))
+        }
+        _ => String::new(),
+    };
+    Some(format!(
+        "This is a save of session {original}{in_all}. It lacks any inputs that were acknowledged after that save, by \
+         that session or by another that was restored from it."
+    ))
 }
 
 fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, args: &Args) -> Result<()> {
