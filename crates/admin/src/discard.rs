@@ -1,15 +1,20 @@
 //! Deleting a session that has no source to log its close.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use statite_protocol::wire::{Request, Trace};
-use statite_protocol::{HostId, MemberId};
+use statite_protocol::wire::{Request, Response, Trace};
+use statite_protocol::{HostId, MemberId, SessionId};
+use statite_sky::ProcessId;
 
-use super::{Call, Operator, OperatorError, SessionSurvey, done};
+use super::{Call, Operator, OperatorError, Reply, SessionSurvey, Survey, done};
+
+/// A disk that takes longer than this counts as failing.
+const STORING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Discarded {
-    /// The hosts of its crew that did not answer.
+    /// The hosts of its crew that did not answer, or could not store its tombstone.
     pub unreached: BTreeSet<HostId>,
     /// Those are a majority, so the session may be serving out of the operator's reach.
     pub may_serve: bool,
@@ -24,7 +29,7 @@ impl Operator {
         holders.into_iter().zip(replies).try_for_each(|(holder, reply)| done(holder.host, reply))?;
 
         // Those that held it may have been left behind, and another host may know where it went.
-        let traces = self.traces(&survey, id);
+        let traces = self.stored_traces(&survey, id);
         let known = traces.iter().filter_map(|(_, trace)| match trace {
             Trace::Retired(tombstone) => Some(&tombstone.crew),
             Trace::Held { .. } | Trace::Nothing => None,
@@ -39,5 +44,34 @@ impl Operator {
             unreached: unreached.map(MemberId::host).collect(),
             may_serve: crews.into_iter().any(|crew| crew.majority(is_unreached)),
         })
+    }
+
+    /// Whether some host has a session's tombstone, and will still know of the close after a restart.
+    pub fn is_close_stored(&mut self, survey: &Survey, session: SessionId) -> bool {
+        let is_ending = |trace: &Trace| matches!(trace, Trace::Retired(it) if it.ending.is_some());
+        self.stored_traces(survey, session).iter().any(|(_, trace)| is_ending(trace))
+    }
+
+    /// Without the tombstones of a forced close that do not reach their disks in time. A restart would bring the
+    /// session back on those hosts.
+    fn stored_traces(&mut self, survey: &Survey, session: SessionId) -> Vec<(ProcessId, Trace)> {
+        let mut traces = self.traces(survey, session);
+        let is_forced = |trace: &Trace| matches!(trace, Trace::Retired(it) if it.ending.is_some() && it.progress.is_none());
+        let mut unstored: Vec<_> =
+            traces.iter().filter(|(_, it)| is_forced(it)).map(|&(host, _)| host).collect();
+        self.within(STORING_TIME, |operator| {
+            let mut replies =
+                operator.call_each(&unstored, &Call::Node(Request::AwaitTombstones)).into_iter();
+            // An earlier build refuses the request, and cannot be asked in any other way.
+            unstored.retain(|_| {
+                !matches!(
+                    replies.next(),
+                    Some(Ok(Reply::Node(Response::Done)) | Err(OperatorError::Refused { .. }))
+                )
+            });
+            unstored.is_empty().then_some(())
+        });
+        traces.retain(|(host, _)| !unstored.contains(host));
+        traces
     }
 }

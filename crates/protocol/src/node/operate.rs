@@ -49,6 +49,8 @@ impl Node {
                 self.discard(now, session);
                 Ok(())
             }
+            Request::AwaitTombstones if self.unsynced_record.is_some() => return Response::Pending,
+            Request::AwaitTombstones => Ok(()),
             Request::LogOwner { session, owner } => return self.log_owner(now, session, owner),
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
             Request::NewestOwner(origin) => return Response::Owner(self.newest_owner(origin)),

@@ -210,13 +210,15 @@ fn force(
     let hosts = list(&unreached);
     let text = match () {
         () if may_serve => format!(
-            "{name} is deleted on the hosts that answer, but may not be closed. {hosts} did not answer, and are a \
-             majority of its crew: if they are running, they go on serving it. Run `statite session close --force \
+            "{name} is deleted on the hosts that answer, but may not be closed. {hosts} did not answer or could not \
+             store that, and are a majority of its crew: if they are running or restart, they go on serving it. Run `statite session close --force \
              {id}` when they answer. A host that restarts deletes it once it hears from the others"
         ),
         () if unreached.is_empty() => format!("{name} is closed"),
         () => {
-            format!("{name} is closed. {hosts} did not answer, and will delete it on hearing from the others")
+            format!(
+                "{name} is closed. {hosts} did not answer or could not store that, and will delete it on hearing from the others"
+            )
         }
     };
     if !may_serve {
@@ -301,5 +303,8 @@ impl Closer {
 /// That no host reports the session does not prove that it closed. Hosts must have left tombstones.
 fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
     let survey = operator.survey().ok().filter(|survey| survey.get(id).is_none());
-    survey.is_some_and(|survey| matches!(operator.liveness(&survey, id), Liveness::Stopped(_)))
+    survey.is_some_and(|survey| {
+        matches!(operator.liveness(&survey, id), Liveness::Stopped(_))
+            && operator.is_close_stored(&survey, id)
+    })
 }
