@@ -31,4 +31,4 @@ In `audit/cases/revocation_undoes_a_layout.py`, `made_on_other_hosts`, `with_a_h
 Expected to fail: `applies_on_other_hosts`, in the same file.
 
 ## Attacks
-None yet.
+A tester of the build before this fix found two more routes from unsent revocations: `apply` with the cluster file named by another path, and with an edited copy of it. Both of those cases pass with it.
