@@ -66,14 +66,14 @@ fn next_stretch<'a>(
     limit: Position,
 ) -> Result<Option<(Stretch, &'a SessionStatus)>, OperatorError> {
     for (host, held) in logs {
-        let mut after = positions(operator, *host, held, last.index.next())?;
+        let mut after = positions(operator, logs, *host, held, last.index.next())?;
         after.retain(|position| position.index <= limit.index && position.term <= limit.term);
         let (Some(first), Some(&through)) = (after.first(), after.last()) else { continue };
         let next = stretch(*host, held, through);
         // Only one source writes in each term. Across terms, the log must be seen to have `last`.
         if first.term == last.term
             || next.log_start == last
-            || positions(operator, *host, held, last.index)?.first() == Some(&last)
+            || positions(operator, logs, *host, held, last.index)?.first() == Some(&last)
         {
             let through = rejoins(operator, logs, held, &after)?.unwrap_or(through);
             return Ok(Some((Stretch { through, ..next }, held)));
@@ -92,7 +92,9 @@ fn rejoins(
 ) -> Result<Option<Position>, OperatorError> {
     for (host, held) in logs.iter().filter(|(_, held)| held.log_end.term > lender.log_end.term) {
         for &last in borrowed.iter().filter(|it| it.index >= held.log_start) {
-            let Some(&first) = positions(operator, *host, held, last.index.next())?.first() else { continue };
+            let Some(&first) = positions(operator, logs, *host, held, last.index.next())?.first() else {
+                continue;
+            };
             if first.term == last.term || stretch(*host, held, first).log_start == last {
                 return Ok(Some(last));
             }
@@ -102,9 +104,11 @@ fn rejoins(
     Ok(None)
 }
 
-/// Empty if the host lacks the entry at `from`, or cannot read it.
+/// Empty if the host lacks the entry at `from`, or cannot read it. They end before an upgrade whose bundle is not
+/// beside any of `logs`, since nothing from there on could be replayed.
 fn positions(
     operator: &mut Operator,
+    logs: &[&(HostId, SessionStatus)],
     host: HostId,
     held: &SessionStatus,
     from: Index,
@@ -115,7 +119,13 @@ fn positions(
     }
     match operator.call(host, &Call::ReadLog { session: held.session, from }) {
         Ok(Reply::Entries(entries)) if entries.first().is_some_and(|it| it.position.index == from) => {
-            Ok(entries.iter().map(|entry| entry.position).collect())
+            let mut is_held = |bundle| {
+                logs.iter().any(|(host, _)| {
+                    matches!(operator.call(*host, &Call::HasBundle(bundle)), Ok(Reply::HasBundle(true)))
+                })
+            };
+            let usable = entries.iter().take_while(|entry| entry.upgrade().is_none_or(&mut is_held));
+            Ok(usable.map(|entry| entry.position).collect())
         }
         Ok(_) => Err(OperatorError::Garbled(host)),
         Err(OperatorError::Refused { .. }) => Ok(Vec::new()),

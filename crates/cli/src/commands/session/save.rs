@@ -122,7 +122,7 @@ pub fn beyond_the_recovery(session: &SessionSurvey, saved: Option<Position>) -> 
 
 pub fn left_out(through: Position, end: Position) -> String {
     format!(
-        "The log goes on to {end}, but no host that answered could read the entry after {through}. The rest is left \
-         out, and may hold inputs that were acknowledged."
+        "The log goes on to {end}, but no host that answered could read the entry after {through}, or has the \
+         version that it upgrades to. The rest is left out, and may hold inputs that were acknowledged."
     )
 }

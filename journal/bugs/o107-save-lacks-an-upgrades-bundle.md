@@ -1,0 +1,19 @@
+Fixed. **O107: nothing could be saved from a last host that had logged an upgrade and not yet fetched its bundle.** The reason given was false, and the forced close that came next deleted every input.
+
+## How it showed
+Found by a tester of the commands. One follower's bulk link was down during an upgrade, and the other two hosts were then lost.
+
+## Cause
+The follower's copy failed for want of the bundle, so it distrusted its base and listed none. And a save never ended before an upgrade, though it needs that bundle too.
+
+## Fix
+A member that hears no source lists its distrusted base for a save. An unconfirmed save ends before an upgrade whose bundle no holder has. It says what it leaves out, and exits with 1.
+
+## Cost
+If that base was the cause of a divergence, `replay` and `restore` find it, and not `save`.
+
+## Tests
+`bundle_has_not_arrived` in `audit/cases/save_lacks_an_upgrades_bundle.py` is the finder's, and failed with "nothing can be saved" without the fix. It now also replays the save.
+
+## Attacks
+None yet.
