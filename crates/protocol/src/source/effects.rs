@@ -36,6 +36,15 @@ impl Effects {
         Self { answered, call_at: Time::ZERO, awaits_note: false, position: None }
     }
 
+    pub fn is_calling(&self) -> bool {
+        self.call_at == Time::NEVER
+    }
+
+    /// An earlier pipeline's call is still in progress. One that was queued behind it could repeat a rejected effect.
+    pub fn await_call(&mut self) {
+        self.call_at = Time::NEVER;
+    }
+
     pub fn answered(&self) -> Seq {
         self.answered
     }
