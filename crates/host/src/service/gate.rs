@@ -15,15 +15,37 @@ use ureq::unversioned::transport::{
 
 use super::trim::Trimmed;
 
+/// When the lease that covers one call ends. A fence brings that forward.
 #[derive(Clone, Debug)]
-pub(super) struct LeaseGate(Arc<Mutex<Instant>>);
+pub(super) struct LeaseEnd(Arc<Mutex<Instant>>);
+
+impl From<Instant> for LeaseEnd {
+    fn from(end: Instant) -> Self {
+        Self(Arc::new(Mutex::new(end)))
+    }
+}
+
+impl LeaseEnd {
+    pub fn make_now(&self) {
+        let mut end = self.0.lock();
+        *end = Instant::now().min(*end);
+    }
+
+    fn has_come(&self) -> bool {
+        let end = self.0.lock();
+        Instant::now() >= *end
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct LeaseGate(Arc<Mutex<LeaseEnd>>);
 
 impl LeaseGate {
     pub fn closed() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now())))
+        Self(Arc::new(Mutex::new(Instant::now().into())))
     }
 
-    pub fn open_until(&self, end: Instant) {
+    pub fn open_until(&self, end: LeaseEnd) {
         *self.0.lock() = end;
     }
 
@@ -33,7 +55,7 @@ impl LeaseGate {
     }
 
     fn pass(&self) -> Result<(), Error> {
-        if Instant::now() < *self.0.lock() { Ok(()) } else { Err(io::Error::other("the lease ended").into()) }
+        if self.0.lock().has_come() { Err(io::Error::other("the lease ended").into()) } else { Ok(()) }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Once;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::resolver::{DefaultResolver, Resolver};
 use ureq::{Agent, Body, RequestBuilder, Timeout};
 
-use super::gate::LeaseGate;
+use super::gate::{LeaseEnd, LeaseGate};
 use super::resolver::RememberingResolver;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
@@ -99,8 +99,13 @@ impl ServiceClient {
         Self { ancestors: ancestors.to_vec(), inherited_terms, ..self }
     }
 
-    pub fn call(&self, term: Term, call: &Call, not_after: Instant) -> Result<ServiceAnswer, Unanswered> {
-        self.gate.open_until(not_after);
+    pub fn call(
+        &self,
+        term: Term,
+        call: &Call,
+        not_after: impl Into<LeaseEnd>,
+    ) -> Result<ServiceAnswer, Unanswered> {
+        self.gate.open_until(not_after.into());
         let outcome = match call {
             Call::Effect { number, effect } => self.post(term, *number, effect),
             Call::Position => self.position(self.session, term).map(ServiceAnswer::Position),

@@ -16,6 +16,7 @@ use statite_protocol::{
 };
 use statite_store::Bundles;
 
+use self::gate::LeaseEnd;
 use self::http::ServiceClient;
 use crate::bundles;
 use crate::mail::Mailbox;
@@ -24,6 +25,8 @@ use crate::threads::{Spawner, Worker};
 
 pub(crate) struct ServiceCallers {
     sessions: HashMap<SessionId, (Arc<SessionCaller>, Worker)>,
+    /// Of each session's latest call.
+    leases: HashMap<SessionId, LeaseEnd>,
     bundles: Bundles,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
@@ -41,7 +44,8 @@ struct SessionCaller {
 
 impl ServiceCallers {
     pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox, spawner: &Spawner) -> Self {
-        Self { sessions: HashMap::new(), bundles, telemetry, mailbox, spawner: spawner.clone() }
+        let (sessions, leases) = Default::default();
+        Self { sessions, leases, bundles, telemetry, mailbox, spawner: spawner.clone() }
     }
 
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
@@ -53,7 +57,13 @@ impl ServiceCallers {
     }
 
     pub fn forget(&mut self, session: SessionId) {
+        self.end_lease(session);
         self.sessions.remove(&session);
+    }
+
+    /// This host is no longer the source, so a request that is still waiting for its connection must not leave.
+    pub fn end_lease(&mut self, session: SessionId) {
+        self.leases.remove(&session).inspect(LeaseEnd::make_now);
     }
 
     pub fn note_term(&self, session: SessionId, ancestor: SessionId, term: Term) {
@@ -77,7 +87,8 @@ impl ServiceCallers {
         let Some(((caller, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
             return report(ServiceAnswer::Failed);
         };
-        let caller = caller.clone();
+        let (caller, not_after) = (caller.clone(), LeaseEnd::from(not_after));
+        self.leases.insert(session, not_after.clone());
         worker.run(move || {
             let outcome = caller.call(&bundle, term, &call, not_after);
             let was_failing = caller.failing.swap(outcome.is_err(), Ordering::Relaxed);
@@ -114,7 +125,7 @@ impl SessionCaller {
         bundle: &BundleHash,
         term: Term,
         call: &Call,
-        not_after: Instant,
+        not_after: LeaseEnd,
     ) -> Result<ServiceAnswer, String> {
         match (self.service(bundle)?, call) {
             (Some(service), _) => service.call(term, call, not_after).map_err(|why| why.to_string()),

@@ -1,6 +1,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::thread;
+use std::time::Instant;
 
 use crossbeam_channel::Receiver;
 use ureq::config::Config;
