@@ -5,7 +5,7 @@ use crate::{ClientId, SessionSpec, Term};
 
 /// Makes and checks the seals of one session.
 #[derive(Clone, Copy, Default)]
-pub(super) struct SealKey([u8; 32]);
+pub(crate) struct SealKey([u8; 32]);
 
 impl SealKey {
     /// The founders' identities are random, every disk of the session holds them however old it is, and no client

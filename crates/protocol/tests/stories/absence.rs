@@ -3,7 +3,7 @@
 use statite_protocol::wire::{self, Reason, Refusal, State};
 use statite_protocol::{ClientId, Removal, Seq, Start};
 
-use crate::stage::{EXPIRY, MIB, Stage};
+use crate::stage::{EXPIRY, MIB, Pid, Stage};
 
 const EXPIRY_MS: u64 = EXPIRY.as_millis() as u64;
 
@@ -173,4 +173,54 @@ fn a_client_that_is_barred_in_mid_stream_is_refused_by_later_sources_and_the_oth
     stage.processes[barred].cut_off = false;
     assert_eq!(stage.final_refusal(barred).reason, Reason::Removed(Removal::Barred));
     stage.expect_exact_service(other);
+}
+
+/// Sixteen clients are served, and these many more are calling.
+fn crowded(waiting: u32) -> (Stage, Vec<Pid>, Vec<Pid>) {
+    let mut stage = Stage::without_clients();
+    let served = (1..=16).map(|client| stage.join(client)).collect();
+    let others = (0..waiting).map(|number| stage.open(100 + number, Start::Fresh)).collect();
+    (stage, served, others)
+}
+
+#[test]
+fn every_client_of_a_crowd_is_told_that_the_session_is_full() {
+    let (mut stage, _, others) = crowded(80);
+    stage.run(2500);
+    assert!(others.iter().all(|&pid| stage.processes[pid].reason() == Some(&Reason::TooManyClients)));
+}
+
+/// The others reach each restarted host first, and are more than it keeps track of.
+#[test]
+fn no_crowd_keeps_the_connected_clients_from_confirming_a_recovery() {
+    let (mut stage, served, _) = crowded(1030);
+    served.iter().for_each(|&pid| stage.processes[pid].cut_off = true);
+    stage.cut_power();
+    stage.run(1000);
+    for &pid in &served {
+        stage.processes[pid].cut_off = false;
+        stage.send(pid, "after");
+    }
+    stage.run(1500);
+    assert!(served.iter().all(|&pid| stage.processes[pid].is_saved()), "it is {:?}", stage.state());
+}
+
+#[test]
+fn nor_does_it_hide_a_client_that_joined_in_what_a_rollback_has_lost() {
+    let mut stage = Stage::without_clients();
+    let present = stage.join(1);
+    stage.run(600);
+    let old = stage.disks();
+    let writer = stage.join(2);
+    stage.send(writer, "acknowledged");
+    stage.settle(writer);
+    (0..1030).for_each(|number| _ = stage.open(100 + number, Start::Fresh));
+    [present, writer].into_iter().for_each(|pid| stage.processes[pid].cut_off = true);
+    stage.restart_with_disks(old);
+    for pid in [writer, present] {
+        stage.run(1000);
+        stage.processes[pid].cut_off = false;
+    }
+    stage.run(1500);
+    assert!(matches!(stage.state(), Some(State::Disputed(_))), "it is {:?}", stage.state());
 }

@@ -97,7 +97,7 @@ impl Handover {
             return None;
         }
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
-        let connected = member.local_clients().keys().all(|client| report.clients.contains(client));
+        let connected = member.local_clients().keys().all(|client| report.hears(client));
         let overdue = window < URGENT_WINDOW || (early_cause.is_none() && next.latest.is_zero());
         let go = (in_step && connected && is_prepared)
             || overdue
@@ -146,7 +146,7 @@ impl Handover {
 
     /// Whether clients are likely to be served by this candidate.
     fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
-        let is_heard = |client| follower.current(now).is_some_and(|report| report.clients.contains(client));
+        let is_heard = |client| follower.current(now).is_some_and(|report| report.hears(client));
         let is_avoided = self.avoided.is_some_and(|(host, until)| host == candidate.host() && now < until);
         !is_avoided && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
     }
