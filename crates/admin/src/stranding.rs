@@ -10,6 +10,8 @@ use super::{SessionSurvey, Survey};
 
 /// A site counts as covered if a host is over it within this time.
 const COVERAGE_HORIZON: Duration = Duration::from_secs(600);
+/// Links are looked at so many times within it.
+const LINK_SAMPLES: u32 = 10;
 /// How many hosts hold a session.
 pub const CREW: usize = 3;
 
@@ -42,9 +44,27 @@ fn reason(session: &SessionSurvey, old: &Cluster, new: &Cluster, now: SkyTime) -
             "no host would be in range of its site {site:?} in the next {} minutes",
             2 * COVERAGE_HORIZON.as_secs() / 60
         ))
+    } else if is_cut_off(session.holders[0].0, site, old, new, now) {
+        Some(format!(
+            "no link would lead from {} to the hosts that come over its site {site:?}; move it first",
+            session.holders[0].0
+        ))
     } else {
         None
     }
+}
+
+/// Links are inferred from the orbits, so new ones can leave a session's host on an island.
+fn is_cut_off(host: HostId, site: SiteName, old: &Cluster, new: &Cluster, now: SkyTime) -> bool {
+    // `None` if no host is overhead, or this one is out of reach.
+    let is_linked = |Cluster { sky, .. }: &Cluster, at| {
+        let overhead = sky.in_range(sky.site_named(&site)?, at);
+        (!overhead.is_empty() && sky.reachable(host, at))
+            .then(|| overhead.iter().any(|it| sky.route(host, it.host, at).is_some()))
+    };
+    let mut times = (1..=LINK_SAMPLES).map(|step| now + COVERAGE_HORIZON * step / LINK_SAMPLES);
+    old.file.sky != new.file.sky
+        && times.any(|at| is_linked(new, at) == Some(false) && is_linked(old, at) == Some(true))
 }
 
 /// Two hosts that do not answer may hold all that is left of a session, which the survey then does not show.

@@ -1,0 +1,19 @@
+Fixed. **H37: `apply` took a catalogue that left a session on satellites with no link to the others.** It was then out of range for most of an orbit. Nothing was lost.
+
+## How it showed
+Found by a tester of the commands, who raised the source and its successor by 10 km.
+
+## Cause
+Shells and links are inferred afresh from each catalogue. The check for stranded sessions asked only whether some host would be over the site.
+
+## Fix
+It also refuses a sky in which no link would lead from a session's source to any host over its site, where one does in the present sky. That is looked at for each of the next ten minutes.
+
+## Cost
+Up to twenty searches of routes for each session and host overhead, when the sky changes. A session that moves to such satellites after the check, or with `--force`, is stranded as before.
+
+## Tests
+`two_satellites_are_raised` in `audit/cases/new_elements_strand_a_session.py` failed with "`apply` exited with 0" without the fix. It is the finder's case, cut down to the command's verdict.
+
+## Attacks
+None yet.
