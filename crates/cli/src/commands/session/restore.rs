@@ -138,7 +138,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         LaterOwner::all(operator, &survey, &search.lineage, state.ledger.ownership.recorded, id);
     let repeated = (state.effects_to_call().len() - rejected) as u64;
     let saved = Progress::of(&state.ledger);
-    let missing = reached.map(|reached| Missing::between(&saved, &reached));
+    // What the save has and the original never committed would hide as much that the original did commit.
+    let is_committed = state.saved.confirmed || state.saved.committed >= state.saved.through.index;
+    let missing = reached.filter(|_| is_committed).map(|reached| Missing::between(&saved, &reached));
     let mut text = match durable {
         true => format!("Restored {} as {id}, on {}\n", args.name, list(crew.map(|host| host.in_cell(cell)))),
         false => format!(
