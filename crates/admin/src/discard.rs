@@ -60,18 +60,19 @@ impl Operator {
         let mut unstored: Vec<_> =
             traces.iter().filter(|(_, it)| is_forced(it)).map(|&(host, _)| host).collect();
         self.within(STORING_TIME, |operator| {
-            let mut replies =
-                operator.call_each(&unstored, &Call::Node(Request::AwaitTombstones)).into_iter();
-            // An earlier build refuses the request, and cannot be asked in any other way.
-            unstored.retain(|_| {
-                !matches!(
-                    replies.next(),
-                    Some(Ok(Reply::Node(Response::Done)) | Err(OperatorError::Refused { .. }))
-                )
-            });
+            unstored = operator.with_unstored_tombstones(&unstored);
             unstored.is_empty().then_some(())
         });
         traces.retain(|(host, _)| !unstored.contains(host));
         traces
+    }
+
+    /// Those of `hosts` that do not confirm that every tombstone which they have shown is on disk.
+    pub(super) fn with_unstored_tombstones(&mut self, hosts: &[ProcessId]) -> Vec<ProcessId> {
+        let replies = self.call_each(hosts, &Call::Node(Request::AwaitTombstones));
+        // An earlier build refuses the request, and cannot be asked in any other way.
+        let is_stored =
+            |reply: &_| matches!(reply, Ok(Reply::Node(Response::Done)) | Err(OperatorError::Refused { .. }));
+        hosts.iter().zip(replies).filter(|(_, reply)| !is_stored(reply)).map(|(&host, _)| host).collect()
     }
 }

@@ -60,7 +60,7 @@ pub enum OwnerError {
 struct Ownership {
     session: SessionId,
     owner: Option<Owner>,
-    /// A log has committed `owner`, or a majority of the last voters have it.
+    /// A log has committed `owner`, or a majority of the last voters have it on disk.
     is_settled: bool,
     /// No record of a later owner can have been lost.
     is_whole: bool,
@@ -183,6 +183,12 @@ impl Operator {
             let is_in_doubt = record.is_in_doubt();
             // Its records cannot be read, so it may be the next owner, and it runs again if its disks return.
             let lost = search.copies_in(State::Lost).find(|_| !record.is_whole && !search.is_vouched_for);
+            // A majority settles it, but one of those disks may be lost and the other put back.
+            if let Some(later) =
+                later.filter(|it| record.is_settled && record.is_closed && Some(it.session) == new_owner)
+            {
+                let _ = self.record_owner(&record, later);
+            }
             match later {
                 Some(later) if record.is_settled || (is_in_doubt && search.is_vouched_for) => owner = later,
                 // `Resume` checks separately whether the new owner's own recovered log is complete.
@@ -257,7 +263,12 @@ impl Operator {
     }
 
     fn read_ownership(&mut self, survey: &Survey, session: SessionId) -> Ownership {
-        Ownership::of(session, &self.traces(survey, session), &self.unrevoked_processes())
+        let traces = self.traces(survey, session);
+        // A host shows its tombstone from memory.
+        let with_owner =
+            traces.iter().filter(|(_, trace)| ending(trace).is_some_and(|it| it.owner.is_some()));
+        let unstored = self.with_unstored_tombstones(&Vec::from_iter(with_owner.map(|&(host, _)| host)));
+        Ownership::of(session, &traces, &unstored, &self.unrevoked_processes())
     }
 
     /// A revoked host can no longer take part in any session with these.
@@ -296,7 +307,12 @@ fn wait_until(give_up: Instant, session: SessionId) -> Result<(), OwnerError> {
 }
 
 impl Ownership {
-    fn of(session: SessionId, traces: &[(ProcessId, Trace)], everyone: &[ProcessId]) -> Self {
+    fn of(
+        session: SessionId,
+        traces: &[(ProcessId, Trace)],
+        unstored: &[ProcessId],
+        everyone: &[ProcessId],
+    ) -> Self {
         let tombstones = || traces.iter().filter_map(|(process, trace)| Some((*process, ending(trace)?)));
         let Some((process, _)) = tombstones().next() else { return Self::open(session, traces, everyone) };
         let crews = traces
@@ -319,7 +335,9 @@ impl Ownership {
         }
 
         let owner = tombstones().filter_map(|(_, it)| it.owner).max_by_key(|owner| owner.epoch);
-        let is_settled = crew.majority(|voter| tombstone(host(voter)).is_some_and(|it| it.owner == owner));
+        let is_settled = crew.majority(|voter| {
+            tombstone(host(voter)).is_some_and(|it| it.owner == owner) && !unstored.contains(&host(voter))
+        });
         // As in a recovery, every voter must answer, since any one disk may be old. If no tombstone has the
         // log's final progress, or a majority of the disks are lost, or a voter has been removed from the cluster, a
         // later owner could be on any host, so every host must answer.
