@@ -66,6 +66,7 @@ fn cause(handover: &Handover) -> &'static str {
         Some(MoveCause::Operator) => "an operator asked",
         Some(MoveCause::Draining) => "the source was draining",
         Some(MoveCause::TooSlow) => "the source was too slow",
+        Some(MoveCause::Unanswered) => "the service did not answer the source",
         Some(MoveCause::Unheard) => "a client could not hear the source",
         None if handover.from.is_none() => "the source was lost",
         None => "of something that its source can no longer tell",

@@ -56,3 +56,25 @@ fn a_sink_that_saw_more_than_was_recovered_suspends_the_session_for_good() {
     stage.expect_no_service_for(15_000);
     assert!((0..3).all(|host| !stage.hosts[host].disk.is_retired()));
 }
+
+/// Only another host can show whether the service is down, or out of the source's reach.
+#[test]
+fn a_source_whose_calls_go_unanswered_lets_another_host_try() {
+    let mut stage = Stage::serving();
+    (stage.payload, stage.sink_away) = ("effect", true);
+    stage.run(20);
+    stage.payload = "input";
+    let callers = |stage: &Stage| {
+        let mut callers = Vec::from_iter(stage.calls.iter().map(|&(host, _)| host));
+        callers.dedup();
+        callers.len()
+    };
+    stage.run(29_000);
+    assert_eq!(callers(&stage), 1);
+    stage.run(29_000);
+    assert_eq!(callers(&stage), 2);
+
+    stage.sink_away = false;
+    stage.run(40_000);
+    assert_eq!((callers(&stage), stage.applied.len(), &stage.refusals[..]), (2, 10, &[][..]));
+}

@@ -20,6 +20,9 @@ const URGENT_WINDOW: Duration = Duration::from_millis(300);
 /// A planned fence waits this long for an instant at which the whole log happens to be synced.
 /// Stopping first would add that sync, and the successor's, to the pause.
 const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
+/// A source cannot tell whether the service is down or only its own path there, so after this long it lets another host
+/// try. While a service is down, each session that owes it an effect moves this often.
+const LONGEST_UNANSWERED: Duration = Duration::from_secs(30);
 
 impl Handover {
     pub(in crate::source) fn consider(
@@ -131,6 +134,14 @@ impl Handover {
                 (self.would_serve(now, member, it, follower), is_running(follower), window(it))
             })?;
             return Some((best, MoveCause::Unfit));
+        }
+        let is_unanswered =
+            |(it, ledger): (&Pipeline, _)| it.unanswered_for(now, ledger) > LONGEST_UNANSWERED;
+        if pipeline.zip(member.ledger()).is_some_and(is_unanswered)
+            && let Some(&(other, _)) =
+                lasting.clone().find(|&&(it, follower)| self.would_serve(now, member, it, follower))
+        {
+            return Some((other, MoveCause::Unanswered));
         }
         let has_lasted = |since: Time| {
             serving_since.is_some_and(|serving| now.since(since.max(serving)) > HAND_OVER_AFTER_COMPLAINT)

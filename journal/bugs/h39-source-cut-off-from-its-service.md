@@ -1,0 +1,22 @@
+Fixed. **H39: a source that could not reach the app's service kept the session, although every other host could.** No effect was applied until its window ended, and the session was shown as `serving`.
+
+## How it showed
+Found by a tester of the core, who gave each host its own user and dropped the source's packets to the service with `ip rule`. Nothing was applied in 45 s, and `session move` applied it at once.
+
+## Cause
+A failed call was only ever repeated on the same host.
+
+## Fix
+When an effect has had no answer for 30 s, the source hands over to a hot host in range. It cannot tell a cut path from a service that is down, so the wait is long, and the move needs no new base.
+
+A recovery that waits for the service's position does not move, since its census would begin again. `session show` says what it waits for.
+
+## Cost
+This fault still holds effects up for 30 s. Inputs are served meanwhile, until 256 effects wait. While a service is down, each session that owes it an effect has a handover every 30 s.
+An earlier build's commands cannot read the new cause of a move.
+
+## Tests
+`a_source_whose_calls_go_unanswered_lets_another_host_try` fails without the fix. The finder's case passes with it. That needs root, so it is not among the cases.
+
+## Attacks
+None yet.
