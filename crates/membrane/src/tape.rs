@@ -23,6 +23,8 @@ pub(crate) enum Revision {
     BinaryInputs = 6,
     /// An input whose turn continues in steps may be unfinished although that is one too many.
     RoomToWake = 7,
+    /// A poll's timeout does not put off the turn in which a command can write again.
+    EarliestWake = 8,
 }
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
@@ -52,8 +54,10 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
     }
     let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
     std::iter::from_fn(move || {
-        for revision in [Revision::Inodes, Revision::BinaryInputs, Revision::RoomToWake] {
-            tape = tape.strip_prefix(&[revision as u8]).unwrap_or(tape);
+        while let [tag, rest @ ..] = tape
+            && (Revision::Inodes as u8..=Revision::EarliestWake as u8).contains(tag)
+        {
+            tape = rest;
         }
         let [tag] = take(&mut tape)?;
         let reading = match kinds.into_iter().find(|&kind| kind as u8 == tag)? {

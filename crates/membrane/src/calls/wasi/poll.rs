@@ -13,6 +13,7 @@ use crate::{
     command::{Reading, unwind::blocking},
     failure::Failure,
     membrane::Membrane,
+    tape::Revision,
 };
 
 const SUBSCRIPTION_BYTES: usize = 48;
@@ -55,7 +56,12 @@ fn attempt(caller: &mut Caller, at: u32, events_at: u32, count: u32) -> Result<P
         }
     }
     if events.is_empty() {
-        deadline.into_iter().for_each(|deadline| membrane.resume_at(deadline));
+        // A turn that has used up its room for output has asked for the next at once.
+        if let Some(deadline) = deadline
+            && !(membrane.state.timers.earliest().is_some() && membrane.tape.has(Revision::EarliestWake)?)
+        {
+            membrane.resume_at(deadline);
+        }
         return Ok(Poll::Pending);
     }
     membrane.process().polling_since = None;
