@@ -10,10 +10,10 @@ No hello shows that the report of a late failure has arrived. So the source repe
 The terminal's connection for the faded link used up that time, and the next process was refused at its first hello.
 
 ## Fix
-A process that may lack such a report is told `Closed` only in an `Emit`, which has the report too. If it is still saying hello after 400 ms of its own, it gets a plain refusal, and that says `Discarded`, as a tombstone does.
+A process that may lack such a report is told `Closed` only in an `Emit`, which has the report too. If it is still saying hello after 400 ms of its own, or 1.5 s if it has no inputs waiting, it gets a plain refusal, and that says `Discarded`, as a tombstone does.
 
 ## Cost
-A client that has had the report, and then loses every `Emit` for 400 ms, is told `discarded`.
+A client that has had the report, and then loses every `Emit` for that long, is told `discarded`.
 
 ## Tests
 `audit/cases/close_hides_a_late_failure.py` is the tester's. It and the story `a_process_that_takes_over_during_a_close_is_not_told_closed_without_a_late_failure` failed without the fix.

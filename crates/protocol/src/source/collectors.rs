@@ -36,8 +36,10 @@ impl Collectors {
             let hello = &local_client.hello;
             if hello.lacks_outputs(clients, client) {
                 self.0.insert(client, now);
-            } else if hello.may_lack_a_late_failure(clients, client) {
-                // No hello will show that it has arrived, so hellos do not prolong this wait.
+            } else if hello.may_lack_a_late_failure(clients, client)
+                || hello.has_unrepeated_inputs(clients, client)
+            {
+                // Perhaps no hello will ever show that it has caught up, so hellos do not prolong this wait.
                 self.0.entry(client).or_insert(now);
             } else {
                 self.0.remove(&client);

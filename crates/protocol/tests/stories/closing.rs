@@ -206,7 +206,7 @@ fn a_client_hears_of_its_failed_input_before_it_hears_of_the_close() {
     assert_eq!(stage.processes[pid].failed, [1]);
 }
 
-/// It takes no more inputs, so a new process could never repeat the earlier inputs and so learn of the failure.
+/// The new process does not repeat the earlier inputs, and so never learns of the failure.
 #[test]
 fn a_close_does_not_wait_to_tell_one_process_of_anothers_failed_input() {
     for delay in [0, 200] {
@@ -369,6 +369,29 @@ fn a_process_that_takes_over_during_a_close_is_not_told_closed_without_a_late_fa
         let second = stage.reopen(first, 1, outputs);
         let is_closed = stage.final_refusal(second).reason == CLOSED;
         assert!(!is_closed || stage.processes[second].failed == [1], "only `closed`, after {pause} ms");
+    }
+}
+
+#[test]
+fn a_process_that_takes_over_during_a_close_has_its_repeats_acknowledged_first() {
+    for delay in [0, 1000] {
+        let mut stage = Stage::without_clients();
+        let first = stage.join(1);
+        stage.processes[first].hoards = true;
+        stage.send_many(first, "input", 10);
+        stage.settle(first);
+        stage.processes[first].cut_off = true;
+        stage.send(first, "never run");
+        let other = stage.join(2);
+        stage.processes[other].starves = true;
+        stage.send(other, "input");
+        stage.run(200);
+        stage.close(false);
+        stage.run(200);
+        let second = stage.reopen(first, 0, 0);
+        stage.run(delay);
+        stage.processes[first].inputs.clone().into_iter().for_each(|payload| stage.send(second, payload));
+        assert_eq!(stage.final_refusal(second), Refusal { reason: CLOSED, saved_through: Seq(10) });
     }
 }
 
