@@ -18,6 +18,8 @@ While all of its clients are that far behind, a session's timers and answers run
 
 ## Tests
 `audit/cases/command_outruns_its_client.py` failed without the fix. The tester's run with a paused terminal got all 400 MiB with it.
+`every_turn_waits_for_a_client_that_is_far_behind_only_while_it_is_prompt` had only the slow client, so it demanded this bug. It now makes the same demands beside a client that keeps up,
+and `every_turn_waits_for_the_only_client_until_it_stops_confirming` fixes the new limit.
 
 ## Attacks
 None yet.

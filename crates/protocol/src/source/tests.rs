@@ -202,7 +202,15 @@ fn a_client_is_held_back_just_past_its_limit_and_its_confirmation_is_then_urgent
 
 #[test]
 fn every_turn_waits_for_a_client_that_is_far_behind_only_while_it_is_prompt() {
-    let mut it = Harness::connected();
+    let (mut it, keeps_up) = (Harness::connected(), ClientId(2));
+    let local_client =
+        LocalClient { hello: hello(), at: ms(0), answered: false, warned: false, complaint: None };
+    it.local_clients.insert(keeps_up, local_client);
+    it.serve();
+    it.ledger.then(Step::Joined(keeps_up));
+    it.connections.pop();
+    it.commit();
+    assert_eq!(it.serve().len(), 1);
     it.ledger.weigh_down(Some(CLIENT.0), 16 << 20);
     assert!(it.may_run_turns(0));
     it.ledger.output(Some(CLIENT), b"");
@@ -221,6 +229,18 @@ fn every_turn_waits_for_a_client_that_is_far_behind_only_while_it_is_prompt() {
     assert!(it.may_run_turns(0), "it has fallen silent");
     it.on_hello(Hello { outputs: Seq(2), ..hello() });
     assert!(!it.may_run_turns(0), "it has confirmed all that was sent");
+}
+
+#[test]
+fn every_turn_waits_for_the_only_client_until_it_stops_confirming() {
+    let mut it = Harness::connected();
+    it.ledger.weigh_down(Some(CLIENT.0), 16 << 20);
+    it.ledger.output(Some(CLIENT), b"");
+    it.serve();
+    it.now = 9999;
+    assert!(!it.may_run_turns(0));
+    it.now = 10_000;
+    assert!(it.may_run_turns(0));
 }
 
 #[test]
@@ -261,9 +281,12 @@ fn a_failure_is_repeated_until_the_client_shows_that_it_knows() {
     let mut it = Harness::connected();
     it.ledger.then(Step::Took(CLIENT, [0; 4]));
     it.ledger.fail(Event::Input { client: CLIENT, payload: Bytes::new() }, "why", false);
-    let told =
-        [0, 0, 1, 0].map(|saved| it.on_hello(Hello { acknowledged: Seq(saved), ..hello() })[0].failed.len());
-    assert_eq!(told, [1, 1, 0, 0]);
+    let told = [0, 0, 1, 0].map(|saved| {
+        let emits = it.on_hello(Hello { acknowledged: Seq(saved), ..hello() });
+        Vec::from_iter(emits[0].failed.iter().map(|failed| failed.number))
+    });
+    let undone = [Seq(1), crate::wire::END_OF_UNDONE];
+    assert_eq!(told, [&undone[..], &undone, &[], &[]]);
 }
 
 #[test]
