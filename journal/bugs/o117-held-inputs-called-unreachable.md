@@ -1,4 +1,4 @@
-Fixed. **O117: a client whose inputs were held back for over 1.8 s was refused as `unreachable`, by a source that it heard all the time.**
+Open. **O117: a client whose inputs are held back for over 1.8 s is refused as `unreachable`, by a source that it hears all the time.** Nothing is lost, and service begins when the hold ends.
 
 ## How it showed
 Found by a tester of the clients.
@@ -9,13 +9,16 @@ An app held its inputs for 5 s, as JavaScript with a top-level `await` does. Its
 The client took congestion for an outage unless outputs were arriving, or its own unconfirmed outputs could be the cause. That is right for a source that cannot keep up.
 
 ## Fix
-A source that cannot keep up reports congestion only with over 1 MiB of a client's inputs. So a client that has no more than that waiting, and lacks no output, knows that they are held on purpose.
+None. The client was made to wait in silence if it had too few inputs waiting to have congested its source, and lacked no output. But a source that runs no turns after a fault looks the same, and must be refused within 2 s.
+`congestion_excuses_silence_only_to_a_client_that_leaves_much_unconfirmed` failed, so that was undone.
+
+Left to try: a reason of its own in `Emit::halt`, which needs a new version of the protocol.
 
 ## Cost
-Such a client is told only of congestion for as long as the hold lasts. One with over 1 MiB waiting is still refused meanwhile.
+None.
 
 ## Tests
-`audit/cases/held_inputs_are_called_unreachable.py` is the tester's, and failed without the fix. The story `inputs_wait_unacknowledged_while_the_app_holds_them` now demands that there is no refusal.
+Expected to fail: `for_five_seconds` in `audit/cases/held_inputs_are_called_unreachable.py`.
 
 ## Attacks
 None yet.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::{Client, ClientEvent, INPUT_OVERHEAD, InputFailure};
-use crate::back_pressure::{CONGESTED_INPUT_BYTES, OWN_CONGESTION_BYTES};
+use crate::back_pressure::OWN_CONGESTION_BYTES;
 use crate::backlog::ITEM_OVERHEAD;
 use crate::stream::Outbound;
 use crate::timing::SEARCH_AFTER;
@@ -38,10 +38,8 @@ impl Client {
         let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
         let outputs_flow = brings_next || emit.produced < next;
         // Silence is no outage if the source has halted, or is waiting for this client to receive or confirm outputs.
-        // Nor if it holds inputs back on purpose, which it must be doing if they are too few to congest it.
-        let is_held_back = outputs_flow && self.buffered <= CONGESTED_INPUT_BYTES;
-        let expects_no_service = self.halted
-            || (emit.congested && (brings_next || is_held_back || self.may_hold_up_source(emit.confirmed)));
+        let expects_no_service =
+            self.halted || (emit.congested && (brings_next || self.may_hold_up_source(emit.confirmed)));
         let progress = self.outage.take_progress(now, saved > 0, outputs_flow);
         let waits_for_nothing = (outputs_flow && !self.waiting) || expects_no_service;
         self.outage.inputs.on_echo(emit.echo.min(now));

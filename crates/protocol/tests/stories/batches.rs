@@ -117,7 +117,7 @@ fn inputs_wait_unacknowledged_while_the_app_holds_them() {
         stage.run(100);
         assert_eq!(stage.source(), source, "no other host would serve the client any sooner");
     }
-    assert_eq!((stage.processes[pid].acknowledged, &stage.processes[pid].refusals[..]), (1, &[][..]));
+    assert_eq!(stage.processes[pid].acknowledged, 1);
     stage.sink_away = false;
     stage.settle(pid);
     stage.expect_exact_service(pid);
