@@ -10,11 +10,18 @@ With the usual reach it takes an outage of five minutes, in a sky that does not 
 A log knows only the disks that its source had heard of, and any other counts as new.
 
 ## Fix
-None has been tried. To the crew, these hosts look like those of a later crew which it never met and which have lost their disks, as in `of_hosts_that_the_former_crew_never_heard_of`. Only the marks' dates differ, and a slow clock makes those the same.
-Trusting the dates here would bring that loss back.
+None is possible without losing acknowledged inputs elsewhere. Copy the disks of the hosts that the log knows.
+
+1. The power is cut, and comes back after the other hosts have risen.
+2. The session moves to those hosts as they rise, and acknowledges an input of a client that then leaves. They lose their disks, and start on new ones with slow clocks. The copies are put back.
+
+The copies and the present clients are the same in both, and the other hosts have random identities that nobody has heard of. Only their marks' dates could differ, and a slow clock makes those the same.
+`of_hosts_that_the_former_crew_never_heard_of` is the second history, so trusting the dates would bring that loss back. Refusing in both is the present wait.
+
+What would settle it is a record of each disk that does not depend on reaching its host, such as in the signed configuration. Statite has none, and none has been built.
 
 ## Cost
-None yet.
+The operator's `--accept-loss`.
 
 ## Tests
 `since_they_were_out_of_reach` in `audit/cases/hosts_that_a_log_never_met.py` is expected to fail.
