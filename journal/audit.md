@@ -720,3 +720,43 @@ So these verdicts rest, wholly or in part, on earlier runs of cases or on the bu
 
 R81 and H32 were each shown again by a case, which passes with its trigger left out. The case of R81 passes on `0a8102b`, and that of H32 fails there too.
 A power cut with one empty disk now costs about 10 s, as R26's file says. The kernel's own killer of processes has still not been used.
+
+### `3a21ace`, the whole check
+
+A release build, with load averages of 37 to 304. The audit's network was at most 0.24 s behind. Fixes that landed later were not in it.
+No seeded run had an output with two values, an effect applied twice, a divergence or a lost input. **Cases that were written from the code served without acknowledged inputs in two new ways, and found five hangs.**
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| The 65 of `everything.py`, with 60 disasters. Three had 256 MiB at the reference load | 817000 to 817064 | 46 passed, with 817039 at the reference load among them. The others follow |
+| The same | 817012, 817041, 817042 | **Wrong:** sessions stopped for the rest of the run. Each time a second host's disk went bad before a recovery was confirmed, amid more power cuts (R81, judged by the order of the faults). 817041 was at the reference load |
+| The same | 817004, 817006, 817050 | **Wrong:** after a forced close, a save could not be restored without a flag (O92) |
+| The same | 817053, 817057, 817062 | **Wrong:** a new client was refused (R17) |
+| The same | 817018, 817023, 817030, 817032, 817033, 817037, 817038, 817040, 817047, 817049 | Late. Clients were refused after single faults, and answers were timed out of range. The longest wait was 5.5 s, and 2.2 s with 256 MiB. 817040 was at the reference load |
+| First tries that were spoilt | 817000, 817010, 817059 | Their hosts' directories were deleted under them by mistake. The first ended with three stories unfinished, the second broke down and the third was stopped. Each passed at a second try |
+| The same | 817035 | Broke down, since it had no network to build its interpreter with. It passed with one |
+| The seeds that had shown R81 | 717042 | Nothing wrong |
+| The same | 717018, 717038, and 718001 with failing file systems | **Still wrong:** their sessions stopped for the rest of the run. Each had a second bad disk at a second power cut, which is the part of R81 that is open. That too is judged by the order of the faults |
+| Disks that hang, and hosts without file descriptors, with and without power cuts that drop the hung writes. 59 faults, one run amid upgrades | 818001 to 818003 | Nothing wrong |
+| Disks of any age, files deleted under a running host, and plain power cuts, 37 times | 819001 | Nothing wrong |
+| The same under a moving sky, 25 times | 819002 | **Wrong** by a mistake of the script's: it put back a copy that lacked the log's mark, so that host refused to start, as documented, and a restore waited for it |
+| One-way, partial and lossy cuts around the source, each lasting 18 s | 820001 | Nothing wrong and nothing late |
+| 81 cases | | 65 kept their demand, 10 failed as they are marked to, and 6 were advisory. None failed otherwise |
+
+Those cases were `other_promises`, and some or all of those of H9, H10, H14, H24, H25, H31 to H34, O10, O81, O82, O92, R1, R6, R9, R10, R17, R29, R51, R59, R65, R66, R73, R76, R81 to R84, S3, S11 and S12. **The others were not run.**
+The list says which rows nothing tried. Rows 32, 39, 41, 43, 51, 53, 59 to 61, 66, 76, 84, 89, 91, 95, 117, 134 and 141 were tried only as far as the seeded runs reach them, and not by their own cases.
+The scripts for hung disks and lasting cuts are not kept. A disk was hung by freezing an ext4 of its own.
+
+Each of these was shown on real processes at least twice, and passes with its trigger left out. The list calls them "new 1" and so on.
+
+| | What happens | Why |
+|---|---|---|
+| 1 | Every disk is put back, and 70 new clients call. The client that saw more is present, but the session confirms the old log and serves without 30 acknowledged inputs | A member keeps the hellos of only the first 64 clients, so the objection is never read |
+| 2 | A recovery waits for an operator, since a host has shown that the session went on. That host's disk is replaced, and the session serves without 30 acknowledged inputs | The census goes by each host's last answer, and the proof is not logged |
+| 3 | 16 clients are served and 80 wait. A planned move cuts some of the 16 off, and after a plain power cut the session does not reopen | As in 1 |
+| 4 | After a power cut, a host outside the crew starts on a new disk and dies within 10 s. The session does not reopen, even once that host is revoked | Its last answer goes on saying that it has just started |
+| 5 | A voter's host is revoked while the session is `recovering`. It can then only be saved, closed by force and restored | The recovery still waits for that host, which can never answer |
+| 6 | The source's log disk hangs. After 18 MiB of log the session stops until the disk returns, and is shown as `serving` by a host that calls itself healthy | The followers commit, and only an error makes a host drain |
+| 7 | Only the source is cut off from the service. No effect is applied until the session moves | Calls that get no connection are only repeated |
+
+The newest fixes that were attacked are those of R81, which led to 2 and 4, and by reading alone those of R29, R82 and R84. The kernel's own killer of processes has still not been used.
