@@ -747,7 +747,7 @@ Those cases were `other_promises`, and some or all of those of H9, H10, H14, H24
 The list says which rows nothing tried. Rows 32, 39, 41, 43, 51, 53, 59 to 61, 66, 76, 84, 89, 91, 95, 117, 134 and 141 were tried only as far as the seeded runs reach them, and not by their own cases.
 The scripts for hung disks and lasting cuts are not kept. A disk was hung by freezing an ext4 of its own.
 
-Each of these was shown on real processes at least twice, and passes with its trigger left out. The list calls them "new 1" and so on.
+Each of these was shown on real processes at least twice, and passes with its trigger left out. They are R93 (the first and third), R86, R90, R87, H38 and H39.
 
 | | What happens | Why |
 |---|---|---|
