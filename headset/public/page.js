@@ -5,6 +5,7 @@ const TELEMETRY_MS = 10;
 const PRESENCE_MS = 50;
 const WATCHED_MS = 3000;
 const CAMERA_BACKLOG = 50;
+const MOST_WAITING = 5000;
 const address = new URLSearchParams(location.hash.slice(1));
 const token = address.get("token");
 const isExpert = address.get("role") === "expert";
@@ -121,7 +122,9 @@ class Headset {
         }
     }
     send(payload) {
-        const number = this.session.isClosed ? undefined : this.session.send(payload);
+        if (this.session.isClosed || this.session.pending >= MOST_WAITING)
+            return;
+        const number = this.session.send(payload);
         if (number !== undefined)
             this.sentAt.set(number, performance.now());
     }

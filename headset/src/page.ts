@@ -12,6 +12,8 @@ const PRESENCE_MS = 50;
 const WATCHED_MS = 3000;
 /** Old pictures are no use, so the camera pauses while this many inputs wait. Telemetry goes on. */
 const CAMERA_BACKLOG = 50;
+/** A reload keeps the waiting inputs in `localStorage`, which has room for this many beside the camera's. */
+const MOST_WAITING = 5000;
 
 const address = new URLSearchParams(location.hash.slice(1));
 const token = address.get("token");
@@ -127,7 +129,8 @@ class Headset {
   }
 
   private send(payload: Uint8Array): void {
-    const number = this.session.isClosed ? undefined : this.session.send(payload);
+    if (this.session.isClosed || this.session.pending >= MOST_WAITING) return;
+    const number = this.session.send(payload);
     if (number !== undefined) this.sentAt.set(number, performance.now());
   }
 

@@ -130,3 +130,25 @@ test("a tab that returns from the browser's cache takes the position that anothe
   await first.reload();
   await carriesOn(first, 10);
 });
+
+test("a reload after a long outage carries on as the same client", { timeout: 120_000 }, async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const page = await (await launch(t)).newPage();
+  await page.addInitScript(() => {
+    const every = setInterval;
+    window.setInterval = (callback, ms) => (ms === 10 && (window.sendTelemetry = callback), every(callback, ms));
+  });
+  await page.goto(`${cluster.address}#token=${await cluster.token(0)}`);
+  await carriesOn(page, 10);
+  // A quarter of an hour of telemetry that goes nowhere.
+  const reloaded = page.waitForEvent("load");
+  await page.evaluate(() => {
+    WebSocket.prototype.send = () => {};
+    for (let count = 0; count < 100_000; count++) window.sendTelemetry();
+    location.reload();
+  });
+  await reloaded;
+  await carriesOn(page, 10);
+});
