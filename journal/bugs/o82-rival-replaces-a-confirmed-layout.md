@@ -32,3 +32,4 @@ Expected to fail: `applies_on_other_hosts`, in the same file.
 
 ## Attacks
 A tester of the build before this fix found two more routes from unsent revocations: `apply` with the cluster file named by another path, and with an edited copy of it. Both of those cases pass with it.
+Its author applied, revoked and pulled in turn with this build's commands and the earlier one's, against hosts of each build, and every host ended up current.
