@@ -201,6 +201,29 @@ def never_called_by_a_service_that_keeps_no_position():
     demand(done.status == 0, f"the service took no effect, and the restore was refused: {done.text}")
 
 
+@case("O92")
+def later_effect_was_made_by_a_copy():
+    """The copy is from a save that has the rejection as answered, and the service keeps its effects under another id."""
+    cluster = Cluster()
+    service, first, second = BehindAGateway(cluster), cluster.directory / "first", cluster.directory / "second"
+    _, client = cluster.serve("job", apps.probe(service.url))
+    client.must_be_served(b"E")
+    wait_for(lambda: 1 in apps.answered_effects(client), "the first answer")
+    service.available = False
+    client.must_be_served(b"E")
+    cluster.operate("session", "save", "job", "--out", first)
+    service.available = True
+    wait_for(lambda: 2 in apps.answered_effects(client), "the rejection")
+    cluster.operate("session", "save", "job", "--out", second)
+    close_without_a_source(cluster)
+    visitor = cluster.client(restore(cluster, "copy", second))
+    visitor.must_be_served(b"E")
+    wait_for(lambda: 3 in apps.answered_effects(visitor), "the third answer")
+    cluster.operate("session", "close", "copy", "--wait", "30s")
+    done = cluster.attempt("session", "restore", "again", "--from", first)
+    demand(done.status == 2 and "may have been rejected" in done.text, f"effect 2 may be called after effect 3: {done.text}")
+
+
 @case("R43")
 def rejected_before_a_forced_close_without_a_source():
     cluster = Cluster()

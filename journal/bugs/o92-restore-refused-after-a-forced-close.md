@@ -10,7 +10,7 @@ Only a confirmed log, or the tombstone that its source leaves, says which effect
 A rejection does harm only once a later effect has been applied. So if the saved session has ended like that, `restore` has a host ask the service for its position (`cli/src/commands/session/uncalled_effects.rs`).
 It goes on if the service has applied just the effects that the save has had answered with success. It asks again in a later term, so that a call which is still on its way is rejected.
 
-**Still open:** the service keeps no position, does not answer, or has applied one of the unanswered effects. The flag is also needed if another session with the state was closed like that.
+**Still open:** the service keeps no position, does not answer, or has applied one of the unanswered effects. The flag is also needed if another session has owned the state since, or was closed like that.
 The story `restores` in `audit/stories.py` keeps its service down until the restore is done, so it can still meet this.
 
 - Without a position, the hosts cannot tell a session that had no rejection from one whose disks were put back to before it had one. Going on in both is R43, which is worse.
@@ -26,4 +26,5 @@ One more call of an operator's. An earlier build refuses it, and the flag is the
 Expected to fail: `never_called_by_a_service_that_keeps_no_position`.
 
 ## Attacks
-None yet.
+A tester broke the first form. A session that was restored from a later save had a later effect applied under its own id, and the rejected one was then called. So the service's word now counts only if no other session has owned the state.
+`later_effect_was_made_by_a_copy` is that case, and failed before.

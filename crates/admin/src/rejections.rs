@@ -68,6 +68,8 @@ impl Awaited {
 pub struct Callers {
     all: Vec<Caller>,
     have_all_answered: bool,
+    /// See [`Operator::disregard_calls_of`].
+    disregarded: Option<SessionId>,
 }
 
 impl Callers {
@@ -125,7 +127,9 @@ impl Callers {
                 it.open.as_ref().is_none_or(|open| open.tenure == Tenure::Never)
                     || it.owner.map_or(0, |owner| owner.epoch) >= epoch
             };
-            if !self.of(session).any(|it| it.is_confirmed && is_recent(it)) {
+            if !self.of(session).any(|it| it.is_confirmed && is_recent(it))
+                && !self.may_disregard(session, awaited)
+            {
                 return Err(CallError::Unrecorded(session));
             }
             let may_have = |it: &Caller| {
@@ -138,6 +142,15 @@ impl Callers {
             }
         }
         Ok(())
+    }
+
+    /// A session that was restored from a later save has taken the rejections in that as answered, and its own effects
+    /// are in another record of the service's. So no other session may have had the state since.
+    fn may_disregard(&self, session: SessionId, awaited: &Awaited) -> bool {
+        let mut owners = self.all.iter().filter_map(|it| it.owner);
+        self.disregarded == Some(session)
+            && self.of(session).all(|it| it.open.is_none())
+            && owners.all(|owner| owner.session == session || !awaited.is_other(owner.session))
     }
 
     /// Fails if another session may yet call one of the effects, and have it rejected.
@@ -188,11 +201,7 @@ impl Operator {
                 all.extend(callers);
             }
         }
-        // It has no rejections that matter, which is all that its record could say.
-        all.iter_mut()
-            .filter(|it| Some(it.session) == self.disregarded_caller && it.open.is_none())
-            .for_each(|it| it.is_confirmed = true);
-        Callers { all, have_all_answered: silent.is_empty() }
+        Callers { all, have_all_answered: silent.is_empty(), disregarded: self.disregarded_caller }
     }
 
     /// For a closed session of which the service has applied none of the effects that are awaited, and no later one.
@@ -273,7 +282,7 @@ mod tests {
         let rejections = wire::decode(&wire::encode(&(kept, Seq(2)))).unwrap();
         let rejected = Rejected { status: 500, body: Default::default(), original: 500 };
         let original = Caller { session: ORIGINAL, owner: None, is_confirmed: true, rejections, open: None };
-        let callers = Callers { all: vec![original], have_all_answered: true };
+        let callers = Callers { all: vec![original], have_all_answered: true, disregarded: None };
         let awaiting = |numbers: &[Seq]| Awaited::in_save_of(ORIGINAL, &[], numbers);
 
         assert_eq!(callers.rejections(&awaiting(&[Seq(2), Seq(3)])), [(Seq(3), rejected)]);
