@@ -21,10 +21,13 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 4. Such a learner gives up its base, and is seeded from the voter afterwards. At first it went on fetching, since a host that is to be invited again is not released. One that must wait now is.
 5. Where the booked bases need over 10 s, and over half of the time until the source is out of reach, repairs queue among themselves in the order of other bases. At first a replacement was also invited only in its turn, which caused [T14](t14-queued-repair-has-no-vote.md).
 6. A new source keeps the learner whose base has crossed as its successor, so that learner is the replacement ([T6](t6-refused-for-good.md)).
+7. A link whose relay is down is used without it, by a donor whose own route to the link's far end or to the receiver crosses it. Relays are asked whether they are up once a link has delivered nothing for 0.7 s.
+   A first attempt went by late pieces alone. Draws without a lost host then did worse, probably because a link that was only slow got a second sender.
 
 After the first four, draw 186 had no refusal with eight seeds, though some had late successors. With its links 15% thinner, seeds 1 to 4 had 6, 3, 11 and 2 refusals, two of them for good. They had 0, 0, 4 and 2 with the last two fixes, and none for good. Since T14's fix, seed 1 has 3.
-Its load of 0.84 counts the link of the host that was lost. Bases cannot use that, since a host at each end relays them, and the other two links have two thirds of the room. In seed 3 the donor is lost when 368 of 377 MB have crossed.
-Left to try: send bases over a link whose relay is down, and resume a base from another donor.
+Its load of 0.84 counts the link of the host that was lost. Bases could not use that, and the other two links have two thirds of the room.
+With the seventh fix the four seeds have 0, 0, 3 and 0 refusals, where they had 3, 6, 3 and 5, and the longest is 3 s, where it was 17 s. In seed 3 the donor is lost when 368 of 377 MB have crossed.
+Left to try: resume a base from another donor, which needs both to cut the same bytes.
 
 Giving the replacement its vote at once and queueing only its base helps less than queueing both, and made voters wait for up to 46 s. It is done all the same, because of T14.
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
@@ -32,8 +35,10 @@ Putting a late successor's base before repairs did not help, and nor did taking 
 ## Cost
 A crew whose repair is queued has two whole copies until its turn, which took over a minute in draw 126. Bookings have a new field, in version 4 of the protocol.
 What a learner had of its base is wasted when it gives it up. A voter whose base will never come is replaced later, by the time that the other bases on its links should take. If the first choice of a replacement is silent and the second's links are busy, the second is invited 0.7 s later.
+Each donor paces a link without a relay by itself, and each transfer takes 1.4 s to find that the relay is down.
 
 ## Tests
+`a_base_also_crosses_a_link_whose_relay_is_down`, in `transfer`, fails without the seventh fix.
 `audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links is expected to fail.
 The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth. T6 lists the tests of the last two.
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_sky::{Link, LinkId};
+use statite_sky::{HostId, Link, LinkId};
 
 use crate::wire::PIECE;
 
@@ -22,6 +22,9 @@ const OVERDUE: u32 = 3;
 const LONG_OVERDUE: Duration = Duration::from_secs(2);
 /// A piece stops counting against its link after this, in case only its acknowledgement was lost.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Relays are asked whether they are up once a link has delivered nothing for this long, and have as long to answer.
+const ANSWER_WITHIN: Duration = Duration::from_millis(700);
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
 // A dead link's pieces must be resent over other links before that link is given new ones.
 const _: () = assert!(LONG_OVERDUE.as_micros() < IN_FLIGHT_TIMEOUT.as_micros());
 
@@ -35,6 +38,9 @@ pub(crate) struct Piece {
 
 struct LinkState {
     link: LinkId,
+    /// Other pairs of hosts whose route crosses the link, and the one that is in use.
+    bypasses: Vec<LinkId>,
+    bypass: Option<LinkId>,
     bytes_per_second: u64,
     window: usize,
     /// Each piece's number, and when it was sent.
@@ -48,10 +54,29 @@ impl LinkState {
         let held = link.bytes_per_second() * (2 * link.delay + DETOUR_TIME).as_secs_f64();
         Self {
             link: link.id(),
+            bypasses: Vec::new(),
+            bypass: None,
             bytes_per_second: link.bytes_per_second() as u64,
             window: held as usize / PIECE + SPARE_PIECES,
             in_flight: Vec::new(),
             latency: None,
+        }
+    }
+
+    fn relays(&self) -> LinkId {
+        self.bypass.unwrap_or(self.link)
+    }
+
+    fn seems_dead(&self, now: Instant) -> bool {
+        let is_overdue = self.in_flight.first().is_some_and(|&(_, sent_at)| now > sent_at + ANSWER_WITHIN);
+        is_overdue && self.latency.is_none() && !self.bypasses.is_empty()
+    }
+
+    fn avoid(&mut self, silent: &[HostId]) {
+        let works = |&(near, far): &LinkId| !silent.contains(&near) && !silent.contains(&far);
+        let bypass = self.bypasses.iter().copied().find(works).filter(|_| !works(&self.link));
+        if std::mem::replace(&mut self.bypass, bypass) != bypass {
+            self.in_flight.clear();
         }
     }
 }
@@ -66,6 +91,10 @@ pub(crate) struct Stripes {
     has_sent_all: bool,
     /// When a piece last arrived, or none was awaited.
     advanced: Instant,
+    /// The relays that have yet to answer, and from when they count as down.
+    silent: Vec<HostId>,
+    down_from: Option<Instant>,
+    ask_at: Instant,
 }
 
 impl Stripes {
@@ -77,13 +106,43 @@ impl Stripes {
             pieces: 0,
             has_sent_all: false,
             advanced: now,
+            silent: Vec::new(),
+            down_from: None,
+            ask_at: now,
         }
+    }
+
+    /// A satellite's lasers go on working while its host is down, so a link can be used without its relay. But pieces
+    /// that are merely slow are no reason to, since a second sender would overfill the link.
+    pub fn plan_bypasses(&mut self, ends: [HostId; 2], bypasses: impl Fn(LinkId) -> Vec<LinkId>) {
+        for state in &mut self.links {
+            state.bypasses = bypasses(state.link);
+            let relays = [state.link.0, state.link.1].into_iter();
+            self.silent.extend(relays.filter(|it| !state.bypasses.is_empty() && !ends.contains(it)));
+        }
+    }
+
+    /// The relays to ask now whether they are up. A full link drops such a question, or its answer.
+    pub fn roll_call(&mut self, now: Instant) -> &[HostId] {
+        if self.down_from.is_none() && self.links.iter().any(|state| state.seems_dead(now)) {
+            self.down_from = Some(now + ANSWER_WITHIN);
+        }
+        if self.down_from.is_none() || now < self.ask_at {
+            return &[];
+        }
+        self.ask_at = now + ASK_INTERVAL;
+        &self.silent
+    }
+
+    pub fn on_answer(&mut self, from: HostId) {
+        self.silent.retain(|&host| host != from);
     }
 
     pub fn on_arrived(&mut self, number: u64, link: LinkId, now: Instant) {
         self.unconfirmed.remove(&number);
+        [link.0, link.1].into_iter().for_each(|relay| self.on_answer(relay));
         self.advanced = now;
-        for state in self.links.iter_mut().filter(|state| state.link == link) {
+        for state in self.links.iter_mut().filter(|state| state.relays() == link) {
             if let Some(place) = state.in_flight.iter().position(|&(other, _)| other == number) {
                 state.latency = Some(now - state.in_flight.remove(place).1);
             }
@@ -115,6 +174,9 @@ impl Stripes {
         } else if let Some(route) = self.fallback.take_if(|_| now > self.advanced + LONG_OVERDUE) {
             self.links.push(LinkState { latency: Some(Duration::ZERO), ..LinkState::new(&route) });
         }
+        if self.down_from.is_some_and(|it| now > it) {
+            self.links.iter_mut().for_each(|state| state.avoid(&self.silent));
+        }
         self.links
             .iter_mut()
             .for_each(|state| state.in_flight.retain(|&(_, sent_at)| now < sent_at + IN_FLIGHT_TIMEOUT));
@@ -140,14 +202,12 @@ impl Stripes {
         };
         self.unconfirmed.insert(piece.number, (piece.clone(), now));
         state.in_flight.push((piece.number, now));
-        Some((piece, state.link, state.bytes_per_second))
+        Some((piece, state.relays(), state.bytes_per_second))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use statite_protocol::HostId;
-
     use super::*;
 
     fn link(from: u32) -> Link {
