@@ -1,5 +1,5 @@
 Open. **T5: some seeds of the simulator miss the limits on service.** After at most one fault, with a standby in the sky, a client waits for over 2 s or
-is refused. Four causes are fixed, and those under "Left" are not.
+is refused. Five causes are fixed, and those under "Left" are not.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -19,13 +19,14 @@ about the rate at `171906a`. The seeds below are as they ran at `93cb9a9`.
 | 32002544, 8302579 | In a joint crew, members that had granted the standby's pre-vote stood themselves before the far answer came, ignored it, and split the vote | They wait for 300 ms | `a_source_that_dies_as_it_fences_across_a_far_hop_is_replaced_in_time` |
 | 32003134, 41017464 | A winner out of range waited 150 ms for a hot voter to report, which is less than one far round trip. It then began a change of crew, which bars a fence | It waits a round trip more | `a_winner_out_of_range_waits_for_a_far_voter_to_report_before_it_changes_the_crew` |
 | 32002272, 41042217, 41053560, 930088755 | All four have a paced backlog after a far handover. The pacer took round trips through the site for its baseline, saw a queue in every later one, and ran the backlog slower than inputs came | It ignores those round trips | `a_backlog_is_soon_gone_after_a_far_handover` |
+| 845, at `48697998` | A source that had set waited for the advised voter, which had restarted and was replaying, although a learner in range was hot | While clients wait, such a learner replaces a voter that is out of range | `a_source_that_has_set_gives_a_vote_to_the_only_hot_host_in_range` |
 | 41006185 | The simulator did not know that a client which is away can lose its place in a full session | It knows | |
 
 Left:
 
 | Seeds | Cause |
 |---|---|
-| 41053539 | Only a learner is hot and in range. An election, a swap of voters and a fence take about ten hops. Here the restarted source was also preferred to that learner |
+| 41053539 | Only a learner is hot and in range. An election, a swap of voters and a fence take about ten hops. |
 | 930089644 | The voter that is being removed wins, completes the change and steps down, so a second election is needed |
 | 930049849 | A client joins while commits are slow in a change of crew, and the source is lost just as it is admitted |
 | 34001283, 980606, 41052854 | After many faults a recovery is not confirmed within 20 s, and the simulator expects that it should be. Not traced further |
@@ -47,10 +48,12 @@ It now waits for every voter's answer, or 500 ms (`nor_while_a_host_has_had_no_t
 The simulator had taken a host that had rejoined for the voter that it was, and now tells the two identities apart.
 
 ## Fix
-See the first table. Left to try: have a winner that is being removed hand over before it completes the change, and choose a hot learner before a restarted host.
+See the first table. Left to try: have a winner that is being removed hand over before it completes the change.
+Giving a hot learner its vote against the advice does not help `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time`, where the hops alone take too long.
 
 ## Cost
 A source now always steps down when both followers stall for 400 ms, where it used to survive up to 800. In a joint crew, a candidate that cannot win delays the election by 300 ms.
+A learner that gets its vote against the advice may cost one more handover.
 Around a far handover a backlog's rate is not adjusted for up to 6 s.
 
 ## Tests
@@ -58,4 +61,4 @@ The stories above each fail without their fix. `a_source_whose_only_neighbour_in
 `audit/cases/run known_failing_seeds` runs the first 22 seeds, and decides nothing.
 
 ## Attacks
-A tester took the four fixes out, and their four stories failed. Under load the operator's tests failed no more often than before them. Real hosts whose syncs took 200 ms more kept their source.
+A tester took the first four fixes out, and their four stories failed. Under load the operator's tests failed no more often than before them. Real hosts whose syncs took 200 ms more kept their source.

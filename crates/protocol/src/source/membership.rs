@@ -29,6 +29,9 @@ const HOT_VOTER_WITHIN: Duration = Duration::from_millis(150);
 /// wastes the part of its base that has been sent.
 const KEEP_UNWANTED_FOR: Duration = Duration::from_secs(2);
 
+/// A host with less of its window left would not be handed the session.
+const LONG_ENOUGH_TO_SERVE: Duration = Duration::from_millis(600);
+
 struct Invitation {
     since: Time,
     accepted: Option<MemberId>,
@@ -293,9 +296,18 @@ fn swap(
             it == leaving || (follower.current(now).is_some() && !follower.is_lost(now))
         })
     };
+    let can_serve = |it: MemberId, follower: &Follower| {
+        follower.is_hot(now) && follower.has_base() && placement.window(it.host(), now) > LONG_ENOUGH_TO_SERVE
+    };
+    // While clients wait, whichever host in range is hot first will serve, whatever the advice.
+    let clients_wait =
+        !placement.is_in_range(ctx.host.id, now) && !voters().any(|(it, follower)| can_serve(it, follower));
+    let ends_the_wait = |it: MemberId, follower: &Follower| {
+        clients_wait && can_serve(it, follower) && !placement.is_excluded(it.host())
+    };
     let learners = tracker.iter().filter(|&(it, follower)| {
         crew.learners.contains(&it)
-            && wanted(it)
+            && (wanted(it) || ends_the_wait(it, follower))
             && follower.is_streaming(now)
             && follower.current(now).is_some()
     });
@@ -312,6 +324,9 @@ fn swap(
             () if bases_without(voter) < SAFE_BASES || !others_answer(voter) => None,
             () if follower.is_lost(now) => Some((1, voter)),
             () if saves_majority && placement.is_leaving(voter.host()) => Some((2, voter)),
+            () if wanted(voter) && ends_the_wait(learner, seeded) => {
+                placement.window(voter.host(), now).is_zero().then_some((5, voter))
+            }
             () if wanted(voter) || !seeded.has_base() || !seeded.keeps_up(now) => None,
             () if follower.is_draining(now) && is_last_resort => Some((1, voter)),
             () if !follower.has_base() => Some((2, voter)),

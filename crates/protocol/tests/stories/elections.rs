@@ -87,6 +87,20 @@ fn a_winner_out_of_range_waits_for_a_far_voter_to_report_before_it_changes_the_c
     }
 }
 
+/// The advice had it wait for a voter that was still replaying. Simulator seed 845.
+#[test]
+fn a_source_that_has_set_gives_a_vote_to_the_only_hot_host_in_range() {
+    let mut stage = Stage::serving();
+    (stage.wanted, stage.upcoming) = (vec![1, 2], vec![3]);
+    stage.run_until("host 3 is hot", |stage| stage.status(3).is_some_and(|it| it.lag.is_some()));
+    stage.hosts[1].copy_stalled = true;
+    stage.run(1000);
+    (stage.wanted_source, stage.out_of_range) = (Some(1), vec![0, 2, 4, 5]);
+    stage.run(3000);
+    assert!(stage.refusals.is_empty(), "the client was refused beside a hot learner");
+    stage.expect_service();
+}
+
 /// Known issue T5: only a learner is in range. An election, a swap of voters and a fence, each over a hop of 110 ms, take
 /// longer than the client waits. At 80 ms they leave it 90 ms. Simulator seed 41053539.
 #[test]
