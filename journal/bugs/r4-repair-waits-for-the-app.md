@@ -61,7 +61,9 @@ These are from `audit/cases/run repair_takes_too_long` on an otherwise idle mach
 | The same at `0178ba3f` | 60 | 6.8 s | 12.0 s | 0 |
 
 One run with them at a load average of 57 took 11.1, 7.1 and 14.0 s. In its last loss one follower was the donor of three repairs, while it ran turns as a source.
-Left to try: send a stored base's file as it is, where the donor now decodes and encodes it, and spread one host's repairs over several spare hosts. The case has only four hosts, so it cannot show the second.
+Sending a stored base's file as it is, once verified, was tried in place of building the base in memory and encoding it again. One run took 12.9, 14.5 and 12.9 s with that, at a load average of about 200,
+and one without it 10.9, 13.2 and 15.1 s, at about 130. That shows no gain, and the file could be deleted while it was being sent, so it was not kept.
+Left to try: measure that on a quiet machine, and spread one host's repairs over several spare hosts. The case has only four hosts, so it cannot show the second.
 Holding back sources' turns was not tried, since their clients are owed an answer within 2 s of the loss.
 
 `the_first_fetch_of_a_stored_base_is_hurried_and_not_begun_again`, `a_repair_beside_long_turns_is_sent_at_full_speed` and `an_overloaded_source_puts_off_planned_bases_during_a_repair_but_not_for_ever` fail without those three changes.
