@@ -26,6 +26,7 @@ fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
+        is_alone: false,
         upgrade: None,
     }
 }
