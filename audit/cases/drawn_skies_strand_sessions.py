@@ -36,10 +36,14 @@ def refused_for_good():
 
 
 @case("T6", seconds=20, cores=1)
-@expected_to_fail("sessions were refused for good")
 def log_fills_a_link():
-    """The load is 0.87, but one session's log needs all of the widest link."""
+    """The load is 0.87, but one session's log needs more than the widest link."""
     demand_that_all_reopen([2100])
+
+
+@case("T6", seconds=20, cores=1)
+def log_fills_a_link_to_a_plane_that_stays_within_reach():
+    demand_that_all_reopen([30])
 
 
 @case("T6", seconds=40, cores=4)
@@ -64,6 +68,6 @@ def repairs_on_thinner_links():
     drawn = re.split(r"^ +\d+\.\d+ ", trace, maxsplit=1, flags=re.M)[0]
     scenario = machine.new_directory("draw") / "186.toml"
     scenario.write_text(re.sub(r"^mbit = (.*)", lambda it: f"mbit = {float(it[1]) * 0.85}", drawn, flags=re.M))
-    for seed in range(1, 5):
+    for seed in range(1, 9):
         count = refusals(scenarios.finished("dry-run", scenario, "--seed", seed).output)
         demand(not count, f"sessions were refused after a repair, {count} times with seed {seed}")

@@ -1,5 +1,5 @@
 Open. **T6: sessions are refused for good, with their state out of reach.** In some drawn skies a session never reopens, and in others overload is not
-contained. Most of it is fixed, and what is left needs a load above 1, or a session whose log nearly fills the widest link.
+contained. Most of it is fixed, and what is left needs a load above 1, or second copies of logs on links that are nearly full.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -30,23 +30,35 @@ In draws 69, 77, 100 and 189, one session's log takes a third to two thirds of a
 8. In draw 61 one copy's delta syncs, which are not booked, shared the links for 38 s while bases were late.
 9. State crossed twice. A new source chose a nearer successor than the learner that had its base. Or a donor on the old plane was asked, because the near one lagged for a moment.
 
-What is left has one more cause. In draws 30 and 2100 no link is much wider than one large session's log, which cannot be split over them. The load assumes that it can.
-In draw 30 all sessions whose logs fit are served, and they hold 40% of the state where just over 40% is asked. In draw 2100 the learner has its base, but the log fills its link, and it never gets a vote.
+10. In draw 2100 one session's log is wider than any link, and cannot be split over them. Its learner fell 10 s behind, and the end of the log flew out of reach with the source.
+11. In that draw and in draw 30, a successor with such a log took over while most voters were still across the links. Its clients' backlog filled them, and it was deposed.
+
+**Still open:**
+
+- The load assumes that a log can be split. In draw 30 all sessions whose logs fit are served, and they hold 40% of the state where just over 40% is asked. Draw 2100 is refused for 11 s at a load of 0.87.
+- A voter that is fed by the other is sent a second copy of the log for 2 s once it has stalled for 45 ms. If a full link was the cause, that fills more links, and other sessions then do the same.
+  Draw 100, at a load of 0.90, had 10 refusals in that way, one of them for good, in a build that only sent a few more probes. With four other seeds that build had none, and the present one has none with the draw's own.
+  It began with a detour that was given up and taken again twice. Keeping the detour left 8 refusals, and was not kept. Left to try: tell a queue from a lost relay before the second copy is sent.
 
 ## Fix
-The nine causes are fixed. A log is announced for as long as it crosses parallel links. The successor feeds the other members on its side. No detour ends at a host that is avoided. A hot standby is kept until another is in range.
+The eleven causes are fixed. A log is announced for as long as it crosses parallel links. The successor feeds the other members on its side. No detour ends at a host that is avoided. A hot standby is kept until another is in range.
 
 Once most voters are 8 s from being out of reach and a host that stays has a base, they are replaced as lost ones are, by hosts that need be neither hot nor seeded. Those take their bases from that host later.
 No delta sync starts over a link on which a base is late. The member that is being seeded across thin links stays the successor, and once it is hot only a repair may use a donor on the other side.
 
-Treating the old source's learner as the last advised successor was not enough, since a longer hop outweighed that. Left to try: split a log over links, or stop such a source early enough for its log to cross and move its majority first.
+Treating the old source's learner as the last advised successor was not enough, since a longer hop outweighed that.
+
+A source now stops its turns, and refuses its clients as `overloaded`, when its successor's log needs all but 3 s of the time until it is out of reach (`source/stranding.rs`). That alone led to the eleventh cause.
+So a source that runs no turns moves the majority before it fences, if it is about to be out of reach or no link could carry its log.
 
 ## Cost
 A process goes on sending its bookings to the near ends of parallel links, every 0.4 s. A standby on a plane that is leaving is replaced later.
 A crew whose majority has moved in this way has one whole copy within reach until that copy is hot. A copy that may not make a delta sync is hot later, and in draw 126 one was refused for that. A successor may be a longer hop away.
+A session whose log does not fit is refused before its source sets. A source that has set and is about to be out of reach fences a few round trips later.
 
 ## Tests
-`audit/cases/run T6`. `served_throughout` has draws 77, 100 and 180, and failed before. So did `refused_for_good`, on draw 165. `not_contained` and `log_fills_a_link` are expected to fail, on draws 30 and 2100.
+`audit/cases/run T6`. `served_throughout` has draws 77, 100 and 180, and failed before. So did `refused_for_good`, on draw 165. So did `log_fills_a_link` and `log_fills_a_link_to_a_plane_that_stays_within_reach`, on draws 2100 and 30.
+`not_contained` is expected to fail, on draw 30. No test shows the second copies, since no draw does so reliably.
 
 | Cause | Fails without its fix |
 |---|---|
@@ -75,6 +87,7 @@ Of draws 1000 to 1199, which were not looked at while fixing it, none with a loa
 Draws 2000 to 2199 were run with fixes 6 to 9, at a stage when a repair's base also queued where nothing would be stranded. Of the 134 with a load up to 1, only draw 2100 had a refusal or a late successor. Of the 66 above 1,
 only draw 2086 was not contained, and six had a session refused for good, all at loads over 1.5. Dry runs of `slow-sky`, `crossing-faults` and `sparse-shell` still had no refusal, and `overload` was still contained.
 Those figures are from before the fix of [T14](t14-queued-repair-has-no-vote.md). With it, draw 165 still has no session refused for good, but only 46% of its state is never refused, and draw 126 has 11 refused for good.
+With fixes 10 and 11 and [T11](t11-repairs-crowd-a-link.md)'s seventh, draws 30 and 2100 have none refused for good, and draw 126 has 2.
 
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.
 
@@ -83,4 +96,4 @@ A tester read the changes, and ran the audit's plan `stripes` twice with nothing
 
 The sixth fix was attacked on six real hosts, with one session of 8 MiB whose base could reach only one host of the new plane until the old one had gone. A host without a base got its vote in time in all six runs.
 Five seconds before the old plane left, the host with the base was restarted or emptied, the last old voter was killed or emptied, or the voter without a base was killed. Each time the session reopened on the new plane with every input.
-The host with the base was already the source in those runs, so one that is still replaying is covered only by the story. The seventh fix caused [T14](t14-queued-repair-has-no-vote.md). The eighth and ninth were only read.
+The host with the base was already the source in those runs, so one that is still replaying is covered only by the story. The seventh fix caused [T14](t14-queued-repair-has-no-vote.md). The eighth and ninth were only read. The tenth and eleventh have run only in virtual time.

@@ -275,6 +275,16 @@ fn a_majority_moves_to_where_the_state_is_before_the_old_hosts_fly_out_of_reach(
     stage.expect_service();
 }
 
+#[test]
+fn a_source_that_is_about_to_be_out_of_reach_serves_on_if_its_successor_keeps_up() {
+    let mut stage = trimmed();
+    (stage.wanted, stage.wanted_source, stage.notice_period) = (vec![3, 1], Some(3), Duration::from_secs(60));
+    stage.run_until("host 3 has a base", |stage| has_base(stage, 3));
+    stage.reach_ends = Some(stage.now + 2500);
+    stage.run(2400);
+    assert!(stage.refusals.is_empty() && stage.worst_wait < 500, "it waited for {} ms", stage.worst_wait);
+}
+
 /// Their votes would be of no use, and their logs would take room from the bases that can still cross.
 #[test]
 fn no_vote_moves_to_hosts_that_stay_until_one_of_them_has_a_base() {
