@@ -16,4 +16,5 @@ None.
 `with_effects_to_send` in `audit/cases/removed_cell_keeps_serving.py` failed with "calls its service" without the fix.
 
 ## Attacks
-None yet.
+A tester saw no call while the cell was removed, nor after a site was removed by force. The changed case only shares its set-up.
+If the cell's processes are stopped before it is put back, a client that stayed connected is not served until it reconnects. Earlier builds do the same.

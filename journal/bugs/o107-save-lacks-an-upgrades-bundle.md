@@ -16,4 +16,4 @@ If that base was the cause of a divergence, `replay` and `restore` find it, and 
 `bundle_has_not_arrived` in `audit/cases/save_lacks_an_upgrades_bundle.py` is the finder's, and failed with "nothing can be saved" without the fix. It now also replays the save.
 
 ## Attacks
-None yet.
+A tester withheld the bundle of a second upgrade, with and without a restart of the last host. Each save had all that came before it, exited with 1, and was restored. After `statite deploy` of that version, a save had the rest too. No test was changed.

@@ -16,4 +16,4 @@ It says so even if nothing is missing.
 `finishing_a_restore_says_that_the_original_has_run_on` printed only "copy is serving" without the fix.
 
 ## Attacks
-None yet.
+A tester cut a restore short, ran the original on, closed it and restarted every host. The first `resume` gave the original's true count. No test was changed.

@@ -16,4 +16,4 @@ None.
 `replacing_a_file_leaves_a_persons_draft_of_it_alone` failed without the fix.
 
 ## Attacks
-None yet.
+A tester's `cluster.toml.new` outlasted `revoke`, `pull` and `apply`. Of 180 pulls into one file, three at a time, three failed, and the file was whole after each round. No test was changed.

@@ -16,4 +16,4 @@ With two hosts of a cell silent, removing a site or one of them needs `--force`.
 `two_silent_hosts_that_hold_all_that_is_left_of_a_session_keep_its_site` fails without the fix.
 
 ## Attacks
-None yet.
+A tester left a session on two silent hosts, and `apply` refused to remove its site. Once one of the two is revoked, it no longer counts, and the site is removed. No test was changed.

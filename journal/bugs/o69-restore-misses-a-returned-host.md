@@ -22,4 +22,4 @@ None.
 
 ## Attacks
 
-None yet.
+A tester ran the case and its control again on a later build, and tried nothing more. No test was changed.

@@ -22,4 +22,4 @@ None.
 
 ## Attacks
 
-None yet.
+A tester raced 60 upgrades, three at a time with one command frozen, and compared each report with the hosts' logs. None that ran was called refused, none that did not was called done, and eight that ran were called unknown. No test was changed.

@@ -33,3 +33,5 @@ Expected to fail: `applies_on_other_hosts`, in the same file.
 ## Attacks
 A tester of the build before this fix found two more routes from unsent revocations: `apply` with the cluster file named by another path, and with an edited copy of it. Both of those cases pass with it.
 Its author applied, revoked and pulled in turn with this build's commands and the earlier one's, against hosts of each build, and every host ended up current.
+Another tester found that, with one host silent, a revocation put in force a removal of a cell that had reached no host and that `apply` had just refused, and so stranded a session. This fix brought that in. Repeating `apply` with a draft's path also still replaced a layout that every host had confirmed (form 3).
+Twenty-five races of two `apply`s and a revocation, a rival layout through a change of keys, and hosts of two builds held. The changed tests are as strict as before.

@@ -21,3 +21,4 @@ After a failure, and until an upgrade, a turn that goes on with shared work take
 The test awaits the work directly, through `Promise.all` and through a `then`, and demands that an input which awaits something else is still reported.
 On real hosts, 4,000 inputs waited in a chain behind 15 s of work while each host was restarted in turn. All were done, and none was reported.
 By reading, an input that joins shared work during one long sleep sees no progress, and is still reported. So is one whose shared job always follows another job of the nearest handler. Both are [O87](o87-failed-and-done-all-the-same.md).
+After a failure, another tester had 8,000 inputs await work that ran 300 jobs in each of 150 turns. It was finished, and none of them was reported.

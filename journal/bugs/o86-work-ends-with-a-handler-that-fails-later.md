@@ -19,3 +19,4 @@ Work that a timer's callback or a loop begins for an idle handler is no longer e
 
 ## Attacks
 Work that the failed handler began is still ended if another input relies on it without awaiting it. By reading, so is another's work that began before the handler last ran. Both are [O90](o90-neither-done-nor-reported.md).
+Another tester ran the case again on a later build, and it held.

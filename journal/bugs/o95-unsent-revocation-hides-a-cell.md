@@ -18,4 +18,4 @@ One more round of calls for each survey, while the operator's file is ahead.
 `commands_with_a_file_that_is_ahead_cover_a_cell_that_it_lacks` failed without the second.
 
 ## Attacks
-None yet.
+After an `apply` that removed a cell and reached no host, a tester's `session list`, `token` and `host drain` all covered that cell. The next revocation could still remove it, which is [O82](o82-rival-replaces-a-confirmed-layout.md)'s. The changed test only shares its set-up.

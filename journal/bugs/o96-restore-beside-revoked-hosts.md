@@ -16,4 +16,4 @@ If those hosts are really gone, the restore needs `--original-will-never-run`.
 `revoked` and `removed` in `audit/cases/restore_beside_revoked_hosts.py` are the finder's, and failed with "both run" without the fix.
 
 ## Attacks
-None yet.
+A tester had the cut-off hosts replace the third, and one of the two come back with an empty disk. With the other and the newcomer revoked, a restore with no flag still ran beside the original, as it did before this fix. No test was changed.

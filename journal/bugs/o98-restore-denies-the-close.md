@@ -16,4 +16,4 @@ None.
 `a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy` printed "no host here can serve it or saw it closed" without the fix.
 
 ## Attacks
-None yet.
+A tester emptied each voter's disk in turn. The refusal gave the true reason, and the flag then restored the session. No test was changed.

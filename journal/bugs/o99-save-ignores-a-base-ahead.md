@@ -17,4 +17,5 @@ Restoring such a save needs `--accept-doubtful-effects` if it has an unanswered 
 `audit/cases/save_ignores_a_lone_base.py` is the finder's, and now also demands that the save has more than the old logs. All but its control failed without the fix.
 
 ## Attacks
-None yet.
+A tester accepted a loss, served on, and then gave one host its bases from the history that was given up, whose term was higher. The save took that base and lacked the inputs since, which this fix brought in. With that host's whole disk, earlier builds do the same.
+Damaged bases ahead of the logs, and a save after an accepted loss with no old disk, held. No test was changed.
