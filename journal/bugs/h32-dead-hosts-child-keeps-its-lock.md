@@ -18,4 +18,4 @@ A second host on the same directory is refused 5 s later.
 `while_another_process_has_the_lock` needs no race, and failed too.
 
 ## Attacks
-None yet.
+A tester started a second host on a running one's directories. It was refused after 5 s and the session served on, and another took over when the first was killed during its wait.

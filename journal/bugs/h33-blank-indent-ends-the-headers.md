@@ -16,4 +16,4 @@ An answer with no headers at all, whose empty line has a space in it, is no long
 `audit/cases/run H33`, which fails without the fix.
 
 ## Attacks
-None yet.
+A tester's service sent lines of only spaces or tabs in an interim answer, twice after the status, and after headers of a chunked answer. The app was given the right body.

@@ -20,4 +20,5 @@ A stall of over 2 s on the source's disk alone now costs a handover.
 `a_source_whose_disk_hangs_hands_over_and_is_replaced` failed with a refusal as `unreachable`. The tester's own case, which needs mounts, now passes.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh, which draw slow and full disks.
+Its author ran fresh simulator seeds, plain and harsh, which draw slow and full disks.
+A tester froze real sources' disks, and found two harms that the fix brought in. If the stalled host has the longest window, its successor hands straight back to it, which costs an election and 400 ms. If the only other host in range soon sets, the session is out of range until the stall ends (6 s in the case), where the earlier build served throughout.

@@ -22,4 +22,4 @@ None.
 `an_accepted_loss_does_not_let_a_closing_session_go_back_behind_its_service` tells the seed's story with a service that keeps its position, and passes on the earlier code too.
 
 ## Attacks
-None yet.
+A tester read the change, and found it looser than it need be. The flag of an accepted loss is set when any such request is sent and is never cleared, so it also excuses later rollbacks in that run which no operator accepted.

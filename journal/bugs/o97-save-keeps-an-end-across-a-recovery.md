@@ -17,4 +17,4 @@ A save that meets a power cut is unconfirmed if the recovery is not confirmed by
 `with_a_rollback_meanwhile` in `audit/cases/save_outrun_by_moves.py` failed with "the session's log changed" without the fix.
 
 ## Attacks
-None yet.
+A tester cut the power during a save on real hosts, and the restored save had every note. With the disks put back and one host left down, the save fails after 26 s and names that host, as it did before the fix.

@@ -21,4 +21,4 @@ None.
 `whose_files_have_lost_their_contents` in `audit/cases/later_crew_has_new_disks.py` failed with "the former crew serves".
 
 ## Attacks
-None yet.
+A tester ran its case, and a variant on real hosts with the logs' files overwritten by zeros at their full length. The former crew did not serve.

@@ -30,4 +30,5 @@ In `disks_that_are_replaced_after_they_have_shown_a_later_crew_still_count_as_ne
 Expected to fail: `nor_does_one_that_is_replaced_at_a_second_power_cut`.
 
 ## Attacks
-The cases of R1, R25, R26, R29, R56, R63, R65 and R68 give the same verdicts as before. The seeds of `audit/everything.py` above have not been run again, and nobody else has attacked the fix.
+The cases of R1, R25, R26, R29, R56, R63, R65 and R68 give the same verdicts as before. The seeds of `audit/everything.py` above have not been run again.
+A tester emptied a spare host in a power cut and then the source during the wait, on real hosts, and the session came back whole with no operator.

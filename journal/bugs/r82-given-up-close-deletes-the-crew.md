@@ -24,4 +24,5 @@ The voter's host replaces that tombstone when it joins the crew. A close by forc
 So did `of_a_close_by_force` until the second fix, and the story `a_close_by_force_that_has_been_given_up_does_not_delete_the_crew_that_carried_on`.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh.
+Its author ran fresh simulator seeds, plain and harsh.
+A tester ran its four cases on real hosts, and closed by force a twice recovered session while one voter was down. That session was deleted everywhere and its client was told, so nothing was found.

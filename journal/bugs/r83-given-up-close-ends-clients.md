@@ -32,4 +32,5 @@ A client that was last served by a history which a closed session's crew never h
 Expected to fail: `nor_a_new_one_before_then`.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh.
+Its author ran fresh simulator seeds, plain and harsh.
+A tester closed sessions after plain power cuts, after an accepted loss with restarts under a moving sky, and by force after a rollback past three recoveries. Every client was told, also one that had been away since before the recoveries. The changes to existing tests only remove marks of expected failure.

@@ -33,4 +33,5 @@ After a restart, an older base and the log after it stay until the newer one has
 `a_member_whose_two_bases_have_both_rotted_fetches_another` failed with the first fix alone.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh, which found the fault above.
+Its author ran fresh simulator seeds, plain and harsh, which found the fault above.
+A tester put an older base back beside the newest on a real host, flipped a bit in every base of two hosts, and cut the power. The session came back whole, and each host had one base after 15 s of load.

@@ -23,4 +23,5 @@ One more change of crew in such a recovery. No type changes: the entry is in the
 `disks_that_are_replaced_after_they_have_shown_a_later_crew_still_count_as_new` still demands a wait for an operator, whose reason is now the proof.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh.
+Its author ran fresh simulator seeds, plain and harsh.
+A tester revoked the host with the proof, cut the power and emptied a voter, and the session still waited for an operator. The proof held up neither a later recovery nor the real crew once its disks were put back, and 18 power cuts under load brought no false one. The changed test is as strict: it still demands a wait for an operator.

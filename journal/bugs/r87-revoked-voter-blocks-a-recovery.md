@@ -21,4 +21,5 @@ A session that has lost its majority is now `lost` if one voter is revoked and a
 `but_not_without_another_voters_disk_as_well` shows that one disk is still not enough. The tester's own case now passes.
 
 ## Attacks
-None yet. The simulator revokes no hosts.
+The simulator revokes no hosts.
+A tester found that the fix can lose data: a revoked voter is not counted among the two new disks that need an operator. With one voter revoked, one old disk and one empty one, a former crew served 1 of 31 notes, where an empty host in the voter's place makes it wait. Six restarts and power cuts of the two hosts that were left of a crew, and a close, held.

@@ -16,4 +16,5 @@ None.
 `a_host_that_wakes_from_a_pause_asks_before_it_says_that_the_session_is_recovering` fails without the fix. The seed now passes.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh.
+Its author ran fresh simulator seeds, plain and harsh.
+A tester six times restarted a real source and froze it for 1.6 s, and no client was told `recovering`. Other hosts were in range, so this is weaker than the seed.

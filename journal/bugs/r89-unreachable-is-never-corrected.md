@@ -17,4 +17,5 @@ One outage can bring one more `refused` message.
 `a_client_that_was_told_unreachable_is_told_once_that_the_session_is_recovering` fails without the fix.
 
 ## Attacks
-Only its author's: fresh simulator seeds, plain and harsh.
+Its author ran fresh simulator seeds, plain and harsh.
+A tester brought one real host back after 2, 3 and 10 s, and the client was told `recovering` 2.1 s later each time, which the earlier build never says. A host that ran for only 2 s at a time changed nothing that it was told.

@@ -17,4 +17,4 @@ None.
 `a_host_with_a_new_disk_that_dies_during_the_wait_is_not_waited_for_once_it_is_revoked` fails without the fix. The tester's own case now passes. No test has the sky drop such a host.
 
 ## Attacks
-None yet.
+A tester revoked a real voter that had died 3 s after starting on a new disk, and the session came back whole. Revoking one of two new disks ends the wait for an operator without `--accept-loss`, and a former crew then served 1 of 31 notes, but it does so before the fix too.
