@@ -154,3 +154,35 @@ fn a_host_says_that_it_remembers_a_save_only_if_it_holds_the_session_and_has_tha
             .any(|it| matches!(it, Action::Write { longest_delay, .. } if longest_delay.is_zero()))
     );
 }
+
+/// Only the totals show that a close was committed, and what a save of the session must hold.
+#[test]
+fn a_member_that_has_recorded_a_close_keeps_its_totals_when_it_is_told_less() {
+    let (mut alone, _) = Alone::joined();
+    let (session, whole) = (spec().id(), tombstone(5, Some(Ending::Closed)));
+    let consensus = &mut alone.node.replicas.get_mut(&session).unwrap().member.consensus;
+    consensus.record_closed(&mut alone.node.host.at(ms(0), session), whole.clone());
+    alone.node.retire(ms(0), session, Tombstone { progress: None, ..whole });
+    assert!(alone.node.tombstones[&session].progress.is_some());
+}
+
+#[test]
+fn a_log_that_reaches_the_end_that_it_once_had_is_whole() {
+    let is_incomplete = [9, 10].map(|index| {
+        let mut own = metadata(crew(at(1, 2), &[0, 1, 2]));
+        own.bounds.whole_from = at(1, index);
+        let alone = Alone::starting_with(vec![stored(&own, outline(at(1, 3), at(1, 9)), &[])]);
+        alone.node.recovered_replicas[&spec().id()].held_log().is_incomplete
+    });
+    assert_eq!(is_incomplete, [false, true]);
+}
+
+#[test]
+fn a_close_that_left_nothing_to_deliver_needs_no_recovery() {
+    let undelivered = crate::Undelivered::of(&crate::Clients::default());
+    let closed = Some(Tombstone { undelivered, ..tombstone(5, Some(Ending::Closed)) });
+    let own = ReplicaMetadata { tombstone: closed, ..metadata(crew(at(1, 2), &[0, 1, 2])) };
+    let mut alone = Alone::starting_with(vec![stored(&own, outline(at(1, 3), at(1, 9)), &[])]);
+    alone.sync();
+    assert!(alone.node.tombstones.contains_key(&spec().id()));
+}
