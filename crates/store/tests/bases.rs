@@ -251,6 +251,24 @@ fn the_pool_is_kept_within_its_limit() {
     eventually(|| others() == 2 && files(&disk, home, "scrap").len() == 2);
 }
 
+/// Known issue T9: a pool stays as large as the greatest need of the last two hours.
+#[test]
+#[should_panic(expected = "the pool still has")]
+fn the_pool_shrinks_again_after_a_peak() {
+    let (disk, store) = with_pooled_files(2);
+    let (preamble, memory) = state(1, 2);
+    let pooled = || files(&disk, Path::new("d"), "scrap").len();
+    for at_once in [4].into_iter().chain([1; 50]) {
+        for term in 1..=at_once {
+            let position = Position { term: Term(term), ..POSITION };
+            store.bases.save(&Preamble { position, ..preamble.clone() }, &memory).unwrap();
+        }
+        store.bases.forget(SESSION).unwrap();
+        eventually(|| files(&disk, Path::new("d"), "draft").is_empty());
+    }
+    assert!(pooled() <= 2, "the pool still has {} files, where one is used", pooled());
+}
+
 #[test]
 fn a_base_that_a_backup_links_to_is_never_changed() {
     let directory = tempfile::tempdir().unwrap();
