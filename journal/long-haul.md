@@ -89,3 +89,28 @@ So `long-haul-ageing.toml` stands as a miss of promise 14.
 **The new scenario has not been run at full size.** One run at `e0dac8d`, with states of 32 MiB on a machine that was overloaded with builds, **failed**. It had refusals with no fault,
 and one host answered while out of range. Link bytes grew by 0.999, processor time by 1.07, memory by 1.09 and disk by **1.16**, while the fixed work took 12.8 to 14.3 µs.
 I traced neither the late answer nor the disk's growth.
+
+## What grows
+
+Four runs of 35 minutes at `3a21ace0`, with `lab.poll=false`, on a machine of 32 cores whose load was 35 to 300. So their times and processor time say nothing, and all four failed on the pause and had refusals.
+Every input was served, and every safety promise kept. Every file's size was noted each 5 s.
+
+| Scenario | Sessions | State, MiB | Pool's limit, MiB | Handovers each | Growth of link bytes | of disk | of memory | of open files |
+|---|---|---|---|---|---|---|---|---|
+| `long-haul` | 2 | 256 | 768 | 328 or 329 | 1.06 | 1.04 | 1.08 | 1.00 |
+| `long-haul-ageing` | 1 | 256 | 512 | 331 | **1.26** | **1.27** | 1.06 | 0.99 |
+| `long-haul` | 2 | 32 | 2,048 | 318 to 327 | 0.84 | 1.07 | 0.94 | 1.01 |
+| `long-haul-ageing`, seed 2 | 2 | 32 | 2,048 | 314 to 317 | 0.84 | **1.14** | 0.98 | 1.01 |
+
+The first two ran side by side, as did the others. The scenarios have four sessions, for which the machine had no room. These are MiB on disk, in the second five minutes and in the last:
+
+| The same runs | Bases, whole and unfinished | Logs | Pool | All else |
+|---|---|---|---|---|
+| `long-haul` | 1,925, 1,937 | 631, 625 | 166, 255 | Under 2 |
+| `long-haul-ageing` | 760, 887 | 482, 474 | 54, 262 | Under 1 |
+| `long-haul`, small | 245, 242 | 616, 642 | 136, 162 | Under 1 |
+| `long-haul-ageing`, small | 237, 243 | 616, 637 | 173, 229 | Under 1 |
+
+**The ageing run's bases are the workload's.** One grew from 201 to 237 MB, or by 1.18. The remaining 1.06 of its link bytes is what the incompressible run had at the same time, while the machine was most loaded. Transfers that were repeated would explain it, but were not counted.
+
+**The pool is the system's.** After 11 minutes the ageing run's pool gained one more base, and kept one from then on. The small runs' pools began at 80 MiB, and rose for a quarter of an hour. That probably explains the 1.16 above. See [T9](bugs/t9-growth.md).

@@ -4,21 +4,30 @@ Open. **T9: link bytes and disk grow by more than 10% over 300 handovers.** `lon
 ## How it showed
 Found by the independent review of `171906a`.
 
-In the runs of [the long haul](../long-haul.md). `long-haul.toml` has never been run at full size.
+In the runs of [the long haul](../long-haul.md).
 
 ## Cause
-That page traces the link bytes to a state that compresses less as it ages. The disk's growth has not been traced.
+There are two, and both were [measured](../long-haul.md#what-grows).
+
+- **The workload's.** The reference app scatters noise over its state, so a base grows from 201 to 237 MB. It does so with no handover at all. With a state that starts incompressible, `long-haul.toml` stays within the limit on bytes and disk.
+- **The system's.** The pool of deleted files keeps as many as were ever needed at once, for two hours or up to `file_pool_mib`. Each stall of a busy machine can set a new peak. That added 200 MiB to 1,280 in one run, and is most of the growth in small ones.
+  It is bounded, and follows the peak and not the number of handovers.
 
 ## Fix
-None has been tried. Left to do: run `long-haul.toml` at full size on a quiet machine, and trace whatever grows.
+None was made.
+
+- Leaving bases unpacked would flatten the ratio, only by making the early ones as large as the late. [That was weighed](../long-haul.md#after-bases-were-always-packed), and turned down.
+- A shorter life for pooled files was considered, and not built. In the ageing run the spare base was taken again after 1 to 8 minutes, so only a life shorter than that would help. A satellite's own pool must outlast an orbit, and
+  [freeing files is what lengthens pauses](../a-scrapyard.md). `file_pool_mib` sets the bound.
 
 ## Cost
 None.
 
 ## Tests
-`audit/cases/run cost_grows_with_age` is the ageing scenario with one session of 32 MiB, for three minutes. It decides nothing, since its sky is too
-fast for a busy machine, and it is no measurement of promise 14. On a very busy machine, link bytes grew by 1.08 and disk by 1.50 at `171906a`, and by
-0.86 and 1.37 in a later build. The real scenarios take 35 minutes, so no test runs them.
+Two are expected to fail, and count bytes or files. `bases_of_the_reference_state_grow_by_at_most_a_tenth` finds 1.16 at a 32nd of the size, with nothing moved, and its control with an incompressible state passes.
+`the_pool_shrinks_again_after_a_peak` finds four files where one is in use.
+
+`audit/cases/run cost_grows_with_age` decides nothing, and is no measurement of promise 14. Its disk grew by 1.37 and 1.50. Its early period falls in the first two minutes, in which disk use is still rising in the long runs too.
 
 ## Attacks
 None yet.
