@@ -1,4 +1,4 @@
-Open. **K7: some runs failed a safety check, and the explanations were never proved.** Each may have been the lab or the network, or may hide a bug.
+Open. **K7: some runs failed a safety check, and the explanations were never proved.** Each has been run again, and no bug of the product was found. The failures of the long haul and the audit did not recur, and remain unexplained.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -12,12 +12,16 @@ Found by the independent review of `171906a`.
 | [The audit's](../audit.md) F, J and N | | On that page |
 
 ## Cause
-Not known. The lab stopped after a fixed wait, so it could not tell an input that is still in a backlog from one that is lost.
+The records of those runs are gone, so their causes cannot be proved. [The new runs](../../docs/results/README.md#runs-that-failed-a-check-of-safety) show what is enough to give three of the failures.
+
+- **`dense` and `plane-pass`.** Starved hosts, behind a relay that was a second late, failed the same checks with the same words. When such a run was given processor time after its load, every input was served and every final state was equal.
+  The lab had stopped too soon to tell a waiting input from a lost one.
+- **One emitter.** Stopping a machine's relay for 1.2 s made packets of an old term arrive up to 0.9 s after a later term's. The checker now knows when each left its host, and all had left over 0.1 s before the later term's first.
 
 ## Fix
-On one machine, the lab now waits for as long as a session's backlog is being served, and gives up only after 45 s with no receipt. A fleet's wait is still fixed.
+On one machine the lab waits until no session has had a receipt for 45 s. It first waited for each session by itself, and so gave up on those that another's backlog was starving.
 
-Only `dense` has been run again. Left to do: run each case again, with many processes on one machine where it had several machines.
+**Still open:** a fleet's wait is fixed. A run whose hosts or relay stay starved still ends with inputs that it cannot account for. It calls promise 4 broken, and not unchecked, if a refused client has had an acknowledgement since.
 
 ## Cost
 A run with a backlog lasts until that is served.
@@ -28,7 +32,9 @@ A run with a backlog lasts until that is served.
 `dense_on_two_cores`, beside it, runs a small `dense` on two cores that cannot carry it. It decides nothing, since how far hosts fall behind
 depends on the machine. At `171906a` promise 6 was reported as broken, with "the session never showed its final state", as it was then. That shows
 that a backlog is enough to give that failure, and not that nothing else did. With the wait it ran twice, on a very busy machine. In one run all 1,439,845 inputs were served, the last 158 s late, and
-promises 4 and 6 were kept. In the other, promise 4 was left unchecked, and why was not traced. No test shows the others.
+promises 4 and 6 were kept. In the other, promise 4 was left unchecked, and why was not traced.
+
+`no_session_is_given_up_while_another_is_being_served` has the shared wait. No test can show a failure that does not recur.
 
 ## Attacks
 The longer wait was read for a run that never ends. Only a receipt prolongs it, and only the final input falls due after the load. `a_minute_behind` passed on a heavily loaded machine.
