@@ -107,6 +107,34 @@ development profile with the same instrumentation, so its edges cannot be compar
 | `scenarios` | 443,880 | 3,542 |
 | `elements` | 455,166 | 1,758 |
 
+## A third run
+
+All 21 targets ran again soon after `3a21ace0`, built as for the second run, two at a time on an overloaded machine. The three protocol targets had 330 s and the others 200 s. **None crashed, hung or ran out of memory.**
+
+| Target | Inputs | Edges |
+|---|---|---|
+| `peer-messages` | 4,782 | 26,852 |
+| `client-messages` | 4,547 | 26,250 |
+| `operator-messages` | 2,038,314 | 2,971 |
+| `host-messages` | 1,842 | 26,247 |
+| `recordings` | 190,439 | 2,996 |
+| `images` | 718,771 | 4,104 |
+| `modules` | 12,285 | 3,967 |
+| `bundles` | 1,496,068 | 1,421 |
+| `framing` | 2,404,152 | 168 |
+| `tokens` | 2,568,018 | 789 |
+| `envelopes` | 4,818 | 2,682 |
+| `control` | 14,638 | 2,223 |
+| `gossip` | 64,247 | 3,084 |
+| `saves` | 212,577 | 6,665 |
+| `service-answers` | 2,227,932 | 484 |
+| `segments` | 333,893 | 4,006 |
+| `bases` | 4,525,582 | 305 |
+| `transfer` | 271,222 | 5,386 |
+| `terminal` | 4,442,418 | 797 |
+| `scenarios` | 2,303,483 | 3,724 |
+| `elements` | 1,793,318 | 1,826 |
+
 ## Not covered
 
 The operator's calls that a host serves itself (bundles and feeds), the head of an HTTP request to the terminal, the host's own

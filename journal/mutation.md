@@ -113,13 +113,22 @@ The machine was overloaded, so again the mutants that `cargo mutants --list` nam
 Each was given the unit tests and stories that reach its function, likeliest first, for 3 to 6 s of processor time. So one that was not given every test may well be caught by a slower story; those of
 crossing are slow. One story of 20 s was left out, and so were the simulator and the cases, which test much of this code. The survivors were then tried against the new tests, if their lines had not changed.
 
-None of the new tests found a bug. Few of the survivors have been judged. These could break a safety promise, and come first:
+None of the new tests found a bug.
 
-- `source/rivals.rs`, which decides whether a census contradicts a crew, and `source/seal.rs`.
-- `Source::end_other_histories`, `Replica::move_beyond`, and the passing on of a contradiction in `node/contradictions.rs`.
-- `log_rejections` and `last_answered` in `source/`, `source/ancestors.rs`, and `Driver::found_from_base`.
-- `Recovery::crew_of_own_log`, `is_running` in `Node::evidence`, and `has_seal` and `may_object_unproven` in `source/confirmation.rs`.
-- `swap` in `source/crossing.rs`, and `Upgrader::{wanted, is_pending}`.
+### The survivors that could break a promise
+
+Of those 430, about 210 that bear on safety were written into one binary again, by hand, since their lines had moved. **189 were seen to fail a test**, most of them a new one, and have left the list. They cover whether a census contradicts a crew, seals,
+what a restored session keeps, rejections that sessions share, the end of a history that was given up, upgrades, and the driver's bases, disks and copies. Again no test found a bug. These four are harmless:
+
+| Survivor | Why it does no harm |
+|---|---|
+| `Stored::may_replace` loses its first arm | A tombstone has no end, so the last arm is true for it too |
+| `swap`: `bases + …` becomes `bases * …` | It only allows fewer swaps |
+| `AncestorInquiry::poll`: `&&` becomes `\|\|` | It only asks for a term that is not needed |
+| `Upgrader::request` keeps a request that has lapsed | The next poll drops it |
+
+Most of the other 237 are in placement, directives, the paths of logs and streams, and were not tried again. Of those that were, these still have no test and may matter: the three in `Recovery::crew_of_own_log`,
+two in `swap`, `<=` in `Crew::is_contradicted_by`, one guard of `Source::end_other_histories`, and `Driver::stored_bundles` with `Preparation::pending`.
 
 ## How it runs
 

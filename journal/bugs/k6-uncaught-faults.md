@@ -1,5 +1,4 @@
-Open. **K6: faults in relaying, crossing, upgrading and restoring passed the protocol's and the simulator's tests.** Five are now caught. That code
-has still never been mutated, and the fuzzing is out of date.
+Open. **K6: faults in relaying, crossing, upgrading and restoring passed the protocol's and the simulator's tests.** Those five are caught, and so are most mutants of recovery, restoring, upgrading and the driver. Others are left.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -7,12 +6,13 @@ Found by the independent review of `171906a`.
 Of 21 faults that were made by hand, eight passed. Five of those were kept as patches.
 
 ## Cause
-`cargo xtask mutants` has never been run over that code or the driver. Nothing has been fuzzed since `b879d62`, and envelopes, gossip, control
-datagrams and saves have no target.
+That code and the driver had never been mutated. Nothing had been fuzzed since `b879d62`, and envelopes, gossip, control
+datagrams and saves had no target.
 
 ## Fix
-The five have a test each, and are in `planted/`. Left to do: mutate that code, recovery, the driver and the latest fixes, which should find the other
-three again; run every fuzz target; and add the missing ones.
+The five have a test each, and are in `planted/`. That code [has been mutated](../mutation.md#the-survivors-that-could-break-a-promise), and 189 of the 430 mutants that were left have since been seen to fail a test. The missing targets exist, and [all have been run](../fuzzing.md#a-third-run).
+
+**Still open:** four of the other 241 are harmless, and the rest have not been shown to be. The three targets for the protocol's messages had only a few thousand inputs in the latest run.
 
 ## Cost
 None.
