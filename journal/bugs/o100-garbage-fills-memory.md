@@ -9,15 +9,18 @@ With 48 of 64 MiB live, and a cycle left by each input, input 3,525 and all late
 QuickJS collects cycles when its heap has grown by half since the last collection, which can be beyond the limit. The turn that ran out was undone, so the next began with the same garbage.
 
 ## Fix
-The runtime counts what QuickJS has taken, and has it collect before a quarter of the remaining room is used. A new host call, `memory_limit`, gives the limit. `exportData` begins with a collection.
+Near the limit, the runtime tries for a free block of a sixteenth of memory as QuickJS allocates. If there is none, QuickJS collects before half of the largest that there is has been used. A new host call, `memory_limit`, gives the limit. `exportData` begins with a collection.
 
 Collecting when an allocation fails was rejected, since QuickJS is not then in a state that its collector can walk.
 
 ## Cost
-A heap of over a third of the limit is collected more often. The app must be built again, and then needs hosts that have `memory_limit`.
+A heap that leaves less than a sixteenth free is collected more often. A collection counts towards the turn in which it comes, so with a large heap and a short `turn_time` that turn can fail. The app must be built again, and then needs hosts that have `memory_limit`.
 
 ## Tests
 `wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live` failed without the fix. The tester's two runs on real hosts each passed 30,000 inputs with it.
 
 ## Attacks
-The test also has a heap of small objects, and one turn that makes more garbage than there is room for. One allocation of over three quarters of the remaining room can still fail for the sake of garbage.
+The test also has a heap of small objects, and one turn that makes more garbage than there is room for. One allocation of over a thirty-second of the limit can still fail for the sake of garbage, until smaller ones have brought on a collection.
+
+The first fix counted free bytes, and collected before a quarter of them were used. A tester freed every other buffer of a cache, which left those bytes in holes that nothing fitted, and every input failed again. The test has that heap now.
+That fix also collected large heaps so often that an app with no garbage had a turn run out of time.

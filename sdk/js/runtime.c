@@ -22,8 +22,8 @@ enum { RESERVE_BLOCKS = 128, RESERVE_BLOCK_BYTES = 1 << 10 };
 /* More than taking an answer needs, besides its body. */
 enum { ANSWER_OVERHEAD_BYTES = 16 << 10 };
 
-/* Garbage is collected at most once in so many bytes, however full memory is. */
-enum { LEAST_GARBAGE_BYTES = 16 << 10 };
+/* Garbage is collected early only if no block of this share of memory is free, and at most once in about so many bytes. */
+enum { AMPLE_SHARE = 16, LEAST_GARBAGE_BYTES = 16 << 10 };
 
 /* In jobs.c. */
 void collect_within(JSContext *js, size_t bytes);
@@ -65,13 +65,23 @@ static void free_reserve(void) {
     while (reserved) free(reserve[--reserved]);
 }
 
-/* The bytes of memory that QuickJS could still take, if none were lost between its blocks. */
-static int64_t room;
+static bool has_room(size_t size) {
+    /* Otherwise the compiler takes an unused allocation to succeed. */
+    void *volatile bytes = malloc(size);
+    bool found = bytes;
+    free(bytes);
+    return found;
+}
+
+static uint64_t memory_limit;
 
 /* QuickJS collects cycles once its heap has grown by half, which may be beyond the limit. A turn that runs out is undone,
- * garbage and all, so every later one would run out too. */
+ * garbage and all, so every later one would run out too. Free bytes may be scattered, so this tries for a block. */
 static void collect_in_time(void) {
-    if (js) collect_within(js, room / 4 > LEAST_GARBAGE_BYTES ? room / 4 : LEAST_GARBAGE_BYTES);
+    size_t ample = memory_limit / AMPLE_SHARE, room = ample;
+    if (((uint64_t)__builtin_wasm_memory_size(0) << 16) + ample <= memory_limit) return;
+    while (room > 2 * LEAST_GARBAGE_BYTES && !has_room(room)) room /= 2;
+    if (room < ample) collect_within(js, room / 2);
 }
 
 /* An exception that nothing caught fails the turn. */
@@ -310,7 +320,6 @@ static void turn(const char *name, int argc, JSValue *argv) {
     turns++;
     has_yielded = false;
     if (!is_retrying) fill_reserve();
-    collect_in_time();
     call(name, argc, argv);
     if (is_retrying) {
         dropped_jobs = JS_ToBool(js, get("hasUnfinished")) ? 0 : count_jobs(js);
@@ -334,23 +343,20 @@ static JSValue payload(size_t len) {
 static void *granted(void *bytes, size_t size) {
     static const char message[] = "JavaScript is out of memory";
     if (!bytes && size) statite_abort(message, sizeof message - 1);
-    room -= malloc_usable_size(bytes);
-    collect_in_time();
+    static size_t since_last_try;
+    if (js && (since_last_try += malloc_usable_size(bytes)) >= LEAST_GARBAGE_BYTES) since_last_try = 0, collect_in_time();
     return bytes;
 }
 
-static void *released(void *bytes) { return room += malloc_usable_size(bytes), bytes; }
-
 static void *heap_calloc(void *unused, size_t count, size_t size) { return granted(calloc(count, size), count && size); }
 static void *heap_malloc(void *unused, size_t size) { return granted(malloc(size), size); }
-static void *heap_realloc(void *unused, void *old, size_t size) { return granted(realloc(released(old), size), size); }
-static void heap_free(void *unused, void *bytes) { free(released(bytes)); }
+static void *heap_realloc(void *unused, void *bytes, size_t size) { return granted(realloc(bytes, size), size); }
+static void heap_free(void *unused, void *bytes) { free(bytes); }
 static size_t heap_size_of(const void *bytes) { return malloc_usable_size((void *)bytes); }
 
 static void create_engine(void) {
     static const JSMallocFunctions heap = {heap_calloc, heap_malloc, heap_free, heap_realloc, heap_size_of};
-    extern char __heap_base;
-    room = statite_memory_limit() - (uintptr_t)&__heap_base - RESERVE_BLOCKS * RESERVE_BLOCK_BYTES;
+    memory_limit = statite_memory_limit();
     JSRuntime *runtime = JS_NewRuntime2(&heap, NULL);
     if (!runtime || !(js = JS_NewContext(runtime))) abort();
     JS_SetMaxStackSize(runtime, STACK_BYTES);
@@ -441,14 +447,6 @@ void statite_input(uint32_t client, size_t len) {
 }
 
 void statite_timer(uint64_t id) { turn("timer", 1, (JSValue[]){JS_NewInt64(js, id)}); }
-
-static bool has_room(size_t size) {
-    /* Otherwise the compiler takes an unused allocation to succeed. */
-    void *volatile bytes = malloc(size);
-    bool found = bytes;
-    free(bytes);
-    return found;
-}
 
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
     /* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
