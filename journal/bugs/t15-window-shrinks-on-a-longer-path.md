@@ -1,5 +1,5 @@
 Open. **T15: a client falls ever further behind once its path's delay has risen by over 100 ms.** Nothing is lost. [T12's fix](t12-refused-behind-a-long-queue.md) brought this in.
-It is fixed for a rise of any size, unless the stream also needs over half of a link that is both long and lossy, or that is full the other way.
+It is fixed for a rise of any size on a link of over about 2 Mbit/s, unless the stream needs over half of one that is both long and lossy, or that is full the other way.
 
 ## How it showed
 Found by a tester of that fix. A client sent 4,000 inputs a second, and 60 ms of delay were then added each way. It was 33,000 inputs behind after 12 s, where the build before stayed about 520 behind.
@@ -23,8 +23,11 @@ A probe also waits in the queues of other streams, so most of the work was to ke
 | Have each end drain when the other probes | The same, and two clients on one link made each other's hellos take 300 to 400 ms |
 
 Now a probe is believed only if the stream had room to spare until its round trips became late, or has been starved for 12 of them while every other stream has drained.
+That alone got a client refused in five runs of five on real hosts, with 1 Mbit/s full both ways, where none had been before. The other way's least window passed for a path.
+So a stream whose burst has shown its link to be narrow measures nothing until its round trips take 300 ms. None of five runs was then refused, nor any of six with 8 kB payloads or 2 Mbit/s.
 
 **Still open:** on a link of 4 Mbit/s with 2% of loss and 300 ms more delay, two streams of 300 kB a second fall behind by a fifth, and items of 64 KiB can from 140 ms on. With a fixed window they kept up.
+On a narrow link, a round trip that has risen to between 110 and 300 ms carries 12 KiB. The second attempt did better than that up to 180 ms.
 Three times the path's worth of window did not help. A stream also gets as little as 12 KiB in each round trip for as long as the other way is full.
 Left to try: have reports carry the receiver's time, so that each way's queue is known by itself and nothing needs to drain. That changes the protocol.
 
@@ -35,14 +38,16 @@ These figures are from virtual time.
 
 - A sudden rise puts a stream behind for a few seconds: by 0.7 s if it is 220 ms, and 1.7 s if it is 500 ms. One that had a backlog at the time is starved for 12 round trips first.
 - A stream that fills its link leaves it idle for one trip in every nine or so. Of two that fill a link both ways, the slower gets a half to nine tenths of its way, where it got about nine tenths.
-- Hellos take about 50 ms longer where several clients fill one link. They take 370 ms, and took 210, on a link of 0.6 Mbit/s that is full both ways. Four clients with backlogs on 1 Mbit/s make them take over 500 ms, as they nearly did before.
+- Hellos take about 50 ms longer where several clients fill one wide link. Four clients with backlogs on 1 Mbit/s made them take 500 ms before, and can now make them take longer.
 - No message has a new field. A report with holes has one more, which is empty, and an earlier build ignores it.
 
 ## Tests
 In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_longer` and `so_does_one_that_had_a_backlog_at_the_time` fail without the fix. The first replaces a test of the same name, which drove the window alone and stopped at 170 ms.
-`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` is expected to fail.
+`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` and `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` are expected to fail.
+`nor_on_a_link_that_the_least_windows_fill` fails without the rule for narrow links. It stops at 750 kbit/s: at 900 a hello takes 252 ms even so.
 
 On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before.
 
 ## Attacks
-After the second attempt, links of 1 to 3 Mbit/s with queues of 2 s were filled both ways with payloads of 1 to 8 kB, and none of nine runs had a refusal. The present fix has been attacked only by its author.
+After the second attempt, links of 1 to 3 Mbit/s with queues of 2 s were filled both ways with payloads of 1 to 8 kB, and none of nine runs had a refusal. The present fix has been attacked only by its author, who found the refusals on narrow links.
+On real hosts it kept up with 300 kB a second after a rise of 140 ms with 2% of loss, and with 800 kB after 200 ms. After 400 ms it kept up too, but the client was refused once.

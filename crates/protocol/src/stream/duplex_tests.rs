@@ -156,6 +156,17 @@ fn a_stream_keeps_its_rate_when_its_path_becomes_longer() {
 }
 
 #[test]
+fn so_does_one_that_has_never_shown_what_its_link_can_carry() {
+    for ms in [140, 220, 280] {
+        let (slow, longer) = (Way { bytes_a_second: 120_000, ..IDLE }, Way { delay_ms: 5 + ms / 2, ..IDLE });
+        assert!(rise(slow, ms).most_behind_ms < 1400, "{ms} ms more");
+        let after_a_pause =
+            run([Way { bytes_a_second: 1000, ..IDLE }; 2], [Way { bytes_a_second: 500_000, ..longer }; 2]);
+        assert!(after_a_pause.behind_ms < 500, "{ms} ms more: {after_a_pause:?}");
+    }
+}
+
+#[test]
 fn so_does_one_that_had_a_backlog_at_the_time() {
     for ms in [100, 140, 220, 400] {
         let before = Way { kbit: 2000, ..EVEN };
@@ -171,6 +182,14 @@ fn a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate() {
     assert!(outcome.behind_ms < 2000, "it falls ever further behind: {outcome:?}");
 }
 
+#[test]
+#[should_panic(expected = "falls ever further behind")]
+fn a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate() {
+    let way = Way { kbit: 1500, bytes_a_second: 120_000, ..IDLE };
+    let outcome = run([Way { kbit: 800, ..way }, IDLE], [Way { delay_ms: 200, ..way }, IDLE]);
+    assert!(outcome.behind_ms < 2000, "it falls ever further behind: {outcome:?}");
+}
+
 /// With the wait for the next hello, a slower answer looks like a fault.
 const SLOWEST_HELLO_MS: u128 = crate::timing::SEARCH_AFTER.as_millis();
 
@@ -181,6 +200,14 @@ fn no_stream_takes_anothers_queue_for_its_path() {
             let outcome = run_with(clients, ways, ways);
             assert!(outcome.slowest_hello_ms < SLOWEST_HELLO_MS, "{clients} on {ways:?}: {outcome:?}");
         }
+    }
+}
+
+#[test]
+fn nor_on_a_link_that_the_least_windows_fill() {
+    for kbit in [600, 750] {
+        let outcome = run([full(kbit); 2], [full(kbit); 2]);
+        assert!(outcome.slowest_hello_ms < SLOWEST_HELLO_MS, "{kbit} kbit/s: {outcome:?}");
     }
 }
 

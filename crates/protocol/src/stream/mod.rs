@@ -245,6 +245,9 @@ impl Outbound {
 
     fn on_arrived(&mut self, now: Time, count: usize) {
         let (mut newest, mut has_repair, restraint) = (None, false, self.restraint());
+        // One report covers what arrived within its delay, counted from the end of the first item.
+        let together = self.flights.range(..count).skip(1).filter(|it| !it.is_early && !it.repeated);
+        self.path.on_carried(together.map(|flight| flight.bytes).sum(), REPORT_DELAY);
         for flight in self.flights.drain(..count) {
             (self.bytes, self.timer_from) = (self.bytes - flight.bytes, now);
             has_repair |= flight.repeated;
@@ -280,6 +283,7 @@ impl Outbound {
 
     fn on_round_trip(&mut self, now: Time, flight: Flight, restraint: Restraint, followed_a_repair: bool) {
         let took = now.since(flight.sent);
+        self.path.on_carried(flight.in_flight.bytes, took.max(flight.in_flight.span).max(REPORT_DELAY));
         // On a very long path the timer repeats something in each round trip, so the window never shrinks to the least.
         let is_stuck = followed_a_repair && restraint == Restraint::HeldBack;
         self.path.on_round_trip(now, took, if is_stuck { Restraint::Starved } else { restraint });
@@ -358,6 +362,9 @@ impl Outbound {
                 let oldest = self.flights.get(self.reported.beyond(self.through) as usize);
                 let span = oldest.map_or(Duration::ZERO, |oldest| now.since(oldest.first_sent));
                 let (in_flight, probe) = (InFlight { bytes: self.bytes - self.early_bytes, span }, None);
+                if span <= REPORT_DELAY {
+                    self.path.on_sent_at_once(in_flight.bytes);
+                }
                 self.flights.push_back(Flight {
                     first_sent: now,
                     sent: now,

@@ -22,6 +22,12 @@ const OWN_QUEUE: Duration = Duration::from_millis(15);
 const DRAIN_AFTER: u32 = 8;
 const STARVED_AFTER: u32 = 12;
 
+/// A link is narrow if a burst of the first size has not shown it to carry the second in bytes a second.
+const BURST_BYTES: usize = 8 << 10;
+const WIDE_RATE: f64 = 280e3;
+/// The least windows of both ways cannot explain this round trip, and it makes hellos late whatever the stream does.
+const BEYOND_ANY_QUEUE: Duration = Duration::from_millis(300);
+
 /// What its window was doing to a stream when a report came.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Restraint {
@@ -47,17 +53,35 @@ pub(super) struct PathDelay {
     /// Since when every round trip has been late, and the shortest of them.
     late: Option<(Time, Duration)>,
     calm_from: Time,
+    has_burst: bool,
+    is_wide: bool,
     measurement: Option<Measurement>,
 }
 
 impl PathDelay {
     pub fn new() -> Self {
         let unknown = Duration::MAX;
-        Self { delay: unknown, shortest_ever: unknown, late: None, calm_from: Time::ZERO, measurement: None }
+        Self {
+            delay: unknown,
+            shortest_ever: unknown,
+            late: None,
+            calm_from: Time::ZERO,
+            has_burst: false,
+            is_wide: false,
+            measurement: None,
+        }
     }
 
     pub fn get(&self) -> Duration {
         self.delay
+    }
+
+    pub fn on_carried(&mut self, bytes: usize, within: Duration) {
+        self.is_wide |= bytes as f64 > WIDE_RATE * within.as_secs_f64();
+    }
+
+    pub fn on_sent_at_once(&mut self, bytes: usize) {
+        self.has_burst |= bytes >= BURST_BYTES;
     }
 
     pub fn on_round_trip(&mut self, now: Time, took: Duration, restraint: Restraint) {
@@ -69,6 +93,11 @@ impl PathDelay {
             return;
         }
         let was_calm = now >= std::mem::replace(&mut self.calm_from, now + CALM + took);
+        // On a narrow link the other way's least window passes for a path, and the bunch of items after a drain delays hellos.
+        let has_risen = self.delay > self.shortest_ever + LATE;
+        if self.has_burst && !self.is_wide && !has_risen && shortest < BEYOND_ANY_QUEUE {
+            return;
+        }
         let is_late_for = |round_trips| self.late.is_some() && now >= since + took * round_trips;
         // What has been late for long may still be another's queue, so less is allowed on top of it.
         let cautious = shortest.saturating_sub(LATE);
