@@ -13,7 +13,7 @@ Nobody hands out version numbers, and the higher number or hash won. A version d
 
 ## Fix
 - A version that carries a layout along names the version that it is from, in a comment that is signed with the rest (`cluster/src/layout_origin.rs`). The layout of the latest origin is in force, whichever version is the newest. So no revocation and no change of keys replaces a later layout.
-- While hosts are silent, a revocation delivers a later layout that the operator's file has. It signs the hosts' layout over it only if all answer and none has it, or if theirs is another change with the same number.
+- While hosts are silent, a revocation delivers a later layout that the operator's file has. It signs the hosts' layout over it only if all answer and none has it, if it would strand a session, or if theirs is another change with the same number.
 - `apply` names the layout that it was checked against, and a host that has taken another change of that declines (`Call::ChangeLayout`). If all do, nothing is changed, and the operator's file is as it was.
 
 **Still open:** two `apply`s whose hosts are cut off from each other are both confirmed, and one layout is lost when they meet. The hosts that answer cannot tell silent hosts that are down from those that another operator is changing.
@@ -22,7 +22,7 @@ Merging the two would put a layout in force that nobody has checked for stranded
 
 ## Cost
 One line in a signed file, and one call of an operator's. Earlier builds read the line as a comment, and are given the change without the condition. They follow the newest version's layout until the next `apply`, and a revocation that they have signed counts as a change of layout.
-An `apply` that reached no host can be put in force by its operator's next revocation, if a host is silent then. `made_on_other_hosts` now runs all of its 20 rounds, which takes over three minutes, mostly idle.
+An `apply` that reached no host can be put in force by its operator's next revocation, if a host is silent then and it strands no session. So can the old layout in a revocation that an earlier build signed while no host answered. A confirmed change that seems to strand a session is still undone by its operator's revocation through hosts that lack it. `made_on_other_hosts` now runs all of its 20 rounds, which takes over three minutes, mostly idle.
 
 ## Tests
 In `audit/cases/revocation_undoes_a_layout.py`, `made_on_other_hosts`, `with_a_higher_number_and_then_applied`, `made_by_the_same_operator` and `overlapping_applies` each failed without the fix.
@@ -33,5 +33,7 @@ Expected to fail: `applies_on_other_hosts`, in the same file.
 ## Attacks
 A tester of the build before this fix found two more routes from unsent revocations: `apply` with the cluster file named by another path, and with an edited copy of it. Both of those cases pass with it.
 Its author applied, revoked and pulled in turn with this build's commands and the earlier one's, against hosts of each build, and every host ended up current.
-Another tester found that, with one host silent, a revocation put in force a removal of a cell that had reached no host and that `apply` had just refused, and so stranded a session. This fix brought that in. Repeating `apply` with a draft's path also still replaced a layout that every host had confirmed (form 3).
+
+A tester found two holes. With a host silent, a revocation delivered a layout without the check for stranded sessions, which this fix had brought in (`a_revocation_strands_no_session_although_a_silent_host_could_have_its_files_version`).
+And the third form remained if the repeated `apply` named a file, which its test now does too. Both tests failed before.
 Twenty-five races of two `apply`s and a revocation, a rival layout through a change of keys, and hosts of two builds held. The changed tests are as strict as before.

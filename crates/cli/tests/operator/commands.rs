@@ -165,6 +165,16 @@ fn a_file_that_is_ahead_and_lacks_a_cell_does_not_remove_it() {
 }
 
 #[test]
+fn a_revocation_strands_no_session_although_a_silent_host_could_have_its_files_version() {
+    let (mut fleet, service) = (Fleet::with_cells(2), Service::start());
+    fleet.create_probe("job --cell 1", &service);
+    sign_without_the_second_cell(&fleet);
+    fleet.kill(0);
+    fleet.json(&format!("cluster revoke credential {:032} --cluster signed.toml", 1));
+    assert_eq!(ClusterFile::load(&fleet.path("signed.toml")).unwrap().book.cells(), 2);
+}
+
+#[test]
 fn commands_with_a_file_that_is_ahead_cover_a_cell_that_it_lacks() {
     let (fleet, service) = (Fleet::with_cells(2), Service::start());
     let id = fleet.create_probe("job --cell 1", &service);

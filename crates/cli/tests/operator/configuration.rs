@@ -301,10 +301,13 @@ fn applying_the_version_that_lost_keeps_the_winners_sky_and_adds_its_own_revocat
 
 #[test]
 fn a_version_that_reached_no_host_does_not_replace_another_with_its_number() {
-    let (fleet, confirmed) = after_a_rival(false, Ordering::Less);
-    let (_, said) = fleet.output("cluster apply");
-    fleet.json("cluster pull");
-    assert_eq!(ClusterFile::load(&fleet.path("cluster.toml")).unwrap().sky, confirmed.sky, "{said}");
+    for line in ["cluster apply", "cluster apply draft.toml"] {
+        let (fleet, confirmed) = after_a_rival(false, Ordering::Less);
+        fleet.edit_cluster("draft.toml", |file| file.version = 1);
+        let (_, said) = fleet.output(line);
+        fleet.json("cluster pull");
+        assert_eq!(ClusterFile::load(&fleet.path("cluster.toml")).unwrap().sky, confirmed.sky, "{said}");
+    }
 }
 
 #[test]

@@ -48,8 +48,8 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
 
 pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force: bool) -> Result<ExitCode> {
     let path = path.unwrap_or(out.cluster_path());
-    let is_delivery =
-        path == out.cluster_path() && Configuration::load(path).is_ok_and(|it| !it.stamp.is_unsigned);
+    // A version in the cluster file that no host has goes out with this one, whichever file is applied.
+    let is_delivery = Configuration::load(out.cluster_path()).is_ok_and(|it| !it.stamp.is_unsigned);
     let mut change = if is_delivery { Change::begin_delivery(out, key) } else { Change::begin(out, key) }?;
     let Review { mut file, changes, mistakes, stranded, only_merges } = review(&mut change.operator, path)?;
     if !mistakes.is_empty() {

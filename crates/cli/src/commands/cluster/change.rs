@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
-use statite_admin::{Operator, OperatorError};
+use statite_admin::{Operator, OperatorError, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed, replace_file};
 use statite_net::{Authority, ClusterKey, Plane, ProcessId};
 
@@ -91,6 +91,11 @@ impl<'a> Change<'a> {
             }
         };
         let theirs = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
+        let is_whole = theirs.file.book == operator.cluster().file.book;
+        let under_theirs = if is_whole { None } else { Some(operator.survey_under(&theirs)) };
+        let now = theirs.sky_time(Instant::now());
+        let strands =
+            !stranded(under_theirs.as_ref().unwrap_or(&survey), &theirs, operator.cluster(), now).is_empty();
         let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
         let [own_origin, their_origin] =
             [own, &theirs].map(|it| it.configuration.layout_origin().map(|it| it.version));
@@ -104,7 +109,7 @@ impl<'a> Change<'a> {
             // Another operator's change of the same layout has reached these hosts, and this one has not.
             () if their_origin == own_origin => true,
             // It was applied after theirs, and the hosts that confirmed it may be the silent ones.
-            () if are_some_silent && their_origin.is_some() && their_origin < own_origin => false,
+            () if are_some_silent && their_origin.is_some() && their_origin < own_origin && !strands => false,
             () => is_carried_along(&own.file, &theirs.file),
         };
         if keeps_theirs {
