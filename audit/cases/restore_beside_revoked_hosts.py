@@ -5,10 +5,10 @@ import re
 import time
 
 from forwarder import FIRST_HOST, FIRST_TERMINAL, OPERATOR
-from harness import Cluster, Service, apps, case, demand, need, say
+from harness import Cluster, Service, apps, case, demand, need, say, wait_for
 
 
-def check(step):
+def serve_through_the_sites_terminal():
     cluster = Cluster(5, keys="file_pool_mib = 8", has_network=True, terminals=2, start=False)
     cluster.start(*cluster.hosts, "t1")
     cluster.terminal_file = cluster.directory / "site.toml"
@@ -16,12 +16,21 @@ def check(step):
     cluster.start("t0")
     service = Service(cluster)
     original, client = cluster.serve("job", apps.probe(service.url))
-    client.stream(20, b"E")
-    time.sleep(1)
-    far = [client.source, next(host for host in cluster.members(original) if host != client.source)]
+    return cluster, service, original, client
+
+
+def cut_off(cluster, far):
     one_side = [FIRST_TERMINAL, *(FIRST_HOST + host for host in far)]
     other_side = [OPERATOR, *(FIRST_HOST + host for host in cluster.hosts if host not in far)]
     cluster.network.impose([link for one in one_side for other in other_side for link in ((one, other), (other, one))], loss=1)
+
+
+def check(step):
+    cluster, service, original, client = serve_through_the_sites_terminal()
+    client.stream(20, b"E")
+    time.sleep(1)
+    far = [client.source, next(host for host in cluster.members(original) if host != client.source)]
+    cut_off(cluster, far)
     time.sleep(4)
 
     def run(*words):
@@ -69,3 +78,30 @@ def removed():
 @case("O96", seconds=60)
 def control():
     check(None)
+
+
+@case("O96", seconds=30)
+def after_the_crew_has_moved_and_a_voter_has_lost_its_disk():
+    cluster, _, original, client = serve_through_the_sites_terminal()
+    client.stream(20, b"x")
+    time.sleep(1)
+    crew, source = list(cluster.members(original)), client.source
+    emptied, spare = next(it for it in crew if it != source), next(it for it in cluster.hosts if it not in crew)
+    cut_off(cluster, [emptied, source, spare])
+    wait_for(lambda: any(it.startswith(f"{spare}.") for it in cluster.voters(source) or []), "the new voter", every=0.3)
+    time.sleep(3)
+    cluster.kill(emptied)
+    cluster.empty(emptied)
+    near = [OPERATOR, *(FIRST_HOST + it for it in cluster.hosts if it not in (emptied, source, spare))]
+    cluster.network.impose([link for it in near for link in ((FIRST_HOST + emptied, it), (it, FIRST_HOST + emptied))], loss=0)
+    cut_off(cluster, [source, spare])
+    cluster.start(emptied)
+    time.sleep(3)
+    saved = cluster.directory / "saved"
+    cluster.attempt("session", "save", "job", "--out", saved)
+    cluster.attempt("session", "close", "job", "--force")
+    for host in (source, spare):
+        cluster.attempt("cluster", "revoke", "host", host)
+    restore = cluster.attempt("session", "restore", "job", "--from", saved)
+    need(client.is_served(10), "the original stopped")
+    demand("could still" in restore.text, f"the original serves, and the restore says: {restore.text}")

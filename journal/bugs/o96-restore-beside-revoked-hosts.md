@@ -7,7 +7,7 @@ Found by a tester of the commands. Two hosts of a crew were cut off with the sit
 Revoked and removed hosts were not waited for. But hosts that are cut off have not heard of that, and a close without a source had not stopped them.
 
 ## Fix
-Unless the close was committed, a majority of the last voters that does not answer keeps the session in doubt, whether or not they are still in the cluster (`Ownership::of`).
+Unless the close was committed, a majority of the last voters that shows no tombstone keeps the session in doubt while any of them is silent, whether or not they are still in the cluster (`Ownership::of`).
 
 ## Cost
 If those hosts are really gone, the restore needs `--original-will-never-run`.
@@ -16,4 +16,5 @@ If those hosts are really gone, the restore needs `--original-will-never-run`.
 `revoked` and `removed` in `audit/cases/restore_beside_revoked_hosts.py` are the finder's, and failed with "both run" without the fix.
 
 ## Attacks
-A tester had the cut-off hosts replace the third, and one of the two come back with an empty disk. With the other and the newcomer revoked, a restore with no flag still ran beside the original, as it did before this fix. No test was changed.
+At first only silent voters counted. A tester had the cut-off crew replace a member, and one of its former voters return with an empty disk. `after_the_crew_has_moved_and_a_voter_has_lost_its_disk` is that case, and failed before.
+If every last voter answers, a crew that has moved on to hosts which are all revoked is still not seen.

@@ -346,8 +346,9 @@ impl Ownership {
             && crew.majority(|voter| tombstone(host(voter)).is_some())
             && voters.iter().all(|voter| everyone.contains(voter));
         let mut silent = silent_among(if is_whole { &voters } else { everyone }, traces);
-        // Hosts that are cut off have not heard of the close, nor that they have been revoked or removed.
-        if !is_committed && crew.majority(|voter| trace(host(voter)).is_none()) {
+        // Hosts that are cut off have not heard of the close, nor that they have been revoked or removed. A voter that
+        // has lost its disk may have helped them to a new crew first.
+        if !is_committed && crew.majority(|voter| tombstone(host(voter)).is_none()) {
             silent.extend(silent_among(&voters, traces).into_iter().filter(|it| !everyone.contains(it)));
         }
         voters.retain(|&voter| tombstone(voter).is_some());
