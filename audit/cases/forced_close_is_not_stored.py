@@ -36,3 +36,14 @@ def while_writes_fail():
 @case("O106", seconds=30)
 def control():
     check(False)
+
+
+@case("O106", seconds=25)
+def repeated_while_writes_fail_on_two():
+    cluster = Cluster(3, keys="file_pool_mib = 8")
+    session, _ = cluster.serve("job", apps.probe())
+    for host in (0, 1):
+        resource.prlimit(cluster.processes[host].pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    for name in ("job", session):
+        close = cluster.attempt("session", "close", "--force", name)
+        demand(close.status != 0, f"one disk has the tombstone, and the command says: {close.text}")

@@ -16,4 +16,4 @@ One more request. A host of an earlier build does not know it, and is taken at i
 `while_writes_fail` in `audit/cases/forced_close_is_not_stored.py` is the finder's, and failed with "it serves again" without the fix.
 
 ## Attacks
-With writes failing on all three hosts, no close or repeat succeeded. With them failing on two, a tester's repeat by id said that it was closed, on the word of the third, and the session served again once that disk was lost. No test was changed.
+A tester found that the repeat was content with one stored tombstone. `repeated_while_writes_fail_on_two` failed before that was mended.

@@ -46,10 +46,15 @@ impl Operator {
         })
     }
 
-    /// Whether some host has a session's tombstone, and will still know of the close after a restart.
+    /// Whether a session's close was committed, or no majority of its crew is left that could take it back by a restart.
     pub fn is_close_stored(&mut self, survey: &Survey, session: SessionId) -> bool {
-        let is_ending = |trace: &Trace| matches!(trace, Trace::Retired(it) if it.ending.is_some());
-        self.stored_traces(survey, session).iter().any(|(_, trace)| is_ending(trace))
+        let traces = self.stored_traces(survey, session);
+        let is_silent = |process| traces.iter().all(|&(it, _)| it != process);
+        traces.iter().any(|(process, trace)| {
+            let Trace::Retired(it) = trace else { return false };
+            let may_serve = it.crew.majority(|voter| is_silent(voter.host().in_cell(process.cell)));
+            it.ending.is_some() && (it.progress.is_some() || !may_serve)
+        })
     }
 
     /// Without the tombstones of a forced close that do not reach their disks in time. A restart would bring the
