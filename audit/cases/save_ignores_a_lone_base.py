@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, say, wait
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 
 NOTE = apps.note("x" * 4000)
 
@@ -71,3 +71,56 @@ def one_old_log_and_two_empty_disks():
 @case("O99", seconds=40)
 def control():
     check(1000, ["log", "bases"])
+
+
+def after_an_accepted_loss(directories):
+    """Power cuts raise the terms of the history that is given up above those of the one that is served afterwards."""
+    cluster = Cluster(3, keys="file_pool_mib = 8", tables="[protocol]\nleast_log_mib = 1\nlog_budget_mib = 2")
+    data, backup, given_up, saved = (cluster.directory / name for name in ("data", "backup", "given-up", "saved"))
+    session, client = cluster.serve("job", apps.notes())
+    client.must_be_answered(*[NOTE] * 10)
+    time.sleep(2)
+    cluster.freeze(*cluster.hosts)
+    shutil.copytree(data, backup)
+    cluster.thaw(*cluster.hosts)
+    for _ in range(5):
+        cluster.restart(*cluster.hosts)
+        client.must_be_answered(NOTE)
+        cluster.wait_until_whole(session)
+    for _ in range(10):
+        client.must_be_answered(*[NOTE] * 100)
+        time.sleep(0.05)
+    time.sleep(2)
+    client.leave()
+    cluster.kill(*cluster.hosts)
+    data.rename(given_up)
+    shutil.copytree(backup, data)
+    cluster.start(*cluster.hosts)
+    wait_for(lambda: cluster.attempt("session", "resume", "job", "--accept-loss").status == 0, "the resumption", every=0.3)
+    visitor = cluster.client(session, 1)
+    visitor.must_be_answered(*[apps.note("new")] * 7)
+    served = apps.note_count(visitor.must_be_answered(b"count"))
+    time.sleep(2)
+    visitor.leave()
+    cluster.kill(*cluster.hosts)
+    for name in directories:
+        shutil.rmtree(cluster.data(0) / name)
+        shutil.copytree(given_up / "0" / name, cluster.data(0) / name)
+    cluster.start(0, 1)
+    say(cluster.attempt("session", "save", "job", "--out", saved))
+    cluster.operate("session", "close", "job", "--force")
+    cluster.start(2)
+    wait_for(lambda: not cluster.sessions(), "its deletion", every=0.3)
+    cluster.operate("session", "restore", "job", "--from", saved)
+    count = apps.note_count(cluster.client("job").must_be_answered(b"count"))
+    demand(count == served, f"it had {served} notes, and the save has {count}")
+
+
+@case("O99", seconds=25)
+def bases_of_a_history_that_was_given_up():
+    after_an_accepted_loss(["bases"])
+
+
+@case("O112", seconds=25)
+def disk_of_a_history_that_was_given_up():
+    after_an_accepted_loss(["bases", "log"])

@@ -17,5 +17,4 @@ Restoring such a save needs `--accept-doubtful-effects` if it has an unanswered 
 `audit/cases/save_ignores_a_lone_base.py` is the finder's, and now also demands that the save has more than the old logs. All but its control failed without the fix.
 
 ## Attacks
-A tester accepted a loss, served on, and then gave one host its bases from the history that was given up, whose term was higher. The save took that base and lacked the inputs since, which this fix brought in. With that host's whole disk, earlier builds do the same.
-Damaged bases ahead of the logs, and a save after an accepted loss with no old disk, held. No test was changed.
+A tester put back the bases of a history that an operator had given up, and the save took one in place of the log that had served since. That is mended with [O112](o112-save-takes-an-abandoned-history.md).

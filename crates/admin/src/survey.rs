@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use statite_protocol::wire::{HostStatus, Role, SessionStatus, State};
-use statite_protocol::{HostId, Position, SessionId};
+use statite_protocol::{HostId, Position, SessionId, Term};
 use statite_sky::{CellId, ProcessId};
 
 use super::{Callee, Operator, OperatorError};
@@ -246,6 +246,20 @@ impl SessionSurvey {
         bases
             .max_by_key(|&(_, base)| base)
             .filter(|&(_, base)| own.clone().all(|(_, held)| held.served_end() < base))
+    }
+
+    /// Where the logs end in which an operator has accepted a loss, if some other log or base is of a later term and is
+    /// not known to continue them. A recovery's term can be below that of the history which it gives up.
+    pub fn accepted_end(&self) -> Option<Position> {
+        let everyone = self.holders.iter().map(|(_, held)| held);
+        let all = || everyone.clone().filter(|held| !held.is_stale_crew(everyone.clone()));
+        let accepted = all().map(|held| held.crew.loss_accepted).max().filter(|&it| it > Term(0))?;
+        let knowing = all().filter(|held| held.crew.loss_accepted == accepted);
+        let (served, end) = knowing.map(|held| (held.served_end(), held.log_end)).max()?;
+        let is_rival = |it: Position| it.term > served.term;
+        all()
+            .any(|held| is_rival(held.served_end()) || held.base_ahead().is_some_and(is_rival))
+            .then_some(end)
     }
 
     /// The session in which its state began. Sessions with the same one are copies of one app's run.

@@ -50,7 +50,9 @@ pub(super) fn newest_end(operator: &mut Operator, session: &mut SessionSurvey) -
     // A recovery that nobody has confirmed may have missed a disk, which has returned since.
     let is_newest = |end: &End| end.confirmed || served <= session.status().served_end();
     match (committed.filter(is_newest), session.base_ahead()) {
-        (Some(end), ahead) if end.confirmed || ahead.is_none() => end,
+        (Some(end), _) if end.confirmed => end,
+        _ if let Some(through) = session.accepted_end() => unconfirmed_end(session, through),
+        (Some(end), None) => end,
         (_, ahead) => unconfirmed_end(session, ahead.map_or(through, |(_, base)| base)),
     }
 }

@@ -117,7 +117,22 @@ pub fn beyond_the_recovery(session: &SessionSurvey, saved: Option<Position>) -> 
             "{host} has a base at {base}, with entries that no log has, and that may have been acknowledged."
         )
     });
-    session.left_out().filter(|&(_, end)| !is_saved(end)).map(line).chain(in_base).collect()
+    let is_passed_over =
+        |end: &Position| saved.is_some_and(|it| Some(it) == session.accepted_end() && end.term > it.term);
+    let in_other_log =
+        session.holders.iter().filter(|(_, held)| is_passed_over(&held.served_end())).map(|(host, held)| {
+            format!(
+                "{host} holds entries up to {}, of a history that an operator seems to have given up.",
+                held.served_end()
+            )
+        });
+    session
+        .left_out()
+        .filter(|&(_, end)| !is_saved(end))
+        .map(line)
+        .chain(in_base)
+        .chain(in_other_log)
+        .collect()
 }
 
 pub fn left_out(through: Position, end: Position) -> String {

@@ -1,0 +1,19 @@
+Fixed. **O112: a save took a history that an operator had given up, in place of the one that had served since.** The forced close that followed deleted that one's acknowledged inputs.
+
+## How it showed
+Found by a tester of the fix of [O99](o99-save-ignores-a-base-ahead.md). All disks were put back, a loss was accepted, and seven notes were acknowledged. After a power cut one host had its disk, or only its bases, from before.
+
+## Cause
+An unconfirmed save took whatever had the highest term. A recovery's term can be below that of the history which it gives up.
+
+## Fix
+It takes the logs in which the latest loss was accepted, if what has a higher term is not known to continue them (`SessionSurvey::accepted_end`). It names the log or base that it passes over.
+
+## Cost
+After an accepted loss, a base of the session's own from a later term than any log is named, and not saved.
+
+## Tests
+`disk_of_a_history_that_was_given_up` and `bases_of_a_history_that_was_given_up` in `audit/cases/save_ignores_a_lone_base.py` are the finder's. Both failed without the fix.
+
+## Attacks
+None yet.
