@@ -14,6 +14,7 @@ If that base was the cause of a divergence, `replay` and `restore` find it, and 
 
 ## Tests
 `bundle_has_not_arrived` in `audit/cases/save_lacks_an_upgrades_bundle.py` is the finder's, and failed with "nothing can be saved" without the fix. It now also replays the save.
+`an_upgrade_mends_a_suspended_session_and_a_save_from_either_side_of_it_replays_and_restores` demanded that such a save fails outright. It now demands exit status 1, the words that say what is left out, and a replay.
 
 ## Attacks
 A tester withheld the bundle of a second upgrade, with and without a restart of the last host. Each save had all that came before it, exited with 1, and was restored. After `statite deploy` of that version, a save had the rest too. No test was changed.

@@ -171,7 +171,9 @@ fn an_upgrade_mends_a_suspended_session_and_a_save_from_either_side_of_it_replay
     fs::rename(&hidden, &bases).unwrap();
     fleet.restart(laggard);
     eventually("the replica is found", || !fleet.show("job").is_null());
-    fleet.failure(2, "session save job --out across");
+    let short = fleet.failure(1, "session save job --out short");
+    assert!(short.contains("The rest is left out"), "{short}");
+    fleet.json("replay short");
     fleet.output("deploy v2");
     fleet.json("session save job --out across");
     assert!(fleet.path(&format!("across/{hash}.bundle")).exists());
