@@ -292,7 +292,7 @@ fn wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live() {
         "for (let n = 0; n < 200; n++) kept.push(new Uint8Array(1 << 16))",
         "for (let n = 0; n < 200; n++) kept.push(new Uint8Array(1 << 16)); kept = []",
         "for (let n = 0; n < 120e3; n++) kept = { kept }",
-        "for (let n = 0; n < 12e3; n++) kept.push(new Uint8Array(900)); kept = kept.filter((_, n) => n % 2)",
+        "for (let n = 0; n < 3400; n++) kept.push(new Uint8Array(3900)); kept = kept.filter((_, n) => n % 2)",
     ] {
         let mut app = Moving::start_on(&program, String::new()).unmoved;
         let litter = ["litter(4000)"; 5000].into_iter().chain(["for (let n = 0; n < 2e5; n++) litter(8)"]);
