@@ -36,11 +36,14 @@
   const stranded = new Error("what it was waiting for has failed");
   // A handler gets this if it wakes after its input has been reported as failed.
   const abandoned = new Error("the app had failed earlier, and this input's handler then made no progress");
-  // The unfinished inputs whose handlers have run in this turn, when the last timer that it has set is due, and the
-  // last effect that it has made.
+  // The unfinished inputs whose handlers have run in this turn, the timers that it has set and when it set the last,
+  // and the last effect that it has made.
   const resumed = new Set();
-  let lastDue = 0;
+  let newTimers = [];
+  let lastSetAt = 0;
   let lastEffect = 0;
+  // The timers that this turn has cancelled, and when each would have been due.
+  const cancelled = new Map();
   // A failure has ended some of the app's work half way. Nothing can tell which inputs, now or later, depend on that.
   let isDamaged = false;
   let nextTick;
@@ -105,15 +108,19 @@
 
   function schedule(id, delay, fire) {
     const wait = Math.min(Math.max(Number(delay) || 0, 0), LONGEST_DELAY_MS) * NANOSECONDS_PER_MS;
-    const due = host.clock() + wait;
+    const due = (lastSetAt = host.clock()) + wait;
     checked(granted(host.timer_set, "timers")(id, due));
-    lastDue = Math.max(lastDue, due);
+    newTimers.push((fire.timer = { due }));
     timers.set(id, fire);
     return id;
   }
 
   function cancel(id) {
-    if (timers.delete(id)) host.timer_cancel(id);
+    const fire = take(timers, id);
+    if (!fire) return;
+    cancelled.set(fire.timer, fire.timer.due);
+    fire.timer.due = 0;
+    host.timer_cancel(id);
   }
 
   function take(map, key) {
@@ -238,7 +245,7 @@
       // Nobody could be told if it failed later.
       if (host.input_continues(client, ticket) !== 0) throw TOO_MANY;
     }
-    unfinished.set(ticket, { client, handling: new WeakRef(handling), idleTicks: 0, busyUntil: 0, effect: 0 });
+    unfinished.set(ticket, { client, handling: new WeakRef(handling), idleTicks: 0, timersByTurn: [], effect: 0 });
   }
 
   // A handler that has become garbage was waiting for something that failed.
@@ -267,13 +274,16 @@
     end(ticket, failure);
   }
 
+  const hasOneAfter = (now) => (turnsTimers) => turnsTimers.some(({ due }) => due > now);
+
   // Ticks are counted, and not time, so that a suspension does not use up the wait.
   function tick() {
     const [now, oldestEffect] = [host.clock(), oldestUnanswered()];
     const awaitsService = oldestEffect !== undefined && oldestEffect === slowEffect;
     for (const [ticket, input] of unfinished) {
+      const isBusy = input.timersByTurn.some(hasOneAfter(now)) || effects.has(input.effect);
       // It may be in a queue behind the one that has finished.
-      if (ticket > oldestFinished || now < input.busyUntil || effects.has(input.effect)) input.idleTicks = 0;
+      if (ticket > oldestFinished || isBusy) input.idleTicks = 0;
       else if (!awaitsService && ++input.idleTicks >= MOST_IDLE_TICKS) abandon(ticket);
     }
     [slowEffect, oldestFinished, nextTick] = [oldestEffect, Infinity, undefined];
@@ -290,16 +300,25 @@
     watch();
   }
 
+  // A cancelled timer excuses the inputs that waited for it only as far as another may have been set in its place.
+  function replaceCancelled() {
+    const latest = newTimers.reduce((latest, { due }) => Math.max(latest, due), 0);
+    for (const [timer, due] of cancelled) timer.due = Math.min(due, latest);
+    cancelled.clear();
+  }
+
   function watch() {
+    if (cancelled.size > 0) replaceCancelled();
     for (const ticket of resumed) {
       const input = unfinished.get(ticket);
       if (!input) continue;
       input.idleTicks = 0;
-      input.busyUntil = Math.max(input.busyUntil, lastDue);
+      if (newTimers.length) input.timersByTurn = [newTimers, ...input.timersByTurn.filter(hasOneAfter(lastSetAt))];
       input.effect = Math.max(input.effect, lastEffect);
     }
     resumed.clear();
-    lastDue = lastEffect = 0;
+    if (newTimers.length) newTimers = [];
+    lastEffect = 0;
     if (nextTick && host.clock() >= nextTick) tick();
     if (!isDamaged || unfinished.size === 0) return;
     nextTick ??= host.clock() + TICK_MS * NANOSECONDS_PER_MS;

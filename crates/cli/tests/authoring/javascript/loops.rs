@@ -372,3 +372,17 @@ fn wasm_toolchain_work_that_makes_progress_counts_for_every_input_that_awaits_it
     let fates = waiting.map(|code| session.send(code)).map(|input| session.run_until_settled(input));
     assert_eq!(fates, [Fate::Answered, Fate::Answered, Fate::Answered, Fate::Answered, Fate::Failed]);
 }
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_timer_that_has_been_cancelled_does_not_put_off_a_report() {
+    let mut session = Session::start("submit = (code) => eval(code)", "0");
+    session.fail_late();
+    let cancels = "clearTimeout(setTimeout(() => {}, 86400e3))";
+    assert_eq!(session.ask(&format!("{cancels}, gate")), Fate::Failed);
+    assert_eq!(session.ask(&format!("[sleep(600e3), {cancels}][0]")), Fate::Waiting);
+
+    let debounced =
+        [(); 2].map(|()| session.send("clearTimeout(tail), tail = setTimeout(open, 600e3), gate"));
+    assert_eq!(debounced.map(|input| session.run_until_settled(input)), [Fate::Waiting; 2]);
+}
