@@ -1,6 +1,7 @@
 """No command sees a cell that was removed by force. So its sessions must be kept and refuse their clients, until it is back."""
 
 import re
+import shutil
 import time
 
 from harness import Cluster, Service, apps, case, changes, demand, wait, wait_for
@@ -49,3 +50,19 @@ def with_effects_to_send():
     demand(not wait(lambda: service.applied(session) == 2, 3), "a session that no command can see or stop calls its service")
     put_back()
     demand(wait(lambda: service.applied(session) == 2, 60), "its effects were not sent once its cell was back")
+
+
+@case("O113", seconds=15)
+def with_its_processes_stopped_meanwhile():
+    cluster = Cluster()
+    changes.add_cell(cluster)
+    _, client = cluster.serve("turbine", apps.probe(), "--cell", 1)
+    client.must_be_served(b"x")
+    put_back, names = remove_cell(cluster), [f"{host}.1" for host in cluster.hosts]
+    wait_for(lambda: "version=3" in cluster.log("t0"), "the terminal to hear of the removal")
+    cluster.kill(*names)
+    put_back()
+    for name in names:
+        shutil.copy(cluster.file, cluster.directory / f"etc-{name}")
+    cluster.start(*names)
+    demand(client.is_served(60), f"the cell is back, and its client is not served: {client}")

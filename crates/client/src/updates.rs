@@ -149,6 +149,23 @@ pub fn catch_up(cluster: &Cluster, token: &Credential, bind: Option<SocketAddr>)
     !in_range.is_empty() && in_range.iter().all(|it| refusing.contains(it))
 }
 
+/// A client whose cell has been removed has nobody to dial, so only the first cell can say that it is back.
+pub(crate) fn look_for_removed_cell(
+    now: Instant,
+    cluster: &Cluster,
+    token: &Credential,
+    bind: Option<SocketAddr>,
+) {
+    let is_removed = token.identity().cell().is_some_and(|cell| cell.0 >= cluster.file.book.cells());
+    if is_removed && cluster.take_turn_to_ask(now) {
+        let (cluster, token) = (cluster.clone(), token.clone());
+        let thread = thread::Builder::new().name("statite-update".into());
+        if let Err(error) = thread.spawn(move || catch_up(&cluster, &token, bind)) {
+            tracing::warn!(%error, "cannot start a thread to ask for the cluster's configuration");
+        }
+    }
+}
+
 fn learn(cluster: &Cluster, offer: &[Signed]) {
     match cluster.learn(offer) {
         Ok(true) => {
