@@ -16,4 +16,4 @@ Each connection to such a service begins with an attempt that is too short. A se
 `handshake_of_2500_ms` in `audit/cases/slow_handshake_wedges_effects.py` failed with "the effect was not sent" without the fix.
 
 ## Attacks
-None yet.
+A tester's service with handshakes of 10 s got its effect after 25 s. With 18 s, and idle connections closed after 5 s, it got none in 170 s, because the handover of [H39](h39-source-cut-off-from-its-service.md), as first made, came during each attempt that was long enough. The case only lost its mark.

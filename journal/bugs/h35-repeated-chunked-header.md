@@ -16,4 +16,4 @@ If one is all the same, the app is given the inner chunks as they are.
 `an_answer_is_taken_if_a_proxy_has_repeated_that_it_is_chunked` failed with "unsupported response transfer-encoding" without the fix.
 
 ## Attacks
-None yet.
+A tester's answers said `chunked` 2, 3 and 200 times, on one line, in capitals, beside a length or `identity`, and after an interim answer. Each was taken at the first call, as was the next.

@@ -19,4 +19,4 @@ An earlier build's commands cannot read the new cause of a move.
 `a_source_whose_calls_go_unanswered_lets_another_host_try` fails without the fix. The finder's case passes with it. That needs root, so it is not among the cases.
 
 ## Attacks
-None yet.
+With only the source unable to call, a tester's effect was sent after 30 s, and a close that waited for it ended. But with the first fix, two hosts that could not call passed the session back and forth for 130 s, and the third, which could, was never tried.

@@ -52,3 +52,5 @@ The duplicate failed a good line. Its sleeps took no time by the date, so a prog
 `audit/cases/command_times_its_sleep.py` had no answer without that.
 
 With that change, real hosts answered programs that time a sleep by either clock, sleep until a date, poll the date, sleep 200 times, or take 30 MiB after a sleep. A line that exits after sleeping for an hour failed alone.
+
+A tester's lines slept and then took 100 to 200 MiB. Those that then aborted failed alone and at once, and those that fitted, or coped with a refusal, were answered.

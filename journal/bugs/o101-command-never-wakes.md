@@ -20,4 +20,4 @@ A failure whose cause lasts suspends the session again after each resumption. A 
 `wasm_toolchain_a_sleep_whose_last_turn_has_failed_begins_again` failed without the fix. The tester's program ticked again on real hosts.
 
 ## Attacks
-None yet.
+A tester's ticking program went on after its resumption, also when every host had been killed meanwhile, and no tick was skipped or repeated. A program that polls with no timeout saw no false wake at moves and restarts.

@@ -18,4 +18,4 @@ None found.
 `audit/cases/close_never_ends.py` is the tester's. Three of its cases failed without this fix and O94's.
 
 ## Attacks
-None yet.
+In a tester's 200 closes with unfinished inputs, late failures, clients that went on sending, and faults, every client was told of the end.

@@ -18,4 +18,4 @@ A command that ticks for ever, or polls with a timeout, always ends its clients 
 `audit/cases/close_hides_unread_lines.py` failed without the fix. Its control demands `closed` of a program that has answered every line.
 
 ## Attacks
-None yet.
+A tester restored a busy command from saves made by its close and during it. It answered the waiting lines, and its own close then said `closed`. So did that of an idle program that polls with no timeout, and a close in the middle of a long reply said `discarded`.

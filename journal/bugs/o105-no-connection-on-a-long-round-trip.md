@@ -18,4 +18,4 @@ After a long loss of its link, a client may take 7.2 s to leave a connection tha
 `audit/cases/js_client_on_a_long_round_trip.py` failed without the fix.
 
 ## Attacks
-None yet.
+A tester's client was served with round trips of 1.5 and 2 s. After a fade of 9 s it took 6.3 s to return, which is within the cost above.

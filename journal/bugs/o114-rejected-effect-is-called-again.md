@@ -18,4 +18,4 @@ None.
 `audit/cases/run O114` fails without the fix.
 
 ## Attacks
-None yet.
+A tester ran 1,800 effects in 50 sessions against a slow service that rejected a quarter of its calls, with failed inputs, moves, paused and killed hosts, and restarts of all. The service had applied exactly those that the app was told had succeeded, in order.

@@ -18,4 +18,4 @@ None. The successor makes the call instead.
 `audit/cases/run O115`. Its planned handover fails without the fix, if the command takes less than a lease.
 
 ## Attacks
-None yet.
+A tester's 1,800 effects among moves, failed inputs and killed hosts were applied in order, and none that the app was told had failed. That service used plain HTTP, so only the cases above, which passed, had a slow handshake.

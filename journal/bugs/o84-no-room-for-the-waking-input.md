@@ -25,3 +25,5 @@ A waking input that is one too many is failed late, where it used to be undone.
 
 ## Attacks
 The second case came of attacking the first fix. An input that wakes nobody still fails at the limit.
+
+A tester had 16,384 inputs wait, moved the session, woke them with an input that itself went on waiting, and killed every host. All of them finished. The second case only lost its mark and passes on real hosts.

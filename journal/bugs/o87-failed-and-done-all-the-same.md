@@ -30,3 +30,5 @@ Expected to fail: `a_later_input_empties_the_queue` and `a_timer_throws_and_a_la
 
 ## Attacks
 [O71](o71-queued-inputs-failed-and-handled.md), [O73](o73-watchdog-fails-sound-inputs.md) and [O85](o85-shared-work-counts-for-one-input.md) are the parts that could be told apart.
+
+A tester checked the argument by reading, and found no fix left to try.

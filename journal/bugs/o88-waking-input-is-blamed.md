@@ -21,4 +21,4 @@ None.
 Expected to fail: `the_work_of_a_handler_that_it_woke_throws` in `audit/cases/js_inputs_are_accounted_for.py`.
 
 ## Attacks
-None yet.
+A tester checked the argument by reading, and found no fix left to try.

@@ -24,4 +24,4 @@ None.
 Expected to fail: `an_upgrade_comes_before_its_handler_returns` and `the_export_wakes_a_handler_that_awaits_its_work` in `audit/cases/js_inputs_are_accounted_for.py`.
 
 ## Attacks
-None yet.
+A tester checked the argument by reading, and found the two things that are left to try.

@@ -31,3 +31,5 @@ None.
 
 ## Attacks
 By reading, an app that has failed and has all 1,024 timers set leaves none for the watchdog, so its inputs are reported only as events come.
+
+A tester found that a cancelled timer has no sound twin. With that fix, real hosts reported the input, and spared one that had cancelled only the longer of two timers, and one whose timer a later input replaced.

@@ -25,4 +25,4 @@ None.
 Expected to fail: `a_handler_whose_input_has_failed_is_granted_a_lock` in `audit/cases/js_inputs_are_accounted_for.py`.
 
 ## Attacks
-None yet.
+A tester checked the argument by reading, and found that letting the handler go on is possible since O93, as is now said above.

@@ -26,4 +26,4 @@ The story `only_an_input_whose_own_turn_was_rolled_back_is_said_to_be_undone` ha
 `a_headset_is_told_which_input_failed_and_why…` demands the field of a real terminal. The cases of O87, O88 and O89 demand that their inputs are not called undone.
 
 ## Attacks
-None yet.
+A tester failed five JavaScript inputs, in their own turns, after waking another and after waiting. Those called undone had left nothing in the exported data. In over 200 closes among faults, no late failure was called undone. The changed test of repeated failures now names each entry, so it is stricter.

@@ -19,4 +19,4 @@ A client that has had the report, and then loses every `Emit` for that long, is 
 `audit/cases/close_hides_a_late_failure.py` is the tester's. It and the story `a_process_that_takes_over_during_a_close_is_not_told_closed_without_a_late_failure` failed without the fix.
 
 ## Attacks
-None yet.
+A tester closed over 200 sessions of two clients each, plainly, by force and with a save, while links faded, and in two of the three runs hosts and terminals were killed and paused. Every client that was told `closed` had an answer or a failure for each acknowledged input.
