@@ -12,14 +12,14 @@ The simulator gives the service a position whenever its plan allows a rollback. 
 Nothing was left that knew of the later effects: that is the remainder of [R19](r19-unseen-rollback.md). The source did ask the service, and was told that it keeps no record.
 
 ## Fix
-The check passes such a step only if the service keeps no position and an operator has accepted a loss. No plan draws anything else than before. The service still fails any run in which a key comes again with another body.
+The check passes such a step only if the service keeps no position and an operator has accepted a loss, which the log must show for a recovery after the fork. No plan draws anything else than before. The service still fails any run in which a key comes again with another body.
 
 ## Cost
 None.
 
 ## Tests
-`only_an_operator_takes_a_session_back_behind_its_sink_and_only_if_that_keeps_no_position` tries the check's four cases. The seed now passes.
+`only_an_operator_takes_a_session_back_behind_its_sink_and_only_if_that_keeps_no_position` tries the check's cases. The seed now passes.
 `an_accepted_loss_does_not_let_a_closing_session_go_back_behind_its_service` tells the seed's story with a service that keeps its position, and passes on the earlier code too.
 
 ## Attacks
-A tester read the change, and found it looser than it need be. The flag of an accepted loss is set when any such request is sent and is never cleared, so it also excuses later rollbacks in that run which no operator accepted.
+A tester read the first fix, and found that any `--accept-loss` earlier in a run, even a refused one, excused every later rollback. The log must now show it.

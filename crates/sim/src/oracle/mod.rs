@@ -11,8 +11,10 @@ mod stream;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use statite_protocol::wire::{Emit, HostMessage};
-use statite_protocol::{Call, ClientId, Closure, Digest, Entry, HostId, Index, Policy, Position, Seq, Term};
+use statite_protocol::wire::{self, Emit, HostMessage};
+use statite_protocol::{
+    Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Policy, Position, Seq, Term,
+};
 
 use self::entries::Entries;
 use self::history::History;
@@ -285,14 +287,18 @@ impl Oracle {
             return Ok(());
         }
         ensure!(self.may_lose, AcknowledgedMeansKept, "host {} emits from a log that lacks {end}", host.0);
-        self.roll_back(fork, term)
+        let mut crews = self.entries.back_from(log).filter(|it| it.entry.kind == EntryKind::Crew);
+        let crew = crews.next().and_then(|it| wire::decode::<Crew>(&it.entry.data).ok());
+        drop(crews);
+        self.roll_back(fork, term, crew.map_or(Term(0), |it| it.loss_accepted))
     }
 
     /// What nobody received may be lost with its disks. So may what only an absent client received,
     /// since a recovery cannot wait for every client; but then that client must be refused.
-    fn roll_back(&mut self, fork: Position, term: Term) -> Checked {
-        // Nothing can tell this from a power cut, so it rests on the operator's word.
-        let is_accepted = !self.sink_keeps_position && self.requests.accepted_loss;
+    fn roll_back(&mut self, fork: Position, term: Term, loss_accepted: Term) -> Checked {
+        // Nothing can tell this from a power cut, so it rests on the operator's word for a recovery after the fork.
+        let is_accepted =
+            !self.sink_keeps_position && self.requests.accepted_loss && loss_accepted > fork.term;
         ensure!(
             self.sink_seen <= fork.index || is_accepted,
             HonestRefusal,
@@ -348,13 +354,14 @@ mod tests {
 
     #[test]
     fn only_an_operator_takes_a_session_back_behind_its_sink_and_only_if_that_keeps_no_position() {
-        let is_passed = |(sink_keeps_position, accepted_loss)| {
+        let is_passed = |(sink_keeps_position, accepted_loss, recovery)| {
             let mut oracle =
                 Oracle { sink_seen: Index(1), sink_keeps_position, ..Oracle::new(Policy::default(), false) };
             oracle.requests.accepted_loss = accepted_loss;
-            oracle.roll_back(Position::GENESIS, Term(9)).is_ok()
+            oracle.roll_back(Position::GENESIS, Term(9), Term(recovery)).is_ok()
         };
-        let cases = [(true, false), (true, true), (false, false), (false, true)];
-        assert_eq!(cases.map(is_passed), [false, false, false, true]);
+        let cases =
+            [(true, false, 0), (true, true, 9), (false, false, 9), (false, true, 0), (false, true, 9)];
+        assert_eq!(cases.map(is_passed), [false, false, false, false, true]);
     }
 }
