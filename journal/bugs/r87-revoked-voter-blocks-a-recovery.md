@@ -13,13 +13,15 @@ A recovery waits for every voter's host. Only the census of the other hosts left
 A revoked voter counts as an empty disk, with an identity that nobody takes (`Recovery::answer_for_revoked_hosts`). That is what starting an empty host in its place would have done.
 It can commit nothing even if it still runs, since a majority of its crew must have given up their identities. The new source's census does not ask it, and the crew replaces it like any lost voter.
 
+It also counts among the two new disks that need an operator, as an empty host would. The re-formed crew lists it (`Finding::Unknown`), so that holds after it has been replaced, and in a further recovery.
+
 ## Cost
-A session that has lost its majority is now `lost` if one voter is revoked and another's disk is empty, or two are revoked. It used to wait. What is left can be saved, as before. No format or message changes.
+A session that has lost its majority is now `lost` if one voter is revoked and another's disk is empty, or two are revoked. It used to wait. With one revoked and any other new disk, it needs an operator. What is left can be saved, as before. No format or message changes.
 
 ## Tests
 `after_a_power_cut` in `audit/cases/voter_is_revoked.py` failed with "two whole disks of its crew are up, and the session is recovering". So does the story `a_recovery_does_without_a_voter_that_has_been_revoked`.
 `but_not_without_another_voters_disk_as_well` shows that one disk is still not enough. The tester's own case now passes.
 
 ## Attacks
-The simulator revokes no hosts.
-A tester found that the fix can lose data: a revoked voter is not counted among the two new disks that need an operator. With one voter revoked, one old disk and one empty one, a former crew served 1 of 31 notes, where an empty host in the voter's place makes it wait. Six restarts and power cuts of the two hosts that were left of a crew, and a close, held.
+A tester found that the first fix lost data. A revoked voter was not among the two new disks, so beside one more a former crew served 1 of 31 notes.
+`a_revoked_voter_counts_among_the_two_new_disks_whether_or_not_it_has_answered` failed with "inputs were acknowledged". The simulator revokes no hosts.

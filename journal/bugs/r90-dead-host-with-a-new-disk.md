@@ -7,8 +7,8 @@ Found by a tester of the clients, on five real hosts. After a power cut a host o
 A census keeps each host's last answer, and that one said that its host had just started. The host was never asked again.
 
 ## Fix
-A revoked host's disk does not count as a new one, since that host would be excused if it had never answered. The 10 s are not waited for at a host that the census no longer asks (`source/rivals.rs`).
-Such a host still counts among the two new disks that need an operator, unless it is revoked. Whatever it has proved stands either way.
+The 10 s are not waited for at a host that is revoked, or that the census no longer asks (`source/rivals.rs`).
+Such a host still counts among the two new disks that need an operator, and whatever it has proved stands.
 
 ## Cost
 None.
@@ -17,4 +17,6 @@ None.
 `a_host_with_a_new_disk_that_dies_during_the_wait_is_not_waited_for_once_it_is_revoked` fails without the fix. The tester's own case now passes. No test has the sky drop such a host.
 
 ## Attacks
-A tester revoked a real voter that had died 3 s after starting on a new disk, and the session came back whole. Revoking one of two new disks ends the wait for an operator without `--accept-loss`, and a former crew then served 1 of 31 notes, but it does so before the fix too.
+A tester revoked a real voter that had died 3 s after starting on a new disk, and the session came back whole.
+The first fix did not count a revoked host at all. A tester showed that revoking one of two hosts with new disks then let a former crew serve. The crew now logs each new disk that it waits for, and counts it once its host is revoked:
+see the story in [R87](r87-revoked-voter-blocks-a-recovery.md#attacks).

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use statite_sky::SkyTime;
 
-use crate::census::Census;
+use crate::census::{self, Census};
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
 use crate::wire::{HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
@@ -347,7 +347,10 @@ impl Recovery {
             gaps: self.crew_of_own_log(end).gaps_after_recovery(end, term),
             ..self.crew
         };
-        crew.is_well_formed().then_some(Finding::Reform(crew))
+        let revoked =
+            crew.electors().map(MemberId::host).filter(|it| *it != me && ctx.host.revoked.contains(it));
+        let findings: BTreeSet<_> = crew.findings().chain(revoked.map(census::Finding::Unknown)).collect();
+        crew.is_well_formed().then(|| Finding::Reform(crew.with_findings(findings)))
     }
 }
 

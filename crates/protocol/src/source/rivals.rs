@@ -69,11 +69,11 @@ impl Rivals {
                 && !earlier().any(|it| is_ahead(&(host, it)))
         };
         let answers = || census.answers(ctx.host.id);
-        // A revoked host would be excused if it had never answered.
-        let present = answers().filter(|(host, _)| !ctx.host.revoked.contains(host));
-        let is_asked = |host| census.asks(crew, host);
+        let is_revoked = |host: &HostId| ctx.host.revoked.contains(host);
+        let gone = census.findings.iter().filter_map(|it| it.unknown_host()).filter(is_revoked);
+        let is_asked = |host| census.asks(crew, host) && !is_revoked(&host);
         let emptied = member.ledger().map_or_else(Vec::new, |it| {
-            doubtful_new_disks(present, it, crew.stopped_at, has_answered, is_asked)
+            doubtful_new_disks(answers(), gone, it, crew.stopped_at, has_answered, is_asked)
         });
         let finding = |(host, answer): (HostId, &CensusAnswer)| {
             // A rival recovery may yet join this one, and a copy may only be loading.
@@ -90,7 +90,10 @@ impl Rivals {
             waivers: others.map(|(_, it)| it.crew.waivers()).reduce(|all, more| &all | &more),
             running: running.map(|(host, _)| host),
             ahead: ahead.into_iter().collect(),
-            findings: answers().filter_map(finding).collect(),
+            findings: answers()
+                .filter_map(finding)
+                .chain(emptied.iter().copied().map(Finding::Unknown))
+                .collect(),
             emptied,
             lacks_configuration: census.lacks_configuration(),
             is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
@@ -119,9 +122,11 @@ fn is_contradicted(crew: &Crew, evidence: &Evidence, census: &Census, me: HostId
 }
 
 /// A later crew that could serve beside this one has two disks that the crew's own do not speak for. One new disk
-/// cannot hide that, unless the configuration that lists the others was lost with it.
+/// cannot hide that, unless the configuration that lists the others was lost with it. Hosts that are `gone` have been
+/// revoked without their known disks having answered.
 fn doubtful_new_disks<'a>(
     answers: impl Iterator<Item = (HostId, &'a CensusAnswer)>,
+    gone: impl Iterator<Item = HostId>,
     ledger: &Ledger,
     stopped_at: SkyTime,
     has_answered: impl Fn(HostId, DiskId) -> bool,
@@ -136,11 +141,12 @@ fn doubtful_new_disks<'a>(
             it.disk != ledger.disks.of(host)
         }
     };
-    let new: BTreeMap<_, _> = answers.filter(is_new).collect();
+    let answered = answers.filter(is_new).map(|(host, it)| (host, it.has_just_started));
+    let new: BTreeMap<_, _> = answered.chain(gone.map(|host| (host, false))).collect();
     let may_hide = |host| !ledger.disks.of(host).is_some_and(|known| has_answered(host, known));
     let may_hide_a_crew = new.keys().filter(|&&host| may_hide(host)).count() > 1;
     // A host that is no longer asked can never say that its wait is over.
-    let must_wait = |host| new[&host].has_just_started && is_asked(host);
+    let must_wait = |host| new[&host] && is_asked(host);
     new.keys().copied().filter(|&host| may_hide_a_crew || must_wait(host)).collect()
 }
 

@@ -235,3 +235,27 @@ fn a_host_with_a_new_disk_that_dies_during_the_wait_is_not_waited_for_once_it_is
     stage.revoke(2);
     stage.expect_service();
 }
+
+/// A later crew may have been on hosts 2 and 3, and one that has been put back.
+#[test]
+fn a_revoked_voter_counts_among_the_two_new_disks_whether_or_not_it_has_answered() {
+    for has_answered in [false, true] {
+        let mut stage = Stage::serving();
+        stage.announce_disks(&FIRST);
+        stage.run(100);
+        (0..6).for_each(|host| stage.kill(host));
+        stage.announce_disks(&[0, 1, 2 << 32, 3 << 32, 4, 5]);
+        stage.hosts[2].disk = Disk::default();
+        stage.wanted = vec![0, 1, 4];
+        (0..6).filter(|&host| has_answered || host != 2).for_each(|host| stage.start(host));
+        stage.run(3000);
+        stage.kill(2);
+        stage.revoke(2);
+        stage.expect_no_service_for(12_000);
+        assert_eq!(stage.voters(0), Some(vec![0, 1, 4]));
+        [0, 1, 4].into_iter().for_each(|host| stage.restart_with(host, stage.hosts[host].disk.clone()));
+        stage.revoke(2);
+        stage.expect_no_service_for(12_000);
+        assert_eq!(stage.state(), Some(State::NewDisks(hosts(&[2, 3]))));
+    }
+}
