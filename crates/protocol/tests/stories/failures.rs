@@ -335,3 +335,12 @@ fn a_source_whose_disk_hangs_hands_over_and_is_replaced() {
     let source = stage.source().unwrap();
     assert_eq!(stage.voters(source), Some(vec![1, 2, 3]));
 }
+
+/// The next source may be about to set.
+#[test]
+fn but_not_while_it_has_room_for_what_it_cannot_sync() {
+    let mut stage = Stage::serving();
+    stage.hosts[0].disk_stalled = true;
+    stage.run(12_000);
+    assert_eq!((stage.source(), stage.refusals.len()), (Some(0), 0));
+}

@@ -95,6 +95,10 @@ impl Handover {
         }
 
         let report = follower.current(now)?;
+        // It could not take the fence, so there would be an election.
+        if report.is_disk_stalled && !window.is_zero() {
+            return None;
+        }
         // A paused successor would hand the session straight back. Its host unpauses it if there is room.
         if report.is_paused && member.is_paused && !window.is_zero() {
             return None;
