@@ -1,4 +1,4 @@
-Fixed. **O100: once a JavaScript app's heap had been over two thirds of its memory, garbage filled the rest, and every input failed for good.** An upgrade failed too.
+Open. **O100: once a JavaScript app's heap had been over two thirds of its memory, garbage filled the rest, and every input failed for good.** An upgrade failed too. That is fixed, except for an input that needs a large block after others have left small garbage.
 
 ## How it showed
 Found by a tester of the clients.
@@ -9,18 +9,22 @@ With 48 of 64 MiB live, and a cycle left by each input, input 3,525 and all late
 QuickJS collects cycles when its heap has grown by half since the last collection, which can be beyond the limit. The turn that ran out was undone, so the next began with the same garbage.
 
 ## Fix
-Near the limit, the runtime tries for a free block of a sixteenth of memory as QuickJS allocates. If there is none, QuickJS collects before half of the largest that there is has been used. A new host call, `memory_limit`, gives the limit. `exportData` begins with a collection.
+Near the limit, the runtime tries for a free block of a sixteenth of memory as QuickJS allocates. If there is none, QuickJS collects before half of the largest that there is has been used. A new host call, `memory_limit`, gives the limit. A turn that follows one with large blocks begins with a collection if the same would not fit again, and `exportData` always does.
 
 Collecting when an allocation fails was rejected, since QuickJS is not then in a state that its collector can walk.
+
+**Still open:** the first block of over a thirty-second of the limit can fail for the sake of smaller garbage, and does so until other inputs bring on a collection. No threshold can foresee it.
+Left to try: a turn for a collection after each one that has run out of memory.
 
 ## Cost
 A heap that leaves less than a sixteenth free is collected more often. A collection counts towards the turn in which it comes, so with a large heap and a short `turn_time` that turn can fail. The app must be built again, and then needs hosts that have `memory_limit`.
 
 ## Tests
 `wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live` failed without the fix. The tester's two runs on real hosts each passed 30,000 inputs with it.
+`wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next` is a tester's app that takes a picture for each input, which the second fix left failing for good. Expected to fail: `wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one`.
 
 ## Attacks
-The test also has a heap of small objects, and one turn that makes more garbage than there is room for. One allocation of over a thirty-second of the limit can still fail for the sake of garbage, until smaller ones have brought on a collection.
+The test also has a heap of small objects, and one turn that makes more garbage than there is room for.
 
 The first fix counted free bytes, and collected before a quarter of them were used. A tester freed every other buffer of a cache, which left those bytes in holes that nothing fitted, and every input failed again. The test has that heap now.
 That fix also collected large heaps so often that an app with no garbage had a turn run out of time.

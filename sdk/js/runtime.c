@@ -74,12 +74,25 @@ static bool has_room(size_t size) {
 }
 
 static uint64_t memory_limit;
+/* The bytes that this turn has taken in blocks too large for `collect_in_time` to keep room for. */
+static uint64_t large_bytes;
+
+static bool can_grow_by(uint64_t bytes) {
+    return ((uint64_t)__builtin_wasm_memory_size(0) << 16) + bytes <= memory_limit;
+}
+
+/* The next turn may be like the last. */
+static void collect_after_large_blocks(void) {
+    uint64_t bytes = large_bytes < memory_limit / 2 ? large_bytes : memory_limit / 2;
+    large_bytes = 0;
+    if (!can_grow_by(bytes + LEAST_GARBAGE_BYTES) && bytes && !has_room(bytes)) JS_RunGC(JS_GetRuntime(js));
+}
 
 /* QuickJS collects cycles once its heap has grown by half, which may be beyond the limit. A turn that runs out is undone,
  * garbage and all, so every later one would run out too. Free bytes may be scattered, so this tries for a block. */
 static void collect_in_time(void) {
     size_t ample = memory_limit / AMPLE_SHARE, room = ample;
-    if (((uint64_t)__builtin_wasm_memory_size(0) << 16) + ample <= memory_limit) return;
+    if (can_grow_by(ample)) return;
     while (room > 2 * LEAST_GARBAGE_BYTES && !has_room(room)) room /= 2;
     if (room < ample) collect_within(js, room / 2);
 }
@@ -319,7 +332,7 @@ static void run_jobs(void) {
 static void turn(const char *name, int argc, JSValue *argv) {
     turns++;
     has_yielded = false;
-    if (!is_retrying) fill_reserve();
+    if (!is_retrying) collect_after_large_blocks(), fill_reserve();
     call(name, argc, argv);
     if (is_retrying) {
         dropped_jobs = JS_ToBool(js, get("hasUnfinished")) ? 0 : count_jobs(js);
@@ -343,6 +356,7 @@ static JSValue payload(size_t len) {
 static void *granted(void *bytes, size_t size) {
     static const char message[] = "JavaScript is out of memory";
     if (!bytes && size) statite_abort(message, sizeof message - 1);
+    if (malloc_usable_size(bytes) > memory_limit / AMPLE_SHARE / 2) large_bytes += malloc_usable_size(bytes);
     static size_t since_last_try;
     if (js && (since_last_try += malloc_usable_size(bytes)) >= LEAST_GARBAGE_BYTES) since_last_try = 0, collect_in_time();
     return bytes;

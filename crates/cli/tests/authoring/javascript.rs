@@ -281,27 +281,50 @@ fn no_input_vanishes_at_the_memory_limit(built: &Bundle) {
     assert!(outcome.as_ref().is_err_and(|why| why.contains("out of memory")), "{outcome:?}");
 }
 
+/// Runs each input with 16 MiB of memory. `litter` makes garbage that only a collection frees.
+fn all_succeed(inputs: impl IntoIterator<Item = &'static str>) {
+    static PROGRAM: LazyLock<Arc<Program>> = LazyLock::new(|| {
+        let main = "let kept = [];
+            const litter = (size) => { const cycle = { bytes: new Uint8Array(size) }; cycle.self = cycle };
+            export const input = (client, payload) => void eval(statite.text(payload));";
+        Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap()
+    });
+    let mut app = Moving::start_on(&PROGRAM, String::new()).unmoved;
+    for code in inputs {
+        let input = Event::Input { client: ClientId(2), payload: code.into() };
+        let outcome = app.record(&input, &mut Vec::new(), &mut Vec::new());
+        assert!(outcome.is_ok(), "{code}: {outcome:?}");
+    }
+}
+
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live() {
-    let main = "let kept = [];
-        const litter = (size) => { const cycle = { bytes: new Uint8Array(size) }; cycle.self = cycle };
-        export const input = (client, payload) => void eval(statite.text(payload));";
-    let program = Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap();
     for fill in [
         "for (let n = 0; n < 200; n++) kept.push(new Uint8Array(1 << 16))",
         "for (let n = 0; n < 200; n++) kept.push(new Uint8Array(1 << 16)); kept = []",
         "for (let n = 0; n < 120e3; n++) kept = { kept }",
         "for (let n = 0; n < 3400; n++) kept.push(new Uint8Array(3900)); kept = kept.filter((_, n) => n % 2)",
     ] {
-        let mut app = Moving::start_on(&program, String::new()).unmoved;
-        let litter = ["litter(4000)"; 5000].into_iter().chain(["for (let n = 0; n < 2e5; n++) litter(8)"]);
-        for code in [fill].into_iter().chain(litter) {
-            let input = Event::Input { client: ClientId(2), payload: code.into() };
-            let outcome = app.record(&input, &mut Vec::new(), &mut Vec::new());
-            assert!(outcome.is_ok(), "{code}, after {fill}: {outcome:?}");
-        }
+        let in_one_turn = "for (let n = 0; n < 2e5; n++) litter(8)";
+        all_succeed([fill].into_iter().chain(["litter(4000)"; 5000]).chain([in_one_turn]));
     }
+}
+
+const KEEPS_MOST: &str = "kept = new Uint8Array(11 << 20)";
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next() {
+    all_succeed([KEEPS_MOST].into_iter().chain(["litter(3 << 20)"; 10]));
+}
+
+/// Known issue O100.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+#[should_panic(expected = "litter(3 << 20): Err")]
+fn wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one() {
+    all_succeed([KEEPS_MOST].into_iter().chain(["litter(4000)"; 600]).chain(["litter(3 << 20)"]));
 }
 
 /// Every input waits for the same timer.
