@@ -17,4 +17,4 @@ If that base was the cause of a divergence, `replay` and `restore` find it, and 
 `an_upgrade_mends_a_suspended_session_and_a_save_from_either_side_of_it_replays_and_restores` demanded that such a save fails outright. It now demands exit status 1, the words that say what is left out, and a replay.
 
 ## Attacks
-A tester withheld the bundle of a second upgrade, with and without a restart of the last host. Each save had all that came before it, exited with 1, and was restored. After `statite deploy` of that version, a save had the rest too. No test was changed.
+A tester withheld the bundle of a second upgrade, with and without a restart of the last host. Each save had all that came before it, exited with 1, and was restored. After `statite deploy` of that version, a save had the rest too. The changed test is as strict: it still demands that a save without the bundle does not succeed, and a whole one once that is deployed.
