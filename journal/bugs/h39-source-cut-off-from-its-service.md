@@ -8,11 +8,12 @@ A failed call was only ever repeated on the same host.
 
 ## Fix
 When an effect has had no answer for 30 s, the source hands over to a hot host in range. It cannot tell a cut path from a service that is down, so the wait is long, and the move needs no new base.
+Hot hosts take turns by their numbers. The time is counted up to the last failed call, which leaves room for the longest attempt of [H34](h34-handshake-outlasts-its-timeout.md). The first fix had neither rule.
 
 A recovery that waits for the service's position does not move, since its census would begin again. `session show` says what it waits for.
 
 ## Cost
-This fault still holds effects up for 30 s. Inputs are served meanwhile, until 256 effects wait. While a service is down, each session that owes it an effect has a handover every 30 s.
+This fault still holds effects up for 30 s, or a minute if attempts to connect run out of time. Inputs are served meanwhile, until 256 effects wait. While a service is down, each session that owes it an effect has a handover every 30 s.
 An earlier build's commands cannot read the new cause of a move.
 
 ## Tests

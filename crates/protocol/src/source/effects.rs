@@ -22,8 +22,8 @@ pub(super) struct Effects {
     call_at: Time,
     /// The next effect has been rejected, and the note of that is not committed yet.
     awaits_note: bool,
-    /// Since when every call has failed.
-    pub failing_since: Option<Time>,
+    /// When the first and the last of the present run of calls failed.
+    failures: Option<(Time, Time)>,
     /// The service's position, once it has answered after a recovery.
     pub position: Option<Option<ServicePosition>>,
 }
@@ -35,7 +35,7 @@ pub(super) enum Answered {
 
 impl Effects {
     pub fn after(answered: Seq) -> Self {
-        Self { answered, call_at: Time::ZERO, awaits_note: false, failing_since: None, position: None }
+        Self { answered, call_at: Time::ZERO, awaits_note: false, failures: None, position: None }
     }
 
     pub fn is_calling(&self) -> bool {
@@ -47,6 +47,11 @@ impl Effects {
         self.call_at = Time::NEVER;
     }
 
+    /// A call in progress does not count, since it may be the first with enough time to connect.
+    pub fn failing_for(&self) -> Duration {
+        self.failures.map_or(Duration::ZERO, |(first, last)| last.since(first))
+    }
+
     pub fn answered(&self) -> Seq {
         self.answered
     }
@@ -55,7 +60,7 @@ impl Effects {
     pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
         let effect = self.answered.next();
         let Rejected { status, body, .. } = committed.rejected.get(&effect)?.clone();
-        (self.answered, self.awaits_note, self.failing_since) = (effect, false, None);
+        (self.answered, self.awaits_note, self.failures) = (effect, false, None);
         Some(Event::Answer { effect, status, body })
     }
 
@@ -85,7 +90,8 @@ impl Effects {
     /// Returns what to log, if this is the answer that was awaited.
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) -> Option<Answered> {
         self.call_at = now;
-        self.failing_since = (answer == ServiceAnswer::Failed).then(|| self.failing_since.unwrap_or(now));
+        let first = self.failures.map_or(now, |(first, _)| first);
+        self.failures = (answer == ServiceAnswer::Failed).then_some((first, now));
         let awaited = self.answered.next();
         match answer {
             ServiceAnswer::Effect { number, status, body } if number == awaited => {

@@ -368,6 +368,18 @@ fn only_the_answer_that_is_awaited_is_logged() {
     assert_eq!(logged, [false, false, true, false, true]);
 }
 
+/// Attempts to connect run out after 2, 4, 8 and 16 s. The next has 32, and must not be cut short by a handover.
+#[test]
+fn calls_have_been_failing_only_from_the_first_failure_to_the_last() {
+    let mut effects = Effects::after(Seq(0));
+    for at in [2000, 6000, 14_000, 30_000] {
+        effects.on_answer(ms(at), ServiceAnswer::Failed);
+    }
+    assert_eq!(effects.failing_for().as_secs(), 28);
+    effects.on_answer(ms(48_000), ServiceAnswer::Effect { number: Seq(1), status: 200, body: Bytes::new() });
+    assert!(effects.failing_for().is_zero());
+}
+
 #[test]
 fn the_service_is_asked_its_position_one_call_at_a_time_until_it_answers() {
     let (mut it, mut effects) = (Harness::new(), Effects::after(Seq(0)));

@@ -67,14 +67,16 @@ fn a_source_whose_calls_go_unanswered_lets_another_host_try() {
     let callers = |stage: &Stage| {
         let mut callers = Vec::from_iter(stage.calls.iter().map(|&(host, _)| host));
         callers.dedup();
-        callers.len()
+        callers
     };
     stage.run(29_000);
-    assert_eq!(callers(&stage), 1);
+    assert_eq!(callers(&stage), [0]);
     stage.run(29_000);
-    assert_eq!(callers(&stage), 2);
+    assert_eq!(callers(&stage), [0, 1]);
+    stage.run(29_000);
+    assert_eq!(callers(&stage), [0, 1, 2]);
 
     stage.sink_away = false;
     stage.run(40_000);
-    assert_eq!((callers(&stage), stage.applied.len(), &stage.refusals[..]), (2, 10, &[][..]));
+    assert_eq!((callers(&stage).len(), stage.applied.len(), &stage.refusals[..]), (3, 10, &[][..]));
 }

@@ -139,13 +139,16 @@ impl Handover {
             })?;
             return Some((best, MoveCause::Unfit));
         }
-        let is_unanswered =
-            |(it, ledger): (&Pipeline, _)| it.unanswered_for(now, ledger) > LONGEST_UNANSWERED;
-        if pipeline.zip(member.ledger()).is_some_and(is_unanswered)
-            && let Some(&(other, _)) =
-                lasting.clone().find(|&&(it, follower)| self.would_serve(now, member, it, follower))
+        if pipeline
+            .zip(member.ledger())
+            .is_some_and(|(it, ledger)| it.unanswered_for(ledger) > LONGEST_UNANSWERED)
         {
-            return Some((other, MoveCause::Unanswered));
+            // Hosts take turns by their numbers, so that two cannot keep the session from a third.
+            let others =
+                lasting.clone().filter(|&&(it, follower)| self.would_serve(now, member, it, follower));
+            if let Some(&(next, _)) = others.min_by_key(|(it, _)| (it.host() < ctx.host.id, it.host())) {
+                return Some((next, MoveCause::Unanswered));
+            }
         }
         let has_lasted = |since: Time| {
             serving_since.is_some_and(|serving| now.since(since.max(serving)) > HAND_OVER_AFTER_COMPLAINT)
