@@ -19,7 +19,7 @@ alternating pairs of 400 s on an idle machine of 32 cores, each with six relay t
 Elsewhere the control is mostly as bad as the pause.
 
 ## Fix
-None has worked. The first suspects were [more frequent saves and the limit on the pool of files](../disk-per-copy.md), so `hosts.protocol.log_budget_mib` and `lab.file_pool_mib` were raised to 65,536.
+Only the farm has been helped, by the last change below. The first suspects were [more frequent saves and the limit on the pool of files](../disk-per-copy.md), so `hosts.protocol.log_budget_mib` and `lab.file_pool_mib` were raised to 65,536.
 Each row is one run of 210 s, with seed 7101, about 40 handovers and the same lab threads, on one idle machine. `dc53222` has [R22's second sync](r22-damage-to-the-last-frame.md#cost).
 
 | | Limit lifted | Pause p95, ms | Control p95, ms | Stalls per session-hour | Disk, MiB a copy |
@@ -41,12 +41,23 @@ The next suspect was io_uring. These are two runs each of 140 s, with 24 handove
 | `dc53222` | 6.9, 6.9 | 5.7, 5.4 | 101, 97 | 3.21, 3.23 | 110, 112 |
 | The same, with `hosts.protocol.io_uring=false` | 7.0, 6.6 | 4.9, 4.8 | 51, 46 | 3.29, 3.11 | 122, 117 |
 
-Without it there were half as many stalls, but the old commit's two runs differ by more than that. No row shows the long pauses, so these runs neither clear it nor blame it, and that default stays too.
+Without it there were half as many stalls, but the old commit's two runs differ by more than that. No row shows the long pauses, so these runs neither clear it nor blame it.
 
-Left to do, in runs of 400 s: switch off io_uring, and undo `6323980`, since which the lab checks records on the core that takes the disk's interrupts. Equal numbers of threads do not rule that change out.
+Longer runs at `3a21ace` then varied io_uring and `6323980`, since which the lab checks records on the core that takes the disk's interrupts. The first two rows alternated on one idle machine, and the last two on another, all with seed 7301.
+*Stolen* is the seconds for which the machine's cores waited for real ones.
+
+| io_uring | The disk's core | Length | Pause p95, ms | Control p95, ms | Stolen | µs per input |
+|---|---|---|---|---|---|---|
+| On | Checks | 300 s | 15.0, 13.9, 12.3 | 9.0, 7.8, 7.6 | 23, 2, 1 | 113, 107, 106 |
+| Off | Spins | 300 s | 22.2, 7.2, 8.1 | 6.7, 5.4, 5.6 | 2, 2, 2 | 116, 116, 116 |
+| Off | Checks | 200 s | 16.4, 8.5, 7.7 | 14.1, 10.0, 4.7 | 393, 17, 1 | 125, 119, 115 |
+| On | Spins | 200 s | 12.8, 7.4, 10.5 | 6.3, 5.6, 6.7 | 1, 1, 16 | 106, 104, 111 |
+
+With io_uring one run in six kept the limit, and without it four. Of the two others, one had much time stolen, and one a stall of 53 ms that the control shows too. Twelve runs do not prove the cause,
+but they agree with the stalls above, so **io_uring is now off by default**. The lab stays as it is. None of these runs had the 60 handovers that the farm's verdict needs.
 
 ## Cost
-None.
+Hosts take about 9% more processor time for each input.
 
 ## Tests
 `audit/cases/run pause_is_too_long`.
