@@ -28,5 +28,6 @@ The test also has a heap of small objects, and one turn that makes more garbage 
 
 The first fix counted free bytes, and collected before a quarter of them were used. A tester freed every other buffer of a cache, which left those bytes in holes that nothing fitted, and every input failed again. The test has that heap now.
 That fix also collected large heaps so often that an app with no garbage had a turn run out of time.
+With the second, a try for a block that failed had a later exception put down to memory (`wasm_toolchain_garbage_that_is_collected_in_time_is_not_blamed…`).
 
 With the second fix that cache was served, and so was the app with no garbage. But an app that leaves a buffer of 8 MiB in a cycle at each input failed every such input with 31 of 64 MiB live, and with a nearly full heap a plain `TypeError` was said to follow running out of memory.

@@ -22,5 +22,4 @@ While all of its clients are that far behind, a session's timers and answers run
 and `every_turn_waits_for_the_only_client_until_it_stops_confirming` fixes the new limit.
 
 ## Attacks
-A tester's reply of 60 MiB arrived whole across a fade, a move and a killed host. But with the first fix, a client on 20 Mbit/s whose program printed 6.4 MB a second by a timer had no further input run in 90 s, and was not refused. The changed test makes all its old demands, so it is as strict.
-A tester found that such a client's inputs wait for as long as the output goes on ([O121](o121-slow-client-is-never-served.md)).
+A tester's reply of 60 MiB arrived whole across a fade, a move and a killed host. But a client on 20 Mbit/s whose program printed 6.4 MB a second by a timer had no further input run in 90 s, and was not refused ([O121](o121-slow-client-is-never-served.md)). The changed test makes all its old demands, so it is as strict.

@@ -70,6 +70,8 @@ static bool has_room(size_t size) {
     void *volatile bytes = malloc(size);
     bool found = bytes;
     free(bytes);
+    /* Otherwise the host would put a later exception down to a lack of memory. */
+    if (!found) statite_memory_limit();
     return found;
 }
 

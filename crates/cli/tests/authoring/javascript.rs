@@ -319,6 +319,18 @@ fn wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next() {
     all_succeed([KEEPS_MOST].into_iter().chain(["litter(3 << 20)"; 10]));
 }
 
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_garbage_that_is_collected_in_time_is_not_blamed_for_an_exception() {
+    let main = "export function input() {
+            for (let n = 0, kept = new Uint8Array(14 << 20); n < 999; n++) { const it = [new Uint8Array(4000)]; it.push(it) }
+            null.x;
+        }";
+    let program = Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap();
+    let why = Moving::start_on(&program, String::new()).run("").unwrap_err();
+    assert!(why.contains("TypeError") && !why.contains("memory"), "{why}");
+}
+
 /// Known issue O100.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]

@@ -125,7 +125,9 @@ fn inputs_held(caller: Caller) -> u32 {
     caller.data().state.holds_inputs.into()
 }
 
-fn memory_limit(caller: Caller) -> u64 {
+/// An app that asks has dealt with any growth that was refused, so that is not why its turn fails, if it does.
+fn memory_limit(mut caller: Caller) -> u64 {
+    caller.data_mut().turn.refused_growth = None;
     caller.data().bundle.manifest().limits.memory_bytes()
 }
 
