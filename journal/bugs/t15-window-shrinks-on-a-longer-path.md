@@ -42,7 +42,7 @@ These figures are from virtual time.
 - No message has a new field. A report with holes has one more, which is empty, and an earlier build ignores it.
 
 ## Tests
-In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_longer` and `so_does_one_that_had_a_backlog_at_the_time` fail without the fix. The first replaces a test of the same name, which drove the window alone and stopped at 170 ms.
+In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_longer` and `so_does_one_that_had_a_backlog_at_the_time` fail without the fix. The first replaces a test of the same name, which drove the window alone and stopped at 170 ms. Like that one, it allows no lasting shortfall.
 `no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` and `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` are expected to fail.
 `nor_on_a_link_that_the_least_windows_fill` fails without the rule for narrow links. It stops at 750 kbit/s: at 900 a hello takes 252 ms even so.
 

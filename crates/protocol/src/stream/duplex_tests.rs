@@ -150,6 +150,9 @@ fn a_stream_keeps_its_rate_when_its_path_becomes_longer() {
         for ms in [50, 90, 110, 140, 170, 220] {
             let outcome = rise(way, ms);
             assert!(outcome.most_behind_ms < 1400, "{ms} ms more on {way:?}: {outcome:?}");
+            // What is on its way counts as behind, and so does what a loss holds up.
+            let on_its_way_ms = ms as usize + if way.loss_percent > 0 { 400 } else { 60 };
+            assert!(outcome.behind_ms < on_its_way_ms, "it never catches up after {ms} ms more on {way:?}");
         }
     }
     assert!(rise(EVEN, 500).behind_ms < 600);
