@@ -5,7 +5,7 @@ import re
 import time
 
 from forwarder import FIRST_HOST, FIRST_TERMINAL, OPERATOR
-from harness import Cluster, Service, apps, case, demand, need, say, wait_for
+from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait_for
 
 
 def serve_through_the_sites_terminal():
@@ -23,6 +23,15 @@ def cut_off(cluster, far):
     one_side = [FIRST_TERMINAL, *(FIRST_HOST + host for host in far)]
     other_side = [OPERATOR, *(FIRST_HOST + host for host in cluster.hosts if host not in far)]
     cluster.network.impose([link for one in one_side for other in other_side for link in ((one, other), (other, one))], loss=1)
+
+
+def expel(cluster, step, hosts):
+    for host in hosts:
+        if step == "revoke":
+            say(cluster.attempt("cluster", "revoke", "host", host).text)
+        if step == "remove":
+            cluster.file.write_text(re.sub(rf"\[\[book.hosts\]\]\nhost = {host}\n(?:[a-z].*\n)*", "", cluster.file.read_text()))
+            say(cluster.attempt("cluster", "apply", "--force").text)
 
 
 def check(step):
@@ -43,13 +52,7 @@ def check(step):
     saved = cluster.directory / "saved"
     run("session", "save", "job", "--out", saved)
     run("session", "close", "job", "--force")
-    if step == "revoke":
-        for host in far:
-            run("cluster", "revoke", "host", host)
-    if step == "remove":
-        for host in far:
-            cluster.file.write_text(re.sub(rf"\[\[book.hosts\]\]\nhost = {host}\n(?:[a-z].*\n)*", "", cluster.file.read_text()))
-            run("cluster", "apply", "--force")
+    expel(cluster, step, far)
     restore = run("session", "restore", "job", "--from", saved, "--json")
     need(client.is_served(10), "the original stopped")
     if restore.status == 0:
@@ -105,3 +108,43 @@ def after_the_crew_has_moved_and_a_voter_has_lost_its_disk():
     restore = cluster.attempt("session", "restore", "job", "--from", saved)
     need(client.is_served(10), "the original stopped")
     demand("could still" in restore.text, f"the original serves, and the restore says: {restore.text}")
+
+
+def restore_after_the_crew_has_left_every_last_voter(step):
+    """One voter hears nothing of two changes of crew, and the other two return with empty disks."""
+    cluster, _, original, client = serve_through_the_sites_terminal()
+    client.stream(20, b"x")
+    client.must_be_served()
+    saved = cluster.directory / "saved"
+    cluster.operate("session", "save", "job", "--out", saved)
+    crew, source = list(cluster.members(original)), client.source
+    emptied = [next(it for it in crew if it != source), source]
+    far = [it for it in cluster.hosts if it not in crew]
+    cut_off(cluster, emptied + far)
+    far_voters = lambda: sum(any(it.startswith(f"{host}.") for it in cluster.voters(source) or []) for host in far)
+    for count, host in enumerate(emptied, 1):
+        wait_for(lambda: far_voters() >= count, "the new voter", every=0.3)
+        time.sleep(3)
+        cluster.kill(host)
+        cluster.empty(host)
+    near = [OPERATOR, *(FIRST_HOST + it for it in crew)]
+    cluster.network.impose([(one, other) for one in near for other in near if one != other], loss=0)
+    cut_off(cluster, far)
+    cluster.start(*emptied)
+    cluster.attempt("session", "close", "job", "--force")
+    expel(cluster, step, far)
+    restore = cluster.attempt("session", "restore", "job", "--from", saved)
+    need(client.is_served(10), "the original stopped")
+    demand(restore.status != 0, "the original serves, and the restore succeeded")
+    need("could still" in restore.text, restore.text)
+
+
+@case("O96", seconds=40)
+def after_the_crew_has_moved_to_revoked_hosts():
+    restore_after_the_crew_has_left_every_last_voter("revoke")
+
+
+@case("O96", seconds=40)
+@expected_to_fail("the restore succeeded")
+def after_the_crew_has_moved_to_removed_hosts():
+    restore_after_the_crew_has_left_every_last_voter("remove")

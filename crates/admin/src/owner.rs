@@ -8,10 +8,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use statite_protocol::wire::{Request, Response, State, Tombstone, Trace};
-use statite_protocol::{Crew, MemberId, Owner, SessionId};
+use statite_protocol::{Crew, HostId, MemberId, Owner, SessionId};
 use statite_sky::ProcessId;
 
-use super::{Call, CallError, Operator, OperatorError, Reply, SessionSurvey, Survey};
+use super::{CREW, Call, CallError, Operator, OperatorError, Reply, SessionSurvey, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SURVEY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -268,7 +268,8 @@ impl Operator {
         let with_owner =
             traces.iter().filter(|(_, trace)| ending(trace).is_some_and(|it| it.owner.is_some()));
         let unstored = self.with_unstored_tombstones(&Vec::from_iter(with_owner.map(|&(host, _)| host)));
-        Ownership::of(session, &traces, &unstored, &self.unrevoked_processes())
+        let revoked = Vec::from_iter(self.cluster.file.revoked.hosts.iter().copied());
+        Ownership::of(session, &traces, &unstored, &self.unrevoked_processes(), &revoked)
     }
 
     /// A revoked host can no longer take part in any session with these.
@@ -312,6 +313,7 @@ impl Ownership {
         traces: &[(ProcessId, Trace)],
         unstored: &[ProcessId],
         everyone: &[ProcessId],
+        revoked: &[HostId],
     ) -> Self {
         let tombstones = || traces.iter().filter_map(|(process, trace)| Some((*process, ending(trace)?)));
         let Some((process, _)) = tombstones().next() else { return Self::open(session, traces, everyone) };
@@ -350,6 +352,12 @@ impl Ownership {
         // has lost its disk may have helped them to a new crew first.
         if !is_committed && crew.majority(|voter| tombstone(host(voter)).is_none()) {
             silent.extend(silent_among(&voters, traces).into_iter().filter(|it| !everyone.contains(it)));
+            // That crew may have none of these voters, if enough hosts are revoked to be its majority.
+            if revoked.len() > CREW / 2 {
+                let others =
+                    revoked.iter().map(|it| it.in_cell(process.cell)).filter(|it| !voters.contains(it));
+                silent.extend(silent_among(&Vec::from_iter(others), traces));
+            }
         }
         voters.retain(|&voter| tombstone(voter).is_some());
         let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };
