@@ -86,6 +86,36 @@ def made_by_the_same_operator():
     demand("north" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
 
 
+def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it):
+    """Two silent hosts may hold sessions of any site, so the removal of one seems to strand them."""
+    cluster = Cluster(4)
+    add_site(cluster, "north")
+    before_the_removal(cluster)
+
+    def replace_site():
+        changes.edit(cluster.file, '"north"', '"south"')
+        cluster.operate("cluster", "apply", "--force")
+        after_it(cluster)
+
+    on_other_hosts(cluster, replace_site, lambda: cluster.operate(*revoke(1)))
+    demand("south" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
+    return cluster
+
+
+@case("O82")
+def made_after_a_change_that_seems_to_strand_sessions():
+    cluster = revoke_on_hosts_that_lack_a_removal(lambda _: None, lambda it: it.operate(*revoke(2)))
+    cluster.operate("cluster", "apply")
+    shown = json.loads(cluster.operate("cluster", "show", "--json"))
+    demand("south" in shown["sites"] and len(shown["revoked"]["credentials"]) == 2, f"a change is missing: {shown}")
+
+
+@case("O82")
+@expected_to_fail("its own operator's revocation removed it")
+def made_after_such_a_change_while_a_key_is_replaced():
+    revoke_on_hosts_that_lack_a_removal(changes.add_key, lambda _: None)
+
+
 def apply_while_another_is_held_up(cluster, bob, site, other_site):
     """`apply` reads the edited file again once it has asked the hosts, and a pipe in its place holds it up there."""
     text, draft, spare = bob.read_text().replace('"farm"', f'"farm", "{other_site}"', 1), bob.with_name("draft"), bob.with_name("spare")

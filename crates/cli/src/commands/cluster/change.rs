@@ -100,6 +100,8 @@ impl<'a> Change<'a> {
         let [own_origin, their_origin] =
             [own, &theirs].map(|it| it.configuration.layout_origin().map(|it| it.version));
         let are_some_silent = survey.answering().count() < survey.hosts.len();
+        // It was applied after theirs, and the hosts that confirmed it may be the silent ones.
+        let may_be_confirmed = are_some_silent && their_origin.is_some() && their_origin < own_origin;
         let keeps_theirs = match () {
             () if own.configuration.stamp.is_unsigned => false,
             // Hosts of an earlier build would follow the newest version's layout.
@@ -108,11 +110,22 @@ impl<'a> Change<'a> {
             }
             // Another operator's change of the same layout has reached these hosts, and this one has not.
             () if their_origin == own_origin => true,
-            // It was applied after theirs, and the hosts that confirmed it may be the silent ones.
-            () if are_some_silent && their_origin.is_some() && their_origin < own_origin && !strands => false,
+            () if may_be_confirmed && !strands => false,
             () => is_carried_along(&own.file, &theirs.file),
         };
-        if keeps_theirs {
+        let has_one_key = own.file.next_authority.is_none()
+            && own.file.trust().authorities == theirs.file.trust().authorities;
+        if keeps_theirs && may_be_confirmed && strands && has_one_key {
+            // Sending it could strand a session, and signing theirs over it could undo it. A change of their version
+            // does neither, and leaves it to the silent hosts, if they have it.
+            out.say(
+                "The cluster file has a sky or addresses that could strand a session, and no host that answers has \
+                 them. Those of the hosts are kept, unless a silent host returns with the file's",
+            );
+            let revoked = own.file.revoked.clone();
+            operator.use_cluster(theirs);
+            change.amend(|file| _ = file.revoked.extend(&revoked))?;
+        } else if keeps_theirs {
             out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
             change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
         }
