@@ -18,3 +18,4 @@ None.
 ## Attacks
 A tester saw no call while the cell was removed, nor after a site was removed by force. The changed case only shares its set-up.
 If the cell's processes are stopped before it is put back, a client that stayed connected is not served until it reconnects. Earlier builds do the same.
+Another stopped the removed cell's processes with two effects unsent. Neither was called until the cell was back, and then both were.

@@ -16,4 +16,4 @@ Up to twenty searches of routes for each session and host overhead, when the sky
 `two_satellites_are_raised` in `audit/cases/new_elements_strand_a_session.py` failed with "`apply` exited with 0" without the fix. It is the finder's case, cut down to the command's verdict.
 
 ## Attacks
-None yet.
+A tester raised the source alone and with its successor, which was refused, and all satellites, a distant one or only the successor, after which the session was served. The case as first written was weaker than the finder's: a warning with exit status 0 would have passed, and so did any run in which the source had moved.

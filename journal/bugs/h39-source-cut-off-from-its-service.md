@@ -21,3 +21,4 @@ An earlier build's commands cannot read the new cause of a move.
 
 ## Attacks
 With only the source unable to call, a tester's effect was sent after 30 s, and a close that waited for it ended. But with the first fix, two hosts that could not call passed the session back and forth for 130 s, and the third, which could, was never tried.
+With turns by number, the third host sent the effect after 60 s. But a service whose handshakes take 18 s or 28 s still got none: counting up to the last failed call, the handover came just as the long handshake ended.

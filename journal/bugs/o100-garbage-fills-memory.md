@@ -31,3 +31,4 @@ That fix also collected large heaps so often that an app with no garbage had a t
 With the second, a try for a block that failed had a later exception put down to memory (`wasm_toolchain_garbage_that_is_collected_in_time_is_not_blamed…`).
 
 With the second fix that cache was served, and so was the app with no garbage. But an app that leaves a buffer of 8 MiB in a cycle at each input failed every such input with 31 of 64 MiB live, and with a nearly full heap a plain `TypeError` was said to follow running out of memory.
+With the collection after large blocks, a tester's picture app was served, unless it awaited a timer before it dropped each picture. That collection also did new harm: after one input that freed its large buffers at once, every turn of an app with a large heap and a `turn_time` of 150 ms ran out of time in it, until an upgrade.

@@ -17,3 +17,4 @@ One more request. A host of an earlier build does not know it, and is taken at i
 
 ## Attacks
 A tester found that the repeat was content with one stored tombstone. `repeated_while_writes_fail_on_two` failed before that was mended.
+With one host down and another's writes failing, neither the command nor its repeat said that the session was closed. While any host is down a repeat says only that no host holds the session, as in earlier builds.

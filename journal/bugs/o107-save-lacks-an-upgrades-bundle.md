@@ -18,3 +18,4 @@ If that base was the cause of a divergence, `replay` and `restore` find it, and 
 
 ## Attacks
 A tester withheld the bundle of a second upgrade, with and without a restart of the last host. Each save had all that came before it, exited with 1, and was restored. After `statite deploy` of that version, a save had the rest too. The changed test is as strict: it still demands that a save without the bundle does not succeed, and a whole one once that is deployed.
+A second tester read the changed test, and agrees.

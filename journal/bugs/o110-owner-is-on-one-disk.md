@@ -16,4 +16,4 @@ One more round of calls for each look at a tombstone that names an owner. Voters
 `second_voters_write_fails`, which is the finder's, and `second_voters_disk_is_put_back` in `audit/cases/owner_is_on_one_disk.py`. Both failed with "two copies serve" without the fix.
 
 ## Attacks
-None yet.
+A tester raced two restores while each voter's disk in turn refused writes. At most one copy served, and a repeat succeeded once that host had been restarted.

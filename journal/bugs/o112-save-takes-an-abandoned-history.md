@@ -16,4 +16,4 @@ After an accepted loss, a base of the session's own from a later term than any l
 `disk_of_a_history_that_was_given_up` and `bases_of_a_history_that_was_given_up` in `audit/cases/save_ignores_a_lone_base.py` are the finder's. Both failed without the fix.
 
 ## Attacks
-None yet.
+A tester broke the first fix with an abandoned history that had accepted a loss too. If the live one had the higher term, the save took the abandoned one and called the live one given up, which that fix had brought in. If it had the lower term, the save took the abandoned one as before, and no command named the other.

@@ -16,4 +16,4 @@ A few handshakes a second from each terminal that has such a client. The cell's 
 `with_its_processes_stopped_meanwhile` in `audit/cases/removed_cell_keeps_serving.py` is the finder's, and failed without the fix.
 
 ## Attacks
-None yet.
+A tester kept four such clients waiting while the first cell was frozen for 20 s too. The terminal's threads and descriptors did not grow, and all were served once the cell was back.

@@ -18,4 +18,4 @@ Telemetry from more than 50 s into an outage is not recorded.
 "a reload after a long outage carries on as the same client", in `headset/test/page.test.js`, failed without the fix. The tester's run of nine minutes was not repeated.
 
 ## Attacks
-None yet.
+A tester froze the hosts until a real browser's page had 5,000 inputs waiting, and reloaded it. It kept them all, and carried on as the same client.

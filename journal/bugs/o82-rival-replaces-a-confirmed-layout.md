@@ -42,3 +42,4 @@ A tester found two holes. With a host silent, a revocation delivered a layout wi
 And the third form remained if the repeated `apply` named a file, which its test now does too. Both tests failed before.
 The fix of the first hole let a revocation undo a confirmed layout that seemed to strand a session, as reading showed. `made_after_a_change_that_seems_to_strand_sessions` failed before that was mended, and no tester has attacked it since.
 Twenty-five races of two `apply`s and a revocation, a rival layout through a change of keys, and hosts of two builds held. The changed tests are as strict as before.
+Another applied a draft over a revocation that had reached no host, and after an `apply` that no host had answered, with and without a silent host. Nothing was lost. The test that now also names a file is stricter than before.

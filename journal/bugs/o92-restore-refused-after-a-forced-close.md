@@ -29,3 +29,4 @@ Expected to fail: `never_called_by_a_service_that_keeps_no_position`.
 A tester broke the first form. A session that was restored from a later save had a later effect applied under its own id, and the rejected one was then called. So the service's word now counts only if no other session has owned the state.
 `later_effect_was_made_by_a_copy` is that case, and failed before.
 That tester's case held on the second form, also with the copy vouched for or closed by force. So did a service that hung, and refused restores that raised the service's term beside a suspended copy. The changed case demands more than before.
+A second tester read the changed cases, and agrees.

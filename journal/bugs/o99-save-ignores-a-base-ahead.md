@@ -18,3 +18,4 @@ Restoring such a save needs `--accept-doubtful-effects` if it has an unanswered 
 
 ## Attacks
 A tester put back the bases of a history that an operator had given up, and the save took one in place of the log that had served since. That is mended with [O112](o112-save-takes-an-abandoned-history.md).
+With the first fix of O112, this bug was back once any loss had been accepted: after one handover and logs put back, a tester's save had 11 of 1,010 notes, and named the base. The changed cases demand more than the finder's.
