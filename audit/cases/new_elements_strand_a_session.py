@@ -2,8 +2,9 @@
 
 import json
 import re
+import time
 
-from harness import Cluster, apps, case, demand
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 HOSTS = 8
 
@@ -26,20 +27,25 @@ def apply_newer_catalogue(raises):
     )
     cluster = Cluster(HOSTS, sky, keys="file_pool_mib = 8")
     session, client = cluster.serve("job", apps.notes())
+    client.stream(20, apps.note("x"))
+    first = client.source
+    wait_for(lambda: client.source != first, "a handover")
     raised = [client.source, (client.source - 1) % HOSTS] if raises else []
     text = cluster.file.read_text()
     cluster.file.write_text(re.sub(r"(?m)^text = .*$", f"text = '{catalogue(raised)} '", text))
     applied = cluster.attempt("cluster", "apply")
-    return applied, cluster.show(session).get("source") in raised
+    if applied.status:
+        return demand(raises and "no link would lead" in applied.text, applied.text)
+    began = time.time()
+    wait(lambda: client.refusals(began), 60)
+    demand(client.is_served(20), f"`apply` exited with 0, and the session is {cluster.state(session)} with hosts overhead")
 
 
-@case("H37")
+@case("H37", seconds=40)
 def two_satellites_are_raised():
-    applied, is_on_them = apply_newer_catalogue(True)
-    demand("no link would lead" in applied.text or not is_on_them, f"`apply` exited with {applied.status}: {applied.text}")
+    apply_newer_catalogue(True)
 
 
-@case("H37")
+@case("H37", seconds=100, cores=1)
 def control():
-    applied, _ = apply_newer_catalogue(False)
-    demand(applied.status == 0, applied.text)
+    apply_newer_catalogue(False)
