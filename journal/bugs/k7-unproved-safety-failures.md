@@ -19,7 +19,8 @@ The records of those runs are gone, so their causes cannot be proved. [The new r
 - **One emitter.** Stopping a machine's relay for 1.2 s made packets of an old term arrive up to 0.9 s after a later term's. The checker now knows when each left its host, and all had left over 0.1 s before the later term's first.
 
 ## Fix
-On one machine the lab waits until no session has had a receipt for 45 s. It first waited for each session by itself, and so gave up on those that another's backlog was starving.
+On one machine the lab waits for a session until that has had no receipt for 45 s, so it gives up on one that another's backlog is starving. The new runs used `941a3cf`, which waited while any session was being served.
+That has been undone, because a tester showed that it put no limit on one session's starvation.
 
 **Still open:** a fleet's wait is fixed. A run whose hosts or relay stay starved still ends with inputs that it cannot account for. It calls promise 4 broken, and not unchecked, if a refused client has had an acknowledgement since.
 
@@ -34,7 +35,7 @@ depends on the machine. At `171906a` promise 6 was reported as broken, with "the
 that a backlog is enough to give that failure, and not that nothing else did. With the wait it ran twice, on a very busy machine. In one run all 1,439,845 inputs were served, the last 158 s late, and
 promises 4 and 6 were kept. In the other, promise 4 was left unchecked, and why was not traced.
 
-`no_session_is_given_up_while_another_is_being_served` has the shared wait. No test can show a failure that does not recur.
+No test can show a failure that does not recur.
 
 ## Attacks
 The longer wait was read for a run that never ends. Only a receipt prolongs it, and only the final input falls due after the load. `a_minute_behind` passed on a heavily loaded machine.

@@ -12,13 +12,13 @@ The relay's threads were counted from the clients' load alone, and nothing in th
 ## Fix
 - A relay that polls has three times as many threads, up to a fifth of the cores. That run now gets six.
 - Where time is judged, a run fails if its relay was over 3 ms late at p99 or dropped a packet of its own accord, and the verdict says that the lab fell behind. The hosts are judged as before, so this excuses nothing.
-- At first one dropped packet failed a run in which the hosts had kept every promise, which is the lab making the product fail. Such a run now passes with up to one drop in 10,000 packets. A run that fails anyway still names a single drop.
+- One dropped packet thus fails a run in which the hosts kept every promise. An allowance of one in 10,000 was tried, and undone because it loosened the check. No test in CI needs a timed run to pass.
 
 ## Cost
 The lab polls on up to four more of 32 cores, which the hosts then lack. All of the recorded fleet runs but one would now have this failure too: their relays were 6 to 12 ms late at p99.
 
 ## Tests
-`audit/cases/run lab_falls_behind` stops the lab for 50 ms in every 250. Without the fix the verdict named only promises 8 and 9. `eighteen_sessions_get_six_relay_threads_on_32_cores` has the count, and `a_stray_drop_is_named_in_a_run_that_has_failed_and_fails_no_other` the limits. No test in CI needs a timed run to pass, so none could fail by a drop.
+`audit/cases/run lab_falls_behind` stops the lab for 50 ms in every 250. Without the fix the verdict named only promises 8 and 9. `eighteen_sessions_get_six_relay_threads_on_32_cores` has the count.
 
 ## Attacks
-Only read. The new check can add a violation and remove none, and the tests that need a run to pass do not judge time. The allowance for stray drops has not been checked by anyone else.
+Only read. The new check can add a violation and remove none, and the tests that need a run to pass do not judge time.

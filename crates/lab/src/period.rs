@@ -12,8 +12,6 @@ use crate::timing::DRAIN_TIMEOUT;
 pub(crate) struct Period {
     start: OnceLock<SkyTime>,
     end_us: AtomicU64,
-    /// The last receipt of any session after the end.
-    served_us: AtomicU64,
     /// The run was stopped, and should not wait long for anything.
     stopped: AtomicBool,
 }
@@ -22,12 +20,7 @@ impl Period {
     const STOPPED_TIMEOUT: Duration = Duration::from_secs(3);
 
     pub fn new() -> Self {
-        Self {
-            start: OnceLock::new(),
-            end_us: AtomicU64::new(u64::MAX),
-            served_us: AtomicU64::new(0),
-            stopped: AtomicBool::new(false),
-        }
+        Self { start: OnceLock::new(), end_us: AtomicU64::new(u64::MAX), stopped: AtomicBool::new(false) }
     }
 
     pub fn begin(&self, start: SkyTime, duration: Duration) {
@@ -52,32 +45,12 @@ impl Period {
         self.stopped.load(Relaxed)
     }
 
-    pub fn note_receipt(&self, at: SkyTime) {
-        if at > self.end() {
-            self.served_us.fetch_max(at.as_micros() as u64, Relaxed);
-        }
-    }
-
-    /// Whether it is time to stop waiting for answers. Inputs that wait cannot be told from lost ones, and one session's
-    /// backlog can take all that the others need. So every session waits for as long as any is being served.
-    pub fn should_give_up(&self, now: SkyTime) -> bool {
+    /// Whether it is time to stop waiting for answers. A backlog that is still being served is waited for, since its
+    /// inputs could not otherwise be told from lost ones.
+    pub fn should_give_up(&self, now: SkyTime, served_at: Option<SkyTime>) -> bool {
         if self.was_stopped() {
             return self.start().is_none() || now >= self.end() + Self::STOPPED_TIMEOUT;
         }
-        now >= self.end().max(Duration::from_micros(self.served_us.load(Relaxed))) + DRAIN_TIMEOUT
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_session_is_given_up_while_another_is_being_served() {
-        let (period, seconds) = (Period::new(), Duration::from_secs);
-        period.begin(seconds(0), seconds(10));
-        assert_eq!([54, 55].map(|now| period.should_give_up(seconds(now))), [false, true]);
-        [50, 20].into_iter().for_each(|at| period.note_receipt(seconds(at)));
-        assert_eq!([94, 95].map(|now| period.should_give_up(seconds(now))), [false, true]);
+        now >= self.end().max(served_at.unwrap_or_default()) + DRAIN_TIMEOUT
     }
 }
