@@ -38,3 +38,4 @@ It is expected to fail again, and no longer races. The large session's bundle is
 
 ## Attacks
 Growth just after a restart broke the first fix, as above. An emptied disk broke the second. A host that was down while a large session closed did not go on keeping room for it. Every host holds a closed session's memory for about 10 s, as it did before.
+A tester found the case with the withheld bundle stricter than the advisory one, and it failed as marked.

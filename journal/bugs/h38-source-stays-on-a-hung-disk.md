@@ -25,3 +25,4 @@ Its author ran fresh simulator seeds, plain and harsh, which draw slow and full 
 A tester froze real sources' disks, and found two harms that the fix brought in. If the stalled host has the longest window, its successor hands straight back to it, which costs an election and 400 ms. If the only other host in range soon sets, the session is out of range until the stall ends (6 s in the case), where the earlier build served throughout.
 The two conditions above came from that. Both of the tester's cases now pass, and `but_not_while_it_has_room_for_what_it_cannot_sync` failed with the first fix.
 No story shows the hand-back, since the stage's successor never fenced to the stalled host. The rule against it was tried only on real hosts, in the tester's case with the wait for 8 MiB taken out.
+Another tester reran those two cases and the first on real hosts with both conditions in place, and all three passed.

@@ -23,3 +23,4 @@ None.
 
 ## Attacks
 A tester read the first fix, and found that any `--accept-loss` earlier in a run, even a refused one, excused every later rollback. The log must now show it.
+Another tester read that change, and found that it only narrows the excuse.

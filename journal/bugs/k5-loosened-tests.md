@@ -34,4 +34,4 @@ None.
   they are. [T9](t9-growth.md) has a test that fails every time for the second's reason.
 
 ## Attacks
-None yet.
+A tester read the change to the full-size runs, and found it stricter: they are back at their own places, and so have their own seeds.

@@ -39,3 +39,4 @@ No test can show a failure that does not recur.
 
 ## Attacks
 The longer wait was read for a run that never ends. Only a receipt prolongs it, and only the final input falls due after the load. `a_minute_behind` passed on a heavily loaded machine.
+A tester found that one wait for all sessions was not as strict, since it no longer bounded how long one of them was starved, and it was undone.

@@ -22,3 +22,4 @@ The lab polls on up to four more of 32 cores, which the hosts then lack. All of 
 
 ## Attacks
 Only read. The new check can add a violation and remove none, and the tests that need a run to pass do not judge time.
+A tester found that allowing one drop in 10,000 was not as strict, and it was undone.

@@ -25,3 +25,4 @@ A session that has lost its majority is now `lost` if one voter is revoked and a
 ## Attacks
 A tester found that the first fix lost data. A revoked voter was not among the two new disks, so beside one more a former crew served 1 of 31 notes.
 `a_revoked_voter_counts_among_the_two_new_disks_whether_or_not_it_has_answered` failed with "inputs were acknowledged". The simulator revokes no hosts.
+After the mend that tester's cases pass on real hosts. A session that had once done without a revoked voter then came back with no operator from a plain power cut, from one with an emptied disk, and from one with a second revoked voter. The changed test of findings is as strict.

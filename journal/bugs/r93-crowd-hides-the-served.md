@@ -20,4 +20,4 @@ A crowd costs its source a pass over its hellos in each poll, which were at most
 `nor_does_it_hide_a_client_that_joined_in_what_a_rollback_has_lost` fails if a seal does not count. The tester's own cases, of a power cut, of six moves and of a rollback, now pass.
 
 ## Attacks
-None yet.
+A tester ran 16 served and 80 waiting clients through a power cut and six moves on real hosts, and all 16 were served. With every disk put back and 70 newcomers, the objection was heard and the session was disputed. A crowd of over 1,024 was not tried.

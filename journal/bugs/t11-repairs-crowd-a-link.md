@@ -58,3 +58,4 @@ The first of those changes was then attacked on five real hosts, with three sess
 The queue of repairs was attacked with real processes. A restart during the wait stranded six of eight sessions, which is [T14](t14-queued-repair-has-no-vote.md).
 A hung receiver showed no clear harm from the queue. With one receiver's bulk port cut off, 3 of 8 states had crossed when the plane left, both before and after T14's fix, and 4 with no queue.
 With its syncs taking 30 s, four sessions were left behind before T14's fix, and three with no queue. Those two were run once each.
+With the seventh fix, a real session of 32 MiB crossed to the next plane with every input and no refusal while a near or a far relay was down. Those links were thin only in the sky's plan, and the tester did not show that a bypass was used. `repairs_on_thinner_links` now demands eight seeds where it had four, which is stricter, and still fails at seed 3.

@@ -53,3 +53,4 @@ After the second attempt, links of 1 to 3 Mbit/s with queues of 2 s were filled 
 On real hosts it kept up with 300 kB a second after a rise of 140 ms with 2% of loss, and with 800 kB after 200 ms. After 400 ms it kept up too, but the client was refused once.
 
 Before narrow links were left out, a tester's stream of 300 kB a second kept up on real hosts through round trips of 220, 20 and 400 ms, and then 150 ms with 2% of loss. The replaced test is much wider than the old one, but as first written it would pass a lasting shortfall of about 3%, which the old one would not.
+With narrow links left out, 200 kB a second each way arrived whole and unrefused on real hosts through changes of delay, jitter, loss and rate, and kept up through six moves at round trips of 60 to 140 ms. But on a wide path of 220 ms about every second move leaves the stream 12 KiB in each round trip for some 15 s, where the build before did not recover. A tester found `by_220_ms` not as strict once it was marked advisory, since it then decided nothing.

@@ -62,3 +62,4 @@ The stories above each fail without their fix. `a_source_whose_only_neighbour_in
 
 ## Attacks
 A tester took the first four fixes out, and their four stories failed. Under load the operator's tests failed no more often than before them. Real hosts whose syncs took 200 ms more kept their source.
+For the fifth, a real successor was emptied, paused or restarted just before its source set, and in the last run the source then died. Every input was served once, with no refusal, but the tester did not show that a learner got its vote against the advice.

@@ -40,4 +40,5 @@ A small app with no hot follower takes twice its memory, is copied twice a secon
   terminal was killed.
 
 ## Attacks
-The search was only read. It dials more hosts, and changes neither who is sent hellos nor what is believed. The checkpoint has been attacked only by the simulator, in 1,100 fresh seeds.
+The search was only read. It dials more hosts, and changes neither who is sent hellos nor what is believed. The checkpoint passed 1,100 fresh seeds of the simulator.
+On real hosts it undid two traps that had changed and grown the state, and every count was right, also after a power cut. But a tester found that it takes memory which another session needs: under a limit of 72 MiB, beside a busy session of 16 MiB, a growth to 24 MiB was refused for all of 20 s, and the build before served it. The same tester found `first_failed_turn` not as strict once it was marked advisory.

@@ -25,4 +25,4 @@ is needed. At `171906a` draw 100 had 5, and draw 165 had 7. Only draw 165 still 
 have the same causes as these.
 
 ## Attacks
-None yet.
+The audit's plan `stripes` kept every promise on real hosts, with one host killed. [T11](t11-repairs-crowd-a-link.md#attacks) has the runs with a relay down.
