@@ -8,12 +8,12 @@ A failed call was only ever repeated on the same host.
 
 ## Fix
 When an effect has had no answer for 30 s, the source hands over to a hot host in range. It cannot tell a cut path from a service that is down, so the wait is long, and the move needs no new base.
-Hot hosts take turns by their numbers. The time is counted up to the last failed call, which leaves room for the longest attempt of [H34](h34-handshake-outlasts-its-timeout.md). The first fix had neither rule.
+Hot hosts take turns by their numbers. The time is counted up to the last failed call but one, which leaves room for the longest attempt of [H34](h34-handshake-outlasts-its-timeout.md), and for the call that uses its connection. The first fix had neither rule.
 
 A recovery that waits for the service's position does not move, since its census would begin again. `session show` says what it waits for.
 
 ## Cost
-This fault still holds effects up for 30 s, or a minute if attempts to connect run out of time. Inputs are served meanwhile, until 256 effects wait. While a service is down, each session that owes it an effect has a handover every 30 s.
+This fault still holds effects up for 30 s, or a minute and a half if attempts to connect run out of time. Inputs are served meanwhile, until 256 effects wait. While a service is down, each session that owes it an effect has a handover every 30 s.
 An earlier build's commands cannot read the new cause of a move.
 
 ## Tests
@@ -22,3 +22,4 @@ An earlier build's commands cannot read the new cause of a move.
 ## Attacks
 With only the source unable to call, a tester's effect was sent after 30 s, and a close that waited for it ended. But with the first fix, two hosts that could not call passed the session back and forth for 130 s, and the third, which could, was never tried.
 With turns by number, the third host sent the effect after 60 s. But a service whose handshakes take 18 s or 28 s still got none: counting up to the last failed call, the handover came just as the long handshake ended.
+The call that connected had outlasted its lease. Now that the last failure does not count, both get their effect, and `calls_have_been_failing_only_from_the_first_failure_to_the_last` has that failure.

@@ -22,8 +22,8 @@ pub(super) struct Effects {
     call_at: Time,
     /// The next effect has been rejected, and the note of that is not committed yet.
     awaits_note: bool,
-    /// When the first and the last of the present run of calls failed.
-    failures: Option<(Time, Time)>,
+    /// When the first, the last but one and the last of the present run of calls failed.
+    failures: Option<(Time, Time, Time)>,
     /// The service's position, once it has answered after a recovery.
     pub position: Option<Option<ServicePosition>>,
 }
@@ -47,9 +47,10 @@ impl Effects {
         self.call_at = Time::NEVER;
     }
 
-    /// A call in progress does not count, since it may be the first with enough time to connect.
+    /// A call in progress does not count, since it may be the first with enough time to connect. Nor does the last
+    /// failure, which may have outlasted its lease and left a connection for the next call.
     pub fn failing_for(&self) -> Duration {
-        self.failures.map_or(Duration::ZERO, |(first, last)| last.since(first))
+        self.failures.map_or(Duration::ZERO, |(first, previous, _)| previous.since(first))
     }
 
     pub fn answered(&self) -> Seq {
@@ -90,8 +91,8 @@ impl Effects {
     /// Returns what to log, if this is the answer that was awaited.
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) -> Option<Answered> {
         self.call_at = now;
-        let first = self.failures.map_or(now, |(first, _)| first);
-        self.failures = (answer == ServiceAnswer::Failed).then_some((first, now));
+        let (first, previous) = self.failures.map_or((now, now), |(first, _, last)| (first, last));
+        self.failures = (answer == ServiceAnswer::Failed).then_some((first, previous, now));
         let awaited = self.answered.next();
         match answer {
             ServiceAnswer::Effect { number, status, body } if number == awaited => {

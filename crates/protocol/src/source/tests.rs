@@ -368,15 +368,16 @@ fn only_the_answer_that_is_awaited_is_logged() {
     assert_eq!(logged, [false, false, true, false, true]);
 }
 
-/// Attempts to connect run out after 2, 4, 8 and 16 s. The next has 32, and must not be cut short by a handover.
+/// Attempts to connect run out after 2, 4, 8 and 16 s. The next has 32, and must not be cut short by a handover. If it
+/// connects, its lease has ended and it fails all the same, so nor must the call after it.
 #[test]
 fn calls_have_been_failing_only_from_the_first_failure_to_the_last() {
     let mut effects = Effects::after(Seq(0));
-    for at in [2000, 6000, 14_000, 30_000] {
+    for at in [2000, 6000, 14_000, 30_000, 48_000] {
         effects.on_answer(ms(at), ServiceAnswer::Failed);
     }
     assert_eq!(effects.failing_for().as_secs(), 28);
-    effects.on_answer(ms(48_000), ServiceAnswer::Effect { number: Seq(1), status: 200, body: Bytes::new() });
+    effects.on_answer(ms(48_200), ServiceAnswer::Effect { number: Seq(1), status: 200, body: Bytes::new() });
     assert!(effects.failing_for().is_zero());
 }
 
