@@ -1,4 +1,4 @@
-Open. **O100: once a JavaScript app's heap had been over two thirds of its memory, garbage filled the rest, and every input failed for good.** An upgrade failed too. That is fixed, except for an input that needs a large block after others have left small garbage.
+Open. **O100: once a JavaScript app's heap had been over two thirds of its memory, garbage filled the rest, and every input failed for good.** An upgrade failed too. That is fixed, except for an input that needs a large block after others have left small garbage, or a large block that outlived its turn.
 
 ## How it showed
 Found by a tester of the clients.
@@ -9,11 +9,11 @@ With 48 of 64 MiB live, and a cycle left by each input, input 3,525 and all late
 QuickJS collects cycles when its heap has grown by half since the last collection, which can be beyond the limit. The turn that ran out was undone, so the next began with the same garbage.
 
 ## Fix
-Near the limit, the runtime tries for a free block of a sixteenth of memory as QuickJS allocates. If there is none, QuickJS collects before half of the largest that there is has been used. A new host call, `memory_limit`, gives the limit. A turn that follows one with large blocks begins with a collection if the same would not fit again, and `exportData` always does.
+Near the limit, the runtime tries for a free block of a sixteenth of memory as QuickJS allocates. If there is none, QuickJS collects before half of the largest that there is has been used. A new host call, `memory_limit`, gives the limit. A turn that follows one which has kept large blocks begins with a collection if the same would not fit again, and `exportData` always does.
 
 Collecting when an allocation fails was rejected, since QuickJS is not then in a state that its collector can walk.
 
-**Still open:** the first block of over a thirty-second of the limit can fail for the sake of smaller garbage, and does so until other inputs bring on a collection. No threshold can foresee it.
+**Still open:** the first block of over a thirty-second of the limit can fail for the sake of smaller garbage, and does so until other inputs bring on a collection. No threshold can foresee it. So can a block whose predecessor was still live at that collection, as after an `await`.
 Left to try: a turn for a collection after each one that has run out of memory.
 
 ## Cost
@@ -21,7 +21,7 @@ A heap that leaves less than a sixteenth free is collected more often. A collect
 
 ## Tests
 `wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live` failed without the fix. The tester's two runs on real hosts each passed 30,000 inputs with it.
-`wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next` is a tester's app that takes a picture for each input, which the second fix left failing for good. Expected to fail: `wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one`.
+`wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next` is a tester's app that takes a picture for each input, which the second fix left failing for good. Expected to fail: `wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one` and `…_of_a_large_block_that_outlives_its_turn_makes_way_for_the_next`.
 
 ## Attacks
 The test also has a heap of small objects, and one turn that makes more garbage than there is room for.
@@ -32,3 +32,4 @@ With the second, a try for a block that failed had a later exception put down to
 
 With the second fix that cache was served, and so was the app with no garbage. But an app that leaves a buffer of 8 MiB in a cycle at each input failed every such input with 31 of 64 MiB live, and with a nearly full heap a plain `TypeError` was said to follow running out of memory.
 With the collection after large blocks, a tester's picture app was served, unless it awaited a timer before it dropped each picture. That collection also did new harm: after one input that freed its large buffers at once, every turn of an app with a large heap and a `turn_time` of 150 ms ran out of time in it, until an upgrade.
+Freed blocks no longer count, and that app is served. `wasm_toolchain_garbage_is_not_collected_for_large_blocks_that_were_freed` failed before.

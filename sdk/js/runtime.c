@@ -76,7 +76,7 @@ static bool has_room(size_t size) {
 }
 
 static uint64_t memory_limit;
-/* The bytes that this turn has taken in blocks too large for `collect_in_time` to keep room for. */
+/* The bytes that this turn has taken, and not freed, in blocks too large for `collect_in_time` to keep room for. */
 static uint64_t large_bytes;
 
 static bool can_grow_by(uint64_t bytes) {
@@ -353,12 +353,24 @@ static JSValue payload(size_t len) {
     return array;
 }
 
+static size_t size_if_large(void *bytes) {
+    size_t size = malloc_usable_size(bytes);
+    return size > memory_limit / AMPLE_SHARE / 2 ? size : 0;
+}
+
+/* The block may be from an earlier turn. */
+static void *released(void *bytes) {
+    size_t size = size_if_large(bytes);
+    large_bytes -= size < large_bytes ? size : large_bytes;
+    return bytes;
+}
+
 /* QuickJS ignores some failures to allocate. It drops a promise's job, for one, and the turn would end well with its
  * input not handled. So it never sees a failure. */
 static void *granted(void *bytes, size_t size) {
     static const char message[] = "JavaScript is out of memory";
     if (!bytes && size) statite_abort(message, sizeof message - 1);
-    if (malloc_usable_size(bytes) > memory_limit / AMPLE_SHARE / 2) large_bytes += malloc_usable_size(bytes);
+    large_bytes += size_if_large(bytes);
     static size_t since_last_try;
     if (js && (since_last_try += malloc_usable_size(bytes)) >= LEAST_GARBAGE_BYTES) since_last_try = 0, collect_in_time();
     return bytes;
@@ -366,8 +378,8 @@ static void *granted(void *bytes, size_t size) {
 
 static void *heap_calloc(void *unused, size_t count, size_t size) { return granted(calloc(count, size), count && size); }
 static void *heap_malloc(void *unused, size_t size) { return granted(malloc(size), size); }
-static void *heap_realloc(void *unused, void *bytes, size_t size) { return granted(realloc(bytes, size), size); }
-static void heap_free(void *unused, void *bytes) { free(bytes); }
+static void *heap_realloc(void *unused, void *bytes, size_t size) { return granted(realloc(released(bytes), size), size); }
+static void heap_free(void *unused, void *bytes) { free(released(bytes)); }
 static size_t heap_size_of(const void *bytes) { return malloc_usable_size((void *)bytes); }
 
 static void create_engine(void) {

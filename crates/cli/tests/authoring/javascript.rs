@@ -331,6 +331,28 @@ fn wasm_toolchain_garbage_that_is_collected_in_time_is_not_blamed_for_an_excepti
     assert!(why.contains("TypeError") && !why.contains("memory"), "{why}");
 }
 
+/// With a large heap, a needless collection can outlast every turn that it opens.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_garbage_is_not_collected_for_large_blocks_that_were_freed() {
+    all_succeed([
+        "kept = new Uint8Array(9 << 20)",
+        "",
+        "{ const it = []; it.push(it); globalThis.weak = new WeakRef(it) }",
+        "for (let n = 0; n < 9; n++) new Uint8Array(1 << 20)",
+        "if (!weak.deref()) throw 'collected'",
+    ]);
+}
+
+/// Known issue O100.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+#[should_panic(expected = "it.push(it): Err")]
+fn wasm_toolchain_garbage_of_a_large_block_that_outlives_its_turn_makes_way_for_the_next() {
+    let twice = ["globalThis.it = [new Uint8Array(3 << 20)]; it.push(it)", "it = null"].repeat(2);
+    all_succeed([KEEPS_MOST].into_iter().chain(twice));
+}
+
 /// Known issue O100.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
