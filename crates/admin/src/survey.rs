@@ -256,10 +256,20 @@ impl SessionSurvey {
         let accepted = all().map(|held| held.crew.loss_accepted).max().filter(|&it| it > Term(0))?;
         let knowing = all().filter(|held| held.crew.loss_accepted == accepted);
         let (served, end) = knowing.map(|held| (held.served_end(), held.log_end)).max()?;
-        let is_rival = |it: Position| it.term > served.term;
+        // Terms rise by one between recoveries, so a close one continues these logs.
+        let is_rival = |it: Position| it.term >= served.term + Term::LEAST_JUMP;
         all()
             .any(|held| is_rival(held.served_end()) || held.base_ahead().is_some_and(is_rival))
             .then_some(end)
+    }
+
+    /// Two hosts with different histories, in each of which a loss was accepted. Only an operator knows which came last.
+    pub fn rival_histories(&self) -> Option<[HostId; 2]> {
+        self.holders.iter().find_map(|(host, held)| {
+            let (other, _) =
+                self.holders.iter().find(|(_, it)| it.crew.is_accepted_apart_from(&held.crew))?;
+            Some([*host, *other])
+        })
     }
 
     /// The session in which its state began. Sessions with the same one are copies of one app's run.

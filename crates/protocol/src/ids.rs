@@ -62,7 +62,7 @@ counter! {
 }
 
 impl Term {
-    pub(crate) const LEAST_JUMP: u64 = 1_000_000;
+    pub const LEAST_JUMP: u64 = 1_000_000;
 
     /// A term far beyond this one. Terms are never written to disk, so after a recovery the next few terms may
     /// already have been used. So may any other, if disks were put back, and only the draw makes that unlikely. Two

@@ -150,6 +150,15 @@ impl Crew {
         ending.is_some() && self.has_waiver_unknown_to(other) && self.waivers().is_superset(&other.waivers())
     }
 
+    /// Whether an operator has accepted a loss in each history that the other does not know of, and no waiver says
+    /// which came last.
+    pub fn is_accepted_apart_from(&self, other: &Self) -> bool {
+        let (own, theirs) = (self.waivers(), other.waivers());
+        own.is_subset(&theirs) == theirs.is_subset(&own)
+            && !other.has_recovery(self.loss_accepted)
+            && !self.has_recovery(other.loss_accepted)
+    }
+
     fn has_waiver_unknown_to(&self, other: &Self) -> bool {
         self.waivers().difference(&other.waivers()).any(|&it| !other.has_recovery(it))
     }

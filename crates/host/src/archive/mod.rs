@@ -57,6 +57,10 @@ pub enum ArchiveError {
     NoHolder,
     #[error("no source confirms that a save would lack nothing, so the session is kept; try again")]
     Unconfirmed,
+    #[error(
+        "{0} and {1} hold different histories, and a loss was accepted in each. Stop the hosts of one to save the other"
+    )]
+    RivalHistories(HostId, HostId),
 }
 
 /// What was saved.

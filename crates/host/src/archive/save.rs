@@ -73,6 +73,9 @@ impl Archive {
             // But a crew that has been recovered since may have another history, which that end says nothing of.
             let earlier = confirmed_end.filter(|&(_, reformed)| reformed == session.status().crew.reformed);
             let end = earlier.map_or_else(|| newest_end(operator, &mut session), |(end, _)| end);
+            if let Some([one, other]) = session.rival_histories().filter(|_| !end.confirmed) {
+                return Err(ArchiveError::RivalHistories(one, other));
+            }
             confirmed_end = (end.confirmed && will_do(end)).then(|| (end, session.status().crew.reformed));
             session = operator.resurvey(&session).unwrap_or(session);
             let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();

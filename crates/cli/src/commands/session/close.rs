@@ -85,6 +85,11 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     for line in beyond_the_recovery(&session, None) {
         out.say(&format!("{line} Closing deletes them."));
     }
+    if let Some([one, other]) = session.rival_histories() {
+        out.say(&format!(
+            "{one} and {other} hold different histories, and a save has only one. Closing can delete both."
+        ));
+    }
     if args.force && session.is_open() {
         return force(&args, session, operator, out);
     }
