@@ -1,0 +1,31 @@
+"""Only a refusal as `lost` may name inputs as saved that are gone."""
+
+import shutil
+import time
+
+from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+
+
+@case("O123")
+@expected_to_fail("the log has one of its inputs")
+def after_an_accepted_loss():
+    cluster = Cluster(keys="file_pool_mib = 8")
+    data, backup = cluster.directory / "data", cluster.directory / "backup"
+    session, client = cluster.serve("job", apps.notes())
+    client.must_be_answered(apps.note("kept"))
+    time.sleep(2)
+    cluster.freeze(*cluster.hosts)
+    shutil.copytree(data, backup)
+    cluster.thaw(*cluster.hosts)
+    client.must_be_answered(*[apps.note("lost")] * 10)
+    client.leave()
+    cluster.kill(*cluster.hosts)
+    shutil.rmtree(data)
+    backup.rename(data)
+    cluster.start(*cluster.hosts)
+    wait_for(lambda: cluster.attempt("session", "resume", "job", "--accept-loss").status == 0, "the resumption", every=0.3)
+    cluster.operate("cluster", "revoke", "client", session, 0)
+    client.come_back()
+    wait_for(lambda: client.ending, "the refusal")
+    told = client.record.of("refused")[-1][-1]
+    demand(told["saved_through"] <= 1 or told["reason"] == "lost", f"the log has one of its inputs, and it is told {told}")
