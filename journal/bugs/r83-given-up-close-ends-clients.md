@@ -34,4 +34,4 @@ Expected to fail: `nor_a_new_one_before_then`.
 ## Attacks
 Its author ran fresh simulator seeds, plain and harsh.
 A tester closed sessions after plain power cuts, after an accepted loss with restarts under a moving sky, and by force after a rollback past three recoveries. Every client was told, also one that had been away since before the recoveries. The changes to existing tests only remove marks of expected failure.
-Another replaced tombstones that named a restored copy as the owner. The resumed original and the copy both served, and with the original's hosts frozen a further restore of the closed copy needed no flag. The build before this fix does the same.
+Another replaced tombstones that named a restored copy as the owner. The resumed original and the copy both served, and with the original's hosts frozen a further restore of the closed copy needed no flag. The build before this fix does the same ([O122](o122-restore-beside-a-resumed-original.md)).
