@@ -1,6 +1,6 @@
 """A client whose link is slower than its app's output is either served or refused."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 from harness.headset import Headset, Radio
 
 # It prints as fast as it can from the first line until the second.
@@ -19,7 +19,6 @@ int main(void) {
 
 
 @case("O121", seconds=20)
-@expected_to_fail("neither served nor refused")
 def on_twenty_megabits():
     cluster, app = Cluster(), apps.command(SOURCE)
     manifest = app / "statite.toml"

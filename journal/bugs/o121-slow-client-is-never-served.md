@@ -1,4 +1,4 @@
-Open. **O121: if an app's timers go on producing more than its only client's link can carry, that client's inputs are never run.** It is told of congestion, and nothing is lost.
+Fixed. **O121: if an app's timers went on producing more than its only client's link could carry, that client's inputs were never run.** It was told of congestion, and nothing was lost.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -6,16 +6,22 @@ Found by a tester of an earlier fix.
 A command printed 6.4 MB a second until its next line, to a headset on 20 Mbit/s. That line was not acknowledged in 90 s.
 
 ## Cause
-A client's inputs wait while it has over 4 MiB unconfirmed, and timers run whenever it has under 16 MiB. Before [O104](o104-command-outruns-its-client.md) was fixed it was ended for good, which was worse.
+A client's inputs wait while it has over 4 MiB unconfirmed, and timers ran whenever it had under 16 MiB. Before [O104](o104-command-outruns-its-client.md) was fixed it was ended for good, which was worse.
 
 ## Fix
-None has been tried. Turns could go on waiting until the client is under 4 MiB and its inputs have come.
+While a client that is still confirming has inputs that have not been run, and every connected client has over 4 MiB, no batch is run for timers alone. That lasts until its inputs have been run, since it sends none before it hears that the congestion is over.
+So that a client which never sends them cannot stop the timers, it ends 10 s after the last time at which all were behind.
+
+A prompt client beside one that keeps up was held at 16 MiB in the same way. Timers now wait for its inputs too, but for no more than 1 s after it was last prompt and over 4 MiB.
+
+Other events still run, with any timers that are due, and timers never wait like this while the app holds its inputs.
 
 ## Cost
-None.
+Timers are late by as long as such a client takes to get under 4 MiB, and a new source assumes that it has inputs until its first hello.
 
 ## Tests
-Expected to fail: `audit/cases/slow_client_is_never_served.py`.
+`audit/cases/slow_client_is_never_served.py` failed without the fix, and the tester's run is served with it.
+`timers_wait_until_a_client_that_they_have_outrun_has_had_its_input_run` and `timers_wait_for_an_input_only_for_a_while_and_hold_up_nothing_else` fix the limits.
 
 ## Attacks
-None yet.
+None yet. By reading, a client can still be kept over 4 MiB by what other clients' inputs, or the service's answers, go on causing.

@@ -45,6 +45,19 @@ impl Harness {
         this
     }
 
+    fn beside_one_that_keeps_up() -> Self {
+        let (mut this, keeps_up) = (Self::connected(), ClientId(2));
+        let local_client =
+            LocalClient { hello: hello(), at: ms(0), answered: false, warned: false, complaint: None };
+        this.local_clients.insert(keeps_up, local_client);
+        this.serve();
+        this.ledger.then(Step::Joined(keeps_up));
+        this.connections.pop();
+        this.commit();
+        assert_eq!(this.serve().len(), 1);
+        this
+    }
+
     fn actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
         self.host.drain(&mut actions);
@@ -202,15 +215,7 @@ fn a_client_is_held_back_just_past_its_limit_and_its_confirmation_is_then_urgent
 
 #[test]
 fn every_turn_waits_for_a_client_that_is_far_behind_only_while_it_is_prompt() {
-    let (mut it, keeps_up) = (Harness::connected(), ClientId(2));
-    let local_client =
-        LocalClient { hello: hello(), at: ms(0), answered: false, warned: false, complaint: None };
-    it.local_clients.insert(keeps_up, local_client);
-    it.serve();
-    it.ledger.then(Step::Joined(keeps_up));
-    it.connections.pop();
-    it.commit();
-    assert_eq!(it.serve().len(), 1);
+    let mut it = Harness::beside_one_that_keeps_up();
     it.ledger.weigh_down(Some(CLIENT.0), 16 << 20);
     assert!(it.may_run_turns(0));
     it.ledger.output(Some(CLIENT), b"");
@@ -241,6 +246,44 @@ fn every_turn_waits_for_the_only_client_until_it_stops_confirming() {
     assert!(!it.may_run_turns(0));
     it.now = 10_000;
     assert!(it.may_run_turns(0));
+}
+
+/// O121.
+#[test]
+fn timers_wait_until_a_client_that_they_have_outrun_has_had_its_input_run() {
+    for mut it in [Harness::connected(), Harness::beside_one_that_keeps_up()] {
+        (0..3).for_each(|_| it.ledger.weigh_down(Some(CLIENT.0), 6 << 20));
+        it.on_hello(Hello { waiting: 1, ..hello() });
+        for confirmed in 1..=3 {
+            assert!(!it.may_run_turns(0), "before output {confirmed} is confirmed");
+            it.receive(1, Vec::new(), (confirmed, confirmed));
+            it.commit();
+            it.serve();
+        }
+        assert!(!it.may_run_turns(0), "its input is on the way");
+        it.receive(1, vec![Bytes::new()], (3, 3));
+        assert!(it.may_run_turns(0) && it.connections.pop().is_some() && it.may_run_turns(0));
+    }
+}
+
+#[test]
+fn timers_wait_for_an_input_only_for_a_while_and_hold_up_nothing_else() {
+    for (mut it, longest) in [(Harness::connected(), 10_000), (Harness::beside_one_that_keeps_up(), 1000)] {
+        it.ledger.weigh_down(Some(CLIENT.0), 17 << 20);
+        it.on_hello(Hello { waiting: 1, ..hello() });
+        assert!(!it.may_run_turns(0));
+        it.receive(1, Vec::new(), (1, 1));
+        it.commit();
+        it.connections.push(Event::Joined { client: ClientId(3) });
+        assert!(it.may_run_turns(0) && it.connections.pop().is_some());
+        it.connections.app_holds_inputs = true;
+        assert!(it.may_run_turns(0));
+        it.connections.app_holds_inputs = false;
+        it.now = longest - 1;
+        assert!(!it.may_run_turns(0));
+        it.now = longest;
+        assert!(it.may_run_turns(0));
+    }
 }
 
 #[test]
