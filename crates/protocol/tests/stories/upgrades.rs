@@ -200,6 +200,26 @@ fn an_input_that_the_old_version_had_not_finished_is_reported_as_failed() {
     stage.run_until("the client is told", |stage| stage.processes[pid].failed == [1]);
 }
 
+/// O89. The inputs come faster than the service answers, so some are always unfinished unless new ones are held.
+#[test]
+fn an_upgrade_holds_new_inputs_until_those_that_await_an_answer_are_finished() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.hosts.iter_mut().for_each(|host| host.disk.bundles.push(SECOND));
+    for _ in 0..5 {
+        stage.send_many(pid, "await", 1);
+        stage.run(1);
+    }
+    stage.run_until("it is upgraded", |stage| {
+        if stage.now % 4 == 0 {
+            stage.send_many(pid, "await", 1);
+        }
+        ask(stage, 1, SECOND) == Response::Done
+    });
+    stage.expect_exact_service(pid);
+    assert!(stage.processes[pid].failed.is_empty() && stage.processes[pid].refusals.is_empty());
+}
+
 #[test]
 fn an_upgrade_waits_for_the_steps_of_an_event_unless_they_never_end() {
     for steps in [20_000, u64::MAX] {

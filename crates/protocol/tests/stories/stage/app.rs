@@ -1,5 +1,6 @@
 //! The app that every story runs. An input's first word says what else it does beside being answered.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,6 +29,8 @@ pub struct Tally {
     steps: u64,
     /// It takes no input until its effect has been answered.
     is_loading: bool,
+    /// The clients and tickets of the inputs that it will finish with as the service answers.
+    awaiting: VecDeque<(ClientId, u64)>,
     /// Every event that was used up, and whether its turn finished.
     pub history: Vec<(Event, bool)>,
     /// Set by the host before it runs a batch.
@@ -55,6 +58,11 @@ impl App for Tally {
 
     fn replay(&mut self, event: &Event, _: &[u8], emitted: &mut Vec<Emission>) -> Result<(), Trap> {
         self.use_up(event, true);
+        if matches!(event, Event::Answer { .. })
+            && let Some((client, ticket)) = self.awaiting.pop_front()
+        {
+            emitted.push(Emission::Handling(Handling::Ended { client, ticket, failure: None }));
+        }
         let Event::Input { client, payload } = event else { return Ok(()) };
         self.digest = self.digest.chain(payload);
         emitted.push(Emission::Output { to: Some(*client), payload: self.digest.to_string().into() });
@@ -75,6 +83,12 @@ impl App for Tally {
             Some(b"shout") => emitted.extend(mib(None)),
             Some(b"begin") => {
                 emitted.push(Emission::Handling(Handling::Continues { client: *client, ticket: 7 }))
+            }
+            Some(b"await") => {
+                self.awaiting.push_back((*client, self.digest.0));
+                emitted
+                    .push(Emission::Handling(Handling::Continues { client: *client, ticket: self.digest.0 }));
+                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
             }
             Some(b"abandon") => {
                 let failure = Some("it was abandoned".into());
