@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 APP = f"""(module {apps.IMPORTS} {apps.TIMER_IMPORTS} (memory 1)
  (func (export "statite_input") (param i32 i32)
@@ -26,6 +26,5 @@ def move_to_new_hosts():
 
 
 @case("O119", seconds=20)
-@expected_to_fail("off the clock")
 def to_a_new_host():
     move_to_new_hosts()

@@ -1,4 +1,4 @@
-Open. **O119: a planned handover to a host that has just been seeded takes up to 1 s off the app's clock,** so timers and sleeps are late by as much. The clock never goes back.
+Fixed. **O119: a planned handover to a host that had just been seeded took up to 1 s off the app's clock,** so timers and sleeps were late by as much. The clock never went back.
 
 ## How it showed
 Found by a tester of the clients.
@@ -6,16 +6,16 @@ Found by a tester of the clients.
 An idle app lost 0.6 to 0.7 s in 9 of 10 such moves. To a standby it lost under 7 ms.
 
 ## Cause
-A copy runs its estimate of the clock from the moment at which it replays the last reading. An idle app has one reading a second, and a successor that catches up just before the fence takes that old one for now.
+A copy runs its estimate of the clock from the moment at which it replays the last reading. An idle app has one reading a second, and a successor that catches up just before the fence took that old one for now.
 
 ## Fix
-None has been tried. The source could log a reading in its last entry before a fence.
+Whenever a follower becomes hot, the source runs the membrane's own timer, which logs a reading, and leaves any fence to its next review. Logging one after stopping for the fence was rejected, since it would add to every pause.
 
 ## Cost
-None.
+One small entry each time that a follower becomes hot, if the app has a clock. A handover that was due just then begins up to a tick later. No format has changed.
 
 ## Tests
-Expected to fail: `audit/cases/clock_loses_a_second_at_a_move.py`.
+`audit/cases/clock_loses_a_second_at_a_move.py` lost 0.68 s without the fix. With it, none of 50 moves on an overloaded machine lost over 7 ms.
 
 ## Attacks
 None yet.

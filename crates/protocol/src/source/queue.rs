@@ -54,6 +54,13 @@ impl Queue {
         }
     }
 
+    /// Queues an event that is not an input, unless it is queued already. Returns whether it was not.
+    pub fn push_once(&mut self, event: Event) -> bool {
+        let is_new = !self.urgent.contains(&event);
+        self.urgent.extend(is_new.then_some(event));
+        is_new
+    }
+
     /// Puts back an event that was taken and not run.
     pub fn push_front(&mut self, event: Event) {
         match event {
