@@ -760,3 +760,30 @@ Each of these was shown on real processes at least twice, and passes with its tr
 | 7 | Only the source is cut off from the service. No effect is applied until the session moves | Calls that get no connection are only repeated |
 
 The newest fixes that were attacked are those of R81, which led to 2 and 4, and by reading alone those of R29, R82 and R84. The kernel's own killer of processes has still not been used.
+
+### `49a64b2`, most of the check
+
+A release build, with load averages of 38 to 243. The audit's network was at most 0.24 s behind. Fixes that landed later were not in it.
+No seeded run had an output with two values, an effect applied twice, a divergence or a lost input. **`faults.toml` passed with neither seed.**
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| 60 of the 67 of `everything.py`, with 55 disasters. Three had 256 MiB at the reference load | 917000 to 917066, but for 917036, 917037, 917038, 917062, 917063, 917065 and 917066, for which there was no time | 36 passed. The others follow |
+| The same | 917018, 917023, 917041 | **Wrong:** sessions stopped for the rest of the run. A second disk went bad at a further loss of the majority, before a recovery was confirmed (R81). The crews had logged two or three new disks, and no proof of a later crew. 917041 was at the reference load |
+| The same | 917004, 917006, 917024, 917051 | **Wrong:** after a forced close, a save could not be restored without a flag (O92) |
+| The same | 917053, 917055, 917058, 917060 | **Wrong:** a new client was refused (R17) |
+| The same | 917045 | **Wrong:** with every host short of memory, an input failed on two hosts, and later a timer did. The session then stayed suspended, as documented, which row 27 does not allow. The checker also called the input lost, since it knows nothing of failed inputs. That input was reported as failed before it was acknowledged, and without it all 73,727 turns match the model |
+| The same | 917013 | Broke down, since `client.py` sets `output_at` to a tuple when it connects, and the load ended before the next output. It passed with a copy in which that line was mended |
+| The same | 917049 | Broke down, since one `token` command of the audit's found no host that held its session. That was probably during a power cut. Its record was judged afterwards: nothing wrong, and waits of up to 4.8 s |
+| The same | 917010, 917020, 917027, 917032, 917033, 917039, 917040, 917042, 917047, 917048 | Late. Clients were refused after single faults, and answers were timed out of range. The longest wait was 3.8 s, and 6.3 s with 256 MiB. 917039 and 917040 were at the reference load. No control ran beside them |
+| Disks that hang, and hosts without file descriptors, with and without power cuts. 11 faults | 918001 | Nothing wrong and nothing late |
+| One-way, partial and lossy cuts around the source, five of 18 s each | 918002 | Nothing wrong and nothing late |
+| The service is silent for 45 s, twice. The second time a source is killed and emptied | 918003 | Nothing wrong and nothing late |
+| `faults.toml`, unchanged | 1 | **Failed, and was cut off before its report.** All 46 faults were injected. By the end of the load it had served 35 million inputs, and was up to 456 s behind. Clients were refused 733 times, also before the first fault. A limit of 1,000 s that had been put on the command ended it while it worked off the backlog, so final states were not compared. The only breaches that it printed until then were answers out of range |
+| The same | 2 | **Failed, and had not ended when this was written.** It too fell minutes behind its load, and the only breaches that it had printed were answers out of range |
+| The finders' own cases for H38, H39, O92, O96, O106, O112, R86, R87, R90 and R93, with their controls | | All 32 kept their demand |
+| The first 117 cases of CI, on a debug build of `f7f1be0`. That adds one fix of O100 to this commit | | 97 kept their demand, 13 failed as they are marked to, and 7 were advisory. None failed otherwise |
+
+Those were some or all of the cases of H1, H7, H9, H10, H11, H12, H19, H23, H26, K7, O13, O14, O19, O20, O50, O56, O68, O71, O72, O73, O74, O75, O76, O77, O78, O82, O83, O84, O85, O86, O87, O88, O89, O90, O91, O96, O102, O114, O115, O118, R1, R6, R21, R22, R25, R29, R30, R31, R33, R36, R50, R56, R57, R59, R66, R82, R84, S10, T2, T3, T5, T6, T7, T8, T9 and T11. **The others had not ended when this was written.**
+The list says which rows nothing tried. Rows 32, 39, 41, 43, 45, 51, 53, 55, 58 to 61, 66, 76, 84, 89, 91, 95, 117, 126, 129, 134 and 141 were tried only as far as these runs reach them.
+The scripts for seeds 918001 to 918003 are not kept. The simulator and the README's two commands were not part of this check, and the kernel's own killer of processes has still not been used.
