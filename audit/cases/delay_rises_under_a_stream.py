@@ -29,6 +29,5 @@ def by_140_ms():
 
 
 @case("T15", seconds=15)
-@advisory("a busy machine adds delay of its own")
 def by_220_ms():
     rise(0.22)
