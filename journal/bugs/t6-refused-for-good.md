@@ -97,4 +97,4 @@ A tester read the changes, and ran the audit's plan `stripes` twice with nothing
 The sixth fix was attacked on six real hosts, with one session of 8 MiB whose base could reach only one host of the new plane until the old one had gone. A host without a base got its vote in time in all six runs.
 Five seconds before the old plane left, the host with the base was restarted or emptied, the last old voter was killed or emptied, or the voter without a base was killed. Each time the session reopened on the new plane with every input.
 The host with the base was already the source in those runs, so one that is still replaying is covered only by the story. The seventh fix caused [T14](t14-queued-repair-has-no-vote.md). The eighth and ninth were only read.
-A tester broke the tenth on real hosts with wide links: one cut or pause of the successor for 1.1 to 2.5 s made a source in range refuse its client as `overloaded` until the planned handover, 23 to 30 s later. The build before served throughout. The eleventh was only read.
+A tester broke the tenth on real hosts with wide links: one cut or pause of the successor for 1.1 to 2.5 s made a source in range refuse its client as `overloaded` until the planned handover, 23 to 30 s later. The build before served throughout. That is [T16](t16-short-fault-stops-a-source.md), which is fixed. The eleventh was only read.

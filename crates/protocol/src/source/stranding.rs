@@ -9,16 +9,22 @@ use crate::{HostId, Index, MemberId, Time};
 
 /// For the changes of crew and the fence, once the log has crossed.
 const MOVE_WITHIN: Duration = Duration::from_secs(3);
+/// A successor that was merely held up catches up in less, and its pace says nothing until then.
+const DUE_FOR: Duration = Duration::from_secs(1);
+/// With more reach left than this once the log has crossed, the stop was early, and turns run again.
+const RESUME_WITH: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct StrandingGuard {
-    /// The successor for which the turns have stopped. They stay stopped, since the clients' backlog would fill the link again.
+    /// The successor for which the turns have stopped. Near the end of reach they stay stopped, since the clients'
+    /// backlog would fill the link again.
     awaited: Option<HostId>,
+    due_since: Option<Time>,
 }
 
 impl StrandingGuard {
     pub fn observe(&mut self, now: Time, end: Index, tracker: &FollowerTracker, placement: &Placement) {
-        let awaited = self.awaited.take();
+        let (awaited, due_since) = (self.awaited.take(), self.due_since.take());
         let (Some(next), Some(reach_left)) = (placement.next(now), placement.reach_left(now)) else { return };
         let seeded = || tracker.iter().filter(|(_, follower)| follower.has_base() && !follower.is_lost(now));
         let Some((_, successor)) = seeded().find(|(it, _)| it.host() == next.to) else { return };
@@ -26,8 +32,12 @@ impl StrandingGuard {
             follower.is_streaming(now)
                 && (it.host() == next.to || placement.window(it.host(), now) > reach_left)
         };
-        let is_due = successor.time_to_reach(end) + MOVE_WITHIN >= reach_left && !seeded().any(is_safe);
-        self.awaited = (is_due || awaited == Some(next.to)).then_some(next.to);
+        let needed = DUE_FOR + successor.time_to_reach(end) + MOVE_WITHIN;
+        let is_due = needed >= reach_left && !seeded().any(is_safe);
+        self.due_since = is_due.then(|| due_since.unwrap_or(now));
+        let stops = self.due_since.is_some_and(|since| now.since(since) >= DUE_FOR);
+        let was_early = successor.is_streaming(now) && reach_left > RESUME_WITH;
+        self.awaited = (stops || (awaited == Some(next.to) && !was_early)).then_some(next.to);
     }
 
     pub fn stops_turns(&self) -> bool {

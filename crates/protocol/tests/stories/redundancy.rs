@@ -285,6 +285,22 @@ fn a_source_that_is_about_to_be_out_of_reach_serves_on_if_its_successor_keeps_up
     assert!(stage.refusals.is_empty() && stage.worst_wait < 500, "it waited for {} ms", stage.worst_wait);
 }
 
+#[test]
+fn a_short_cut_of_the_successor_does_not_stop_its_source() {
+    for cut in [1100, 1500, 2500] {
+        let mut stage = Stage::serving();
+        (stage.wanted_source, stage.notice_period) = (Some(1), Duration::from_secs(60));
+        (stage.out_of_range, stage.reach_ends) = (vec![2], Some(stage.now + 25_000));
+        stage.run(1000);
+        stage.isolate(1);
+        stage.run(cut);
+        stage.heal();
+        stage.run(4000);
+        assert_eq!(stage.refusals, [], "after a cut of {cut} ms");
+        stage.expect_service();
+    }
+}
+
 /// Their votes would be of no use, and their logs would take room from the bases that can still cross.
 #[test]
 fn no_vote_moves_to_hosts_that_stay_until_one_of_them_has_a_base() {
