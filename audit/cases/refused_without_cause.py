@@ -5,10 +5,12 @@ import time
 from harness import Cluster, advisory, apps, case, demand, expected_to_fail, machine, need, scenarios, sky_of, wait_for
 
 
-def fail_a_first_turn(app):
-    """No other host is in range, or fast enough to be hot. If the failure costs the source its copy, it replays for 8 s."""
+@case("T7", seconds=20, cores=4)
+@expected_to_fail("one failed turn left the client refused")
+def first_failed_turn():
+    """No other host is in range, or fast enough to be hot. The failure costs the source its copy, and 8 s of replay."""
     cluster = Cluster(sky=sky_of([(-10, 100_000), (-100, -10), (-100, -10)]), engines=["cranelift", "pulley", "pulley"])
-    _, client = cluster.serve("spin", app)
+    _, client = cluster.serve("spin", apps.spinner())
     speed = apps.steps_a_second(client)
     for _ in range(160):
         client.must_be_served(apps.steps(speed / 20))
@@ -16,18 +18,6 @@ def fail_a_first_turn(app):
     client.must_be_served(b"", apps.steps(1))
     need(client.failed, "the turn did not fail")
     demand(not client.refusals(began), f"one failed turn left the client refused as {client.refusals(began)}")
-
-
-@case("T7", seconds=20, cores=4)
-@advisory("a stall of a busy machine counts as a fault")
-def first_failed_turn():
-    fail_a_first_turn(apps.spinner())
-
-
-@case("T7", seconds=20, cores=4)
-@expected_to_fail("one failed turn left the client refused")
-def first_failed_turn_of_a_large_app():
-    fail_a_first_turn(apps.noisy_spinner(32))
 
 
 @case("T7", seconds=15, cores=3)

@@ -61,7 +61,6 @@ pub fn exercise(machine: &mut Machine<Wasm>) -> Ran {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
-        is_alone: false,
         upgrade: None,
     })
 }

@@ -4,8 +4,6 @@
 //! it. But the old source then needs seconds to build a copy, so failures in a row would use up every hot host in
 //! range. For a while after one, a source therefore keeps a checkpoint and the entries since. That doubles the app's
 //! memory and takes as long as copying it, which is why it is not always done.
-//!
-//! A source with no hot follower has nobody to take over even from the first, and so keeps one too if its app is small.
 
 use std::time::Duration;
 
@@ -17,8 +15,6 @@ use crate::{App, Recording, wire};
 const KEPT_FOR: Duration = Duration::from_secs(5);
 /// With this much to replay after it, a new one is taken.
 const MOST_BYTES: usize = 16 << 20;
-/// A state of this size is copied in a few milliseconds, which is too short to count as a stall.
-pub(crate) const SMALL_STATE_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Undo {
@@ -26,15 +22,11 @@ pub(crate) struct Undo {
     pub failed_at: Option<Duration>,
     /// While the app has a checkpoint: the encoded entries since, and their size.
     since: Option<(Vec<Bytes>, usize)>,
-    /// The uptime when it was taken. That is logged in steps, so it bounds the time of the turns since.
-    taken_at: Duration,
-    /// See [`Batch::is_alone`](crate::Batch::is_alone).
-    pub is_alone: bool,
 }
 
 impl Undo {
     pub fn after_failure_at(failed_at: Option<Duration>) -> Self {
-        Self { failed_at, ..Self::default() }
+        Self { failed_at, since: None }
     }
 
     pub fn is_held(&self) -> bool {
@@ -42,23 +34,16 @@ impl Undo {
     }
 
     /// Call it before an entry's first turn.
-    pub fn prepare(&mut self, app: &mut impl App, uptime: Duration) {
-        let is_stale = self.since.as_ref().is_none_or(|&(_, bytes)| bytes > MOST_BYTES)
-            || (self.is_alone && uptime > self.taken_at);
-        if self.is_wanted() && is_stale {
-            (self.since, self.taken_at) = (app.checkpoint().then(Default::default), uptime);
+    pub fn prepare(&mut self, app: &mut impl App) {
+        if self.failed_at.is_some() && self.since.as_ref().is_none_or(|&(_, bytes)| bytes > MOST_BYTES) {
+            self.since = app.checkpoint().then(Default::default);
         }
     }
 
     pub fn expire(&mut self, app: &mut impl App, uptime: Duration) {
-        self.failed_at.take_if(|at| uptime.saturating_sub(*at) > KEPT_FOR);
-        if !self.is_wanted() {
+        if self.failed_at.take_if(|at| uptime.saturating_sub(*at) > KEPT_FOR).is_some() {
             self.release(app);
         }
-    }
-
-    fn is_wanted(&self) -> bool {
-        self.failed_at.is_some() || self.is_alone
     }
 
     pub fn release(&mut self, app: &mut impl App) {

@@ -572,7 +572,6 @@ fn wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail() 
             most_bytes: usize::MAX,
             sent_ahead: false,
             is_backlog: false,
-            is_alone: false,
         });
         failures.extend(ran.outcome.unfinished_turn().cloned());
         events = ran.left_over;

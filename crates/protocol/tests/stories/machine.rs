@@ -26,7 +26,6 @@ fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
-        is_alone: false,
         upgrade: None,
     }
 }

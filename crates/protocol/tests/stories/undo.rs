@@ -82,24 +82,16 @@ fn a_checkpoint_is_given_up_after_a_few_seconds_even_by_an_idle_session() {
     assert!(!has_checkpoint(&stage, 1));
 }
 
-/// It would otherwise replay every turn since its base, for 5 s.
+/// It would take memory that other sessions may need, for as long as no follower is hot.
 #[test]
-fn a_source_with_no_hot_follower_keeps_its_copy_through_a_first_failure() {
+fn a_source_with_no_hot_follower_keeps_no_checkpoint_before_a_failure() {
     let mut stage = Stage::without_clients();
     let pid = stage.join(1);
-    stage.out_of_range = vec![1, 2, 3, 4, 5];
     stage.hosts[1..].iter_mut().for_each(|host| host.copy_stalled = true);
-    (stage.hosts[0].has_room_for_checkpoints, stage.hosts[0].turn_cost) = (true, Duration::from_millis(25));
+    stage.hosts[0].has_room_for_checkpoints = true;
     for _ in 0..20 {
         stage.send_many(pid, "input", 10);
         stage.run(300);
+        assert!(!has_checkpoint(&stage, 0));
     }
-    ["trap", "input"].into_iter().for_each(|payload| stage.send(pid, payload));
-    stage.run(3000);
-    assert_eq!(stage.processes[pid].refusals, []);
-    stage.expect_exact_service(pid);
-
-    stage.hosts[1..].iter_mut().for_each(|host| host.copy_stalled = false);
-    stage.run(8000);
-    assert!(!has_checkpoint(&stage, 0), "it is kept beside a hot follower");
 }
