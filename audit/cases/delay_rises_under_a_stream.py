@@ -6,7 +6,7 @@ It sends 300 kB a second, which is a little less than the reference workload.
 import time
 
 from forwarder import FIRST_HOST, OPERATOR
-from harness import Cluster, advisory, apps, case, demand, wait, wait_for
+from harness import Cluster, advisory, apps, case, demand, expected_to_fail, wait, wait_for
 
 RATE = 300
 
@@ -31,3 +31,19 @@ def by_140_ms():
 @case("T15", seconds=15)
 def by_220_ms():
     rise(0.22)
+
+
+@case("T15", seconds=25)
+@expected_to_fail("a move starved the stream")
+def moves_on_a_long_path():
+    """The round trip is 220 ms throughout. About every second move shows it, and the first that does ends the case."""
+    cluster = Cluster(has_network=True)
+    uplinks = [(OPERATOR, FIRST_HOST + host) for host in cluster.hosts]
+    cluster.network.impose(uplinks + [link[::-1] for link in uplinks], hold_s=0.11)
+    session, client = cluster.serve("turbine", apps.probe())
+    client.stream(200, bytes(1000))
+    time.sleep(4)
+    for move in range(1, 31):
+        cluster.attempt("session", "move", session, "--to", (client.source + 1) % 3)
+        time.sleep(5)
+        demand(client.offered - client.acknowledged < 300, f"a move starved the stream, at move {move}: {client}")

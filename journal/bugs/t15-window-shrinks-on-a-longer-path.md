@@ -31,6 +31,9 @@ On a narrow link, a round trip that has risen to between 110 and 300 ms carries 
 Three times the path's worth of window did not help. A stream also gets as little as 12 KiB in each round trip for as long as the other way is full.
 Left to try: have reports carry the receiver's time, so that each way's queue is known by itself and nothing needs to drain. That changes the protocol.
 
+A tester found one more way. On a wide path with no loss and a steady round trip of 220 ms, about every second move leaves a stream of 200 kB a second with 55 for some 15 s, so that it falls over 10 s behind.
+The cause was not traced, and nothing has been tried. It may be that a report just after the move covers items that came by another way, and so gives one round trip far shorter than the path. Left to try: time no item that was also sent to the last source.
+
 T12's fix stays. Without it, any backlog on a link under 6 Mbit/s with a long queue is refused and moves its session, with no fault at all.
 
 ## Cost
@@ -46,11 +49,11 @@ In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_long
 `no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` and `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` are expected to fail.
 `nor_on_a_link_that_the_least_windows_fill` fails without the rule for narrow links. It stops at 750 kbit/s: at 900 a hello takes 252 ms even so.
 
-On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before, and it decides CI.
+On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before, and it decides CI. `moves_on_a_long_path` is expected to fail. It makes up to 30 moves, and failed at the first in five runs of five.
 
 ## Attacks
 After the second attempt, links of 1 to 3 Mbit/s with queues of 2 s were filled both ways with payloads of 1 to 8 kB, and none of nine runs had a refusal. The present fix has been attacked only by its author, who found the refusals on narrow links.
 On real hosts it kept up with 300 kB a second after a rise of 140 ms with 2% of loss, and with 800 kB after 200 ms. After 400 ms it kept up too, but the client was refused once.
 
 Before narrow links were left out, a tester's stream of 300 kB a second kept up on real hosts through round trips of 220, 20 and 400 ms, and then 150 ms with 2% of loss. The replaced test is much wider than the old one, but as first written it would pass a lasting shortfall of about 3%, which the old one would not.
-With narrow links left out, 200 kB a second each way arrived whole and unrefused on real hosts through changes of delay, jitter, loss and rate, and kept up through six moves at round trips of 60 to 140 ms. But on a wide path of 220 ms about every second move leaves the stream 12 KiB in each round trip for some 15 s, where the build before did not recover. A tester found `by_220_ms` not as strict once it was marked advisory, since it then decided nothing.
+With narrow links left out, 200 kB a second each way arrived whole and unrefused on real hosts through changes of delay, jitter, loss and rate, and kept up through six moves at round trips of 60 to 140 ms. But on a wide path of 220 ms about every second move leaves the stream 12 KiB in each round trip for some 15 s, where the build before did not recover. A tester found `by_220_ms` not as strict once it was marked advisory, since it then decided nothing. That mark is gone.
