@@ -16,7 +16,7 @@ One such estimate was enough to stop it, and it stayed stopped although the succ
 A session whose log is too wide can be refused more than once before its source sets. In the last 4 s of reach, a source stops if no host that stays has been streaming for 1 s, where it was the last 3 s and at once.
 
 ## Tests
-The story `a_short_cut_of_the_successor_does_not_stop_its_source`. `log_fills_a_link`, in `audit/cases/run T6`, shows that the source still stops when it must.
+The story `a_short_cut_of_the_successor_does_not_stop_its_source` fails without the fix. The tester's cut of 1.1 s and pause of 2.5 s now pass on real hosts. `log_fills_a_link`, in `audit/cases/run T6`, shows that the source still stops when it must.
 
 ## Attacks
 Nobody else has attacked it yet.

@@ -14,7 +14,7 @@ The attempt is undone, so a checkpoint is again kept only after a failure. Makin
 T7's first failed turn again refuses clients if no other host has a hot copy, whatever the state's size. That needs an app that fails, and ends when the source has replayed.
 
 ## Tests
-`audit/cases/run T17` is the tester's case, with a longer wait. The story `a_source_with_no_hot_follower_keeps_no_checkpoint_before_a_failure` has the cause.
+`audit/cases/run T17` is the tester's case, with a longer wait. The story `a_source_with_no_hot_follower_keeps_no_checkpoint_before_a_failure` fails with the attempt in place.
 
 ## Attacks
 None. The code is as it was before the attempt.

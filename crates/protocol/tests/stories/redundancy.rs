@@ -292,9 +292,17 @@ fn a_short_cut_of_the_successor_does_not_stop_its_source() {
         (stage.wanted_source, stage.notice_period) = (Some(1), Duration::from_secs(60));
         (stage.out_of_range, stage.reach_ends) = (vec![2], Some(stage.now + 25_000));
         stage.run(1000);
-        stage.isolate(1);
+        // Its first answers after the cut cover only a few entries.
+        stage.intercept(|from, _, _| if from == 1 { Fate::Hold } else { Fate::Deliver });
+        stage.run(20);
+        stage.intercept(|from, to, _| match (from, to) {
+            (1, _) => Fate::Hold,
+            (_, 1) => Fate::Lose,
+            _ => Fate::Deliver,
+        });
         stage.run(cut);
         stage.heal();
+        stage.release();
         stage.run(4000);
         assert_eq!(stage.refusals, [], "after a cut of {cut} ms");
         stage.expect_service();
