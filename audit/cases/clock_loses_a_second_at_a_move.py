@@ -12,7 +12,9 @@ APP = f"""(module {apps.IMPORTS} {apps.TIMER_IMPORTS} (memory 1)
 def move_to_new_hosts():
     cluster = Cluster(9)
     session, client = cluster.serve("s", apps.from_text(APP, "clock = true\ntimers = true"))
-    behind = lambda: -int.from_bytes(client.must_be_answered(b"x"), "little") / 1e9 + time.time()
+    reading = lambda: -int.from_bytes(client.must_be_answered(b"x"), "little") / 1e9 + time.time()
+    # A slow answer can only add to the difference.
+    behind = lambda: min(reading() for _ in range(5))
     # The loss is the age of the last reading, so the moves come at different times after one.
     for pause in (0.5, 0.7, 0.3, 0.1, 0.9):
         cluster.wait_until_whole(session)
