@@ -51,7 +51,8 @@ class Client:
         resume = {"acknowledged": self.acknowledged, "outputs": outputs, "digest": digest}
         self.say(type="open", token=self.token, resume=resume if self.served else None)
         self.record.add("open", self.number, outputs)
-        self.window, self.carried, self.cost, self.heard_at = self.output_at = 0, self.acknowledged, 0, time.time()
+        self.window, self.carried, self.cost = 0, self.acknowledged, 0
+        self.heard_at = self.output_at = time.time()
 
     def disconnect(self, why, for_s):
         if self.connection:

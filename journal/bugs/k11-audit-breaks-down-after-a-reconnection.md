@@ -1,0 +1,19 @@
+Fixed. **K11: a run of the audit broke down if a client connected again and the load ended before its next output.** It was then judged as cut short.
+
+## How it showed
+Found by the check of the promises, in `audit/audit.py local OUT --plan roaming --seed 917013`.
+
+## Cause
+A chained assignment made the time of the last output a tuple.
+
+## Fix
+The two times are assigned on a line of their own.
+
+## Cost
+None.
+
+## Tests
+`audit/test_client.py` fails without the fix. The seed has not been run again.
+
+## Attacks
+None yet.
