@@ -17,3 +17,4 @@ Up to twenty searches of routes for each session and host overhead, when the sky
 
 ## Attacks
 A tester raised the source alone and with its successor, which was refused, and all satellites, a distant one or only the successor, after which the session was served. The case as first written was weaker than the finder's: a warning with exit status 0 would have passed, and so did any run in which the source had moved.
+By another tester's reading, the case now has the finder's demand, and is stricter in that its control must not be refused.

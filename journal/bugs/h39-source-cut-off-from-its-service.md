@@ -23,3 +23,4 @@ An earlier build's commands cannot read the new cause of a move.
 With only the source unable to call, a tester's effect was sent after 30 s, and a close that waited for it ended. But with the first fix, two hosts that could not call passed the session back and forth for 130 s, and the third, which could, was never tried.
 With turns by number, the third host sent the effect after 60 s. But a service whose handshakes take 18 s or 28 s still got none: counting up to the last failed call, the handover came just as the long handshake ended.
 The call that connected had outlasted its lease. Now that the last failure does not count, both get their effect, and `calls_have_been_failing_only_from_the_first_failure_to_the_last` has that failure.
+A tester ran both again on real hosts, and each effect was sent. The changed test is as strict, with the same exact values and one more failure.

@@ -16,4 +16,4 @@ None.
 `audit/test_client.py` fails without the fix. The seed has not been run again.
 
 ## Attacks
-None yet.
+A tester read the change and ran its test. No demand is looser: after connecting again, a client waits a second for further outputs before it takes the load to have ended.

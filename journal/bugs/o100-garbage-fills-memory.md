@@ -33,3 +33,4 @@ With the second, a try for a block that failed had a later exception put down to
 With the second fix that cache was served, and so was the app with no garbage. But an app that leaves a buffer of 8 MiB in a cycle at each input failed every such input with 31 of 64 MiB live, and with a nearly full heap a plain `TypeError` was said to follow running out of memory.
 With the collection after large blocks, a tester's picture app was served, unless it awaited a timer before it dropped each picture. That collection also did new harm: after one input that freed its large buffers at once, every turn of an app with a large heap and a `turn_time` of 150 ms ran out of time in it, until an upgrade.
 Freed blocks no longer count, and that app is served. `wasm_toolchain_garbage_is_not_collected_for_large_blocks_that_were_freed` failed before.
+Another tester only read that change. A collection that frees an earlier turn's block also cancels the count of this turn's, and whether the next block then always fits has not been tried.

@@ -18,4 +18,5 @@ After an accepted loss, a base of the session's own from a later recovery than a
 
 ## Attacks
 A tester broke the first fix with an abandoned history that had accepted a loss too. If the live one had the higher term, the save took the abandoned one and called the live one given up, which that fix had brought in. If it had the lower term, the save took the abandoned one as before, and no command named the other.
-`the_later_history_has_the_higher_term` and `…_lower_term` in `audit/cases/save_after_accepted_losses.py` are those cases, and failed before the second fix, which no tester has attacked.
+`the_later_history_has_the_higher_term` and `…_lower_term` in `audit/cases/save_after_accepted_losses.py` are those cases, and failed before the second fix.
+With the second fix, a tester's two such histories were refused, and the right one was saved once the other's host was stopped. A disk from between two accepted losses of one history caused no refusal, and the save had every note.

@@ -24,4 +24,5 @@ Timers are late by as long as such a client takes to get under 4 MiB, and a new 
 `timers_wait_until_a_client_that_they_have_outrun_has_had_its_input_run` and `timers_wait_for_an_input_only_for_a_while_and_hold_up_nothing_else` fix the limits.
 
 ## Attacks
-None yet. By reading, a client can still be kept over 4 MiB by what other clients' inputs, or the service's answers, go on causing.
+By reading, a client can still be kept over 4 MiB by what other clients' inputs, or the service's answers, go on causing.
+A tester had timers send 6.4 MB a second to a headset on 20 Mbit/s. Its input was served within 7 s with no fault, across a handover and across a restart of the source, and outputs went on afterwards.

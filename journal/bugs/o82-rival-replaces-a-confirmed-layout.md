@@ -40,6 +40,7 @@ Its author applied, revoked and pulled in turn with this build's commands and th
 
 A tester found two holes. With a host silent, a revocation delivered a layout without the check for stranded sessions, which this fix had brought in (`a_revocation_strands_no_session_although_a_silent_host_could_have_its_files_version`).
 And the third form remained if the repeated `apply` named a file, which its test now does too. Both tests failed before.
-The fix of the first hole let a revocation undo a confirmed layout that seemed to strand a session, as reading showed. `made_after_a_change_that_seems_to_strand_sessions` failed before that was mended, and no tester has attacked it since.
+The fix of the first hole let a revocation undo a confirmed layout that seemed to strand a session, as reading showed. `made_after_a_change_that_seems_to_strand_sessions` failed before that was mended.
 Twenty-five races of two `apply`s and a revocation, a rival layout through a change of keys, and hosts of two builds held. The changed tests are as strict as before.
 Another applied a draft over a revocation that had reached no host, and after an `apply` that no host had answered, with and without a silent host. Nothing was lost. The test that now also names a file is stricter than before.
+A tester set aside a layout whose version was up to three numbers further on, and then revoked a host or added a key. The layout and every revocation were in force once the silent hosts returned, and an edit of the file that lacked the layout did not undo it.

@@ -30,3 +30,4 @@ Expected to fail: `an_upgrade_comes_before_its_handler_returns` and `the_export_
 
 ## Attacks
 A tester checked the argument by reading, and found the wait and what is left to try.
+With the wait, four upgrades of a module whose inputs each stay unfinished for 0.2 s failed none, where the build before failed 40. With a long poll, killing the command, moving the session or restarting the source during an upgrade left no input held, and every count was right.

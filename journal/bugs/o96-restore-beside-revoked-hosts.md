@@ -23,5 +23,6 @@ Expected to fail: `after_the_crew_has_moved_to_removed_hosts`, in the same file.
 
 ## Attacks
 At first only silent voters counted. A tester had the cut-off crew replace a member, and one of its former voters return with an empty disk. `after_the_crew_has_moved_and_a_voter_has_lost_its_disk` is that case, and failed before.
-Reading then showed that a crew which had left every last voter was not seen. `after_the_crew_has_moved_to_revoked_hosts` is that case, and failed before. No tester has attacked that fix.
+Reading then showed that a crew which had left every last voter was not seen. `after_the_crew_has_moved_to_revoked_hosts` is that case, and failed before.
 With one voter dead and revoked, a tester's restore needed no flag. With another voter's disk empty as well, it was refused until the flag was given. The changed cases only share their set-up.
+With that fix, a tester's restore was refused until the flag was given, also when the revoked hosts had then been removed. But if one former voter returns with an old disk, the forced close leaves tombstones on a majority, and a restore succeeds with no flag beside a crew that serves on revoked hosts. The build before does the same.

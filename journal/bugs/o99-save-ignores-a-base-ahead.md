@@ -23,3 +23,4 @@ Expected to fail: `own_base_after_a_power_cut` in `audit/cases/save_after_accept
 A tester put back the bases of a history that an operator had given up, and the save took one in place of the log that had served since. That is mended with [O112](o112-save-takes-an-abandoned-history.md).
 With the first fix of O112, this bug was back once any loss had been accepted: after one handover and logs put back, a tester's save had 11 of 1,010 notes, and named the base. The changed cases demand more than the finder's.
 That case is `own_base_after_a_handover`, which failed before a close term was taken to continue the logs.
+After an accepted loss, a tester twice restarted the source and asked for a move, and then put back every log. The save was still the later base.

@@ -19,4 +19,4 @@ A session whose log is too wide can be refused more than once before its source 
 The story `a_short_cut_of_the_successor_does_not_stop_its_source` fails without the fix. The tester's cut of 1.1 s and pause of 2.5 s now pass on real hosts. `log_fills_a_link`, in `audit/cases/run T6`, shows that the source still stops when it must.
 
 ## Attacks
-Nobody else has attacked it yet.
+A tester repeated the cut of 1.1 s and the pause of 2.5 s on real hosts, and then cut the successor off for 0.7 to 3 s at a time, 0.4 s apart, until 10 s before the source set. No client was refused, and the successor took over.
