@@ -17,4 +17,4 @@ def beside_a_session_with_no_hot_follower():
     _, other = cluster.serve("other", grower(24, 1))
     busy.stream(10, apps.steps(apps.steps_a_second(busy) / 40))
     time.sleep(5)
-    demand(other.answer_to(60, b"grow"), f"a growth that fits is not served: {other}")
+    demand(other.answer_to(20, b"grow"), f"a growth that fits is not served: {other}")

@@ -33,7 +33,8 @@ Two unit tests of admission expected hosts to take sessions that left no room fo
 `audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, nor were `just_after_its_growth` and `with_one_disk_emptied` without the making of room.
 Those two now wait as long as the first, and demand that the other session is still served. `on_the_host_that_serves_the_other` needs a move, and `while_every_host_fills_with_a_source` shows what is open.
 That case first raced a replay, passed on a quieter machine, and was made to decide nothing. Another engineer found that **not as strict**: a fix, or a different failure, would have gone unnoticed.
-It is expected to fail again, and no longer races. The large session's bundle is withheld until the others have grown, and the set-up starts afresh if a host stored its size before the cut. It failed as marked in 5 runs of 5.
+It no longer races the replay. The large session's bundle is withheld until the others have grown, and the set-up starts afresh if a host stored its size before the cut. It failed in 5 runs of 5 on a busy machine.
+But in a run of CI it then passed three times running, for a reason that is not known, so it still decides nothing. Nothing in it keeps the three others' sources on different hosts.
 `only_as_many_copies_go_as_must_and_only_if_that_is_enough` has the choice.
 
 ## Attacks

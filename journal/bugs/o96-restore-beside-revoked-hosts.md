@@ -11,7 +11,7 @@ Unless the close was committed, a majority of the last voters that shows no tomb
 If two or more hosts are revoked, each of them counts as silent too, since the crew may have moved on to them.
 
 **Still open:** two of the last voters help a cut-off crew onto other hosts, and return with empty disks. If those other hosts are then removed with `apply --force`, nothing records that they existed, and the restore succeeds beside the original.
-The hosts and the configuration are then as after two lost disks. Refusing in both cases would need the flag for every session that has lost two disks. A fix needs a record of removed hosts in the configuration, which has not been built. Revoking those hosts as well avoids it.
+The hosts and the configuration are then as after two lost disks. Refusing in both cases would need the flag for every session that has lost two disks. A fix needs a record of removed hosts in the configuration, which has not been built. Revoking those hosts as well avoids it, unless a former voter returns with an old disk.
 
 ## Cost
 If those hosts are really gone, the restore needs `--original-will-never-run`. Once any two hosts have been revoked, so does every restore after a close without a source that left no tombstone on most of the last voters.

@@ -17,4 +17,4 @@ T7's first failed turn again refuses clients if no other host has a hot copy, wh
 `audit/cases/run T17` is the tester's case, with a longer wait. The story `a_source_with_no_hot_follower_keeps_no_checkpoint_before_a_failure` fails with the attempt in place.
 
 ## Attacks
-The code is as it was before the attempt, and the finder's case passes with its wait of 20 s. A tester found the case here not as strict, since it waits 60 s and has no control.
+The code is as it was before the attempt, and the finder's case passes with its wait of 20 s. A tester found the case here not as strict, since it waited 60 s and has no control. It now waits 20 s.
