@@ -2,7 +2,8 @@
 
 import subprocess
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from base_directory_vanishes import SHORT_LOGS
+from harness import Cluster, apps, case, demand, machine, wait, wait_for
 
 HANGING_SYNCS = r"""
 #include <fcntl.h>
@@ -17,7 +18,6 @@ int fdatasync(int file) {
 
 
 @case("H40", seconds=20)
-@expected_to_fail("/health is still 200")
 def on_a_follower():
     cluster = Cluster(start=False)
     hang, hung, library = (cluster.directory / name for name in ("hang", "hung", "hanging_syncs.so"))
@@ -32,3 +32,29 @@ def on_a_follower():
     wait_for(hung.exists, "a sync")
     is_reported = lambda: "disk" in str(cluster.page(2, "health")[1])
     demand(wait(is_reported, 10), "/health is still 200, or does not name the disk, 10 s into a sync")
+
+
+def check(directory, words):
+    cluster = Cluster(tables=SHORT_LOGS, start=False)
+    cluster.environment["LD_PRELOAD"] = machine.library("hung_disk")
+    cluster.start(*cluster.hosts, *cluster.terminals)
+    _, client = cluster.serve("s", apps.notes())
+    twin = cluster.data(2) / f"{directory}.hung"
+    twin.touch()
+    client.stream(100, apps.note("x" * 8000))
+    wait_for(lambda: twin.stat().st_size, "a sync")
+    is_named = lambda: "a disk that is full, failing or hung" in cluster.attempt("status").output
+    demand(wait(lambda: cluster.page(2, "health") == (503, words), 30), f"/health is {cluster.page(2, 'health')}")
+    demand(wait(is_named, 10) and cluster.metric(2, "statite_disk_failing"), "`status` or the metrics miss the disk")
+    twin.unlink()
+    demand(wait(lambda: cluster.page(2, "health")[0] == 200 and not is_named(), 30), "the disk answers, and is still blamed")
+
+
+@case("H40", seconds=15)
+def of_the_log():
+    check("log", "the log's disk hangs\n")
+
+
+@case("H40", seconds=20)
+def of_the_bases():
+    check("bases", "the bases' disk hangs\n")

@@ -12,7 +12,7 @@ A source whose write has waited for 2 s, and which has used half of its room for
 The next source replaces it like any follower that has stalled. If the other disks are slow too, moving would gain nothing, and it stays.
 While a source is in range, no planned fence goes to a follower whose disk has stalled.
 
-`/health` still answers 200 for such a host: [H40](h40-hung-disk-is-called-healthy.md).
+That `/health` still answered 200 for such a host was [H40](h40-hung-disk-is-called-healthy.md).
 
 ## Cost
 A stall of the source's disk alone costs a handover once 8 MiB of entries are waiting. If the only other host in range then sets, the session is refused until the stall ends or another rises, where it might have served for as long again.

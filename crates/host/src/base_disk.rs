@@ -1,11 +1,11 @@
-//! Watches the disk that holds bases and bundles, so that sessions leave it when it is full or failing, and so that
-//! a base which has rotted or been deleted is replaced before it is needed.
+//! Watches the disk that holds bases and bundles, so that sessions leave it when it is full, failing or hung, and so
+//! that a base which has rotted or been deleted is replaced before it is needed.
 
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{RecvTimeoutError, Sender, bounded};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use statite_protocol::{Position, SessionId};
-use statite_store::Bases;
+use statite_store::{Bases, PendingCalls};
 use statite_sys::{Slices, prefer};
 
 use crate::mail::{Mail, Mailbox};
@@ -14,6 +14,9 @@ use crate::threads::Spawner;
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A base is checked once it has waited a second for each MiB, and at least this long. Most are replaced sooner.
 const CHECK_AFTER: Duration = Duration::from_secs(5);
+/// The disk hangs once a call has lasted for this many intervals. They are counted, and the call is not timed, so that a
+/// pause of the whole host is not put down to its disk.
+const HUNG_AFTER_INTERVALS: u32 = 20;
 
 /// The watching ends when this is dropped.
 pub(crate) struct BaseDiskWatcher {
@@ -22,8 +25,9 @@ pub(crate) struct BaseDiskWatcher {
 
 impl BaseDiskWatcher {
     /// It looks once before it returns, so a host that starts on a full disk accepts no session.
-    pub fn start(bases: Bases, mailbox: Mailbox, spawner: &Spawner) -> Self {
+    pub fn start(bases: Bases, calls: PendingCalls, mailbox: Mailbox, spawner: &Spawner) -> Self {
         let ((stop, stopped), mut was_unfit) = (bounded(0), false);
+        watch_for_hangs(calls, mailbox.clone(), stopped.clone(), spawner);
         let mut scrubber =
             Scrubber { bases: bases.clone(), mailbox: mailbox.clone(), next: None, due: Instant::now() };
         let mut look = move || {
@@ -49,6 +53,40 @@ impl BaseDiskWatcher {
             }
         });
         Self { _stop: stop }
+    }
+}
+
+/// This needs a thread that never touches the disk.
+fn watch_for_hangs(calls: PendingCalls, mailbox: Mailbox, stopped: Receiver<()>, spawner: &Spawner) {
+    spawner.spawn("base-disk-hangs", move || {
+        let mut oldest = OldestCall::default();
+        while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let was_hung = oldest.is_hung();
+            oldest.observe(calls.oldest());
+            match (was_hung, oldest.is_hung()) {
+                (false, true) => tracing::error!("the bases' disk hangs; sessions will leave this host"),
+                (true, false) => tracing::info!("the bases' disk answers again"),
+                _ => continue,
+            }
+            mailbox.post(Mail::BaseDiskHung(oldest.is_hung()));
+        }
+    });
+}
+
+#[derive(Default)]
+struct OldestCall {
+    number: Option<u64>,
+    intervals: u32,
+}
+
+impl OldestCall {
+    fn observe(&mut self, number: Option<u64>) {
+        let is_same = number.is_some() && number == self.number;
+        (self.number, self.intervals) = (number, if is_same { self.intervals.saturating_add(1) } else { 0 });
+    }
+
+    fn is_hung(&self) -> bool {
+        self.intervals >= HUNG_AFTER_INTERVALS
     }
 }
 
@@ -95,5 +133,23 @@ impl Scrubber {
         let next = all.iter().find(|&&base| Some(base) > last).or(all.first()).copied();
         let size = next.and_then(|(session, base)| self.bases.size(session, base).ok()).unwrap_or(0);
         (self.next, self.due) = (next, Instant::now() + CHECK_AFTER.max(Duration::from_secs(size >> 20)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_hangs_only_while_one_and_the_same_call_lasts() {
+        let mut oldest = OldestCall::default();
+        let mut hangs_during = |call, looks| {
+            (0..looks).for_each(|_| oldest.observe(call));
+            oldest.is_hung()
+        };
+        assert!(!hangs_during(None, 100), "it is idle");
+        assert!(!(1..10).any(|call| hangs_during(Some(call), HUNG_AFTER_INTERVALS)), "it is busy");
+        assert!(hangs_during(Some(9), 1));
+        assert!(!hangs_during(None, 1));
     }
 }

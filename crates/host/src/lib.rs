@@ -10,7 +10,7 @@
 //! | the transfer manager's, and two for `transfers` | Move bases, pages and bundles over the bulk socket; save and delete bases |
 //! | the `admin_handler`'s | Serves those calls of operators that need the disk |
 //! | one for each session's `service` | Makes its effects, in order |
-//! | `base_disk` | Notices when the bases' disk is full or failing, or a base has rotted or gone |
+//! | `base_disk` | Notices when the bases' disk is full, failing or hung, or a base has rotted or gone |
 //! | two for `bundles` | Fetch, compile and delete bundles; replace one that has rotted |
 //! | `planner` | Asks the sky where sessions should be |
 //! | `configuration` | Checks, applies and stores new versions of the cluster's configuration |

@@ -10,6 +10,8 @@ const SLOW: Duration = Duration::from_millis(150);
 /// Slow syncs with less than this between them belong to one slow period.
 const GAP: Duration = Duration::from_secs(1);
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// Operators are told later than sources, since a disk that is only busy can stall.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct SyncTimes {
@@ -39,7 +41,15 @@ impl SyncTimes {
 
     /// Whether a write has waited for so long that the disk is probably taking none.
     pub fn is_stalled(&self, now: Time) -> bool {
-        self.pending.front().is_some_and(|&(_, began)| now.since(began) > STALLED_AFTER)
+        self.longest_wait(now) > STALLED_AFTER
+    }
+
+    pub fn is_hung(&self, now: Time) -> bool {
+        self.longest_wait(now) > HUNG_AFTER
+    }
+
+    fn longest_wait(&self, now: Time) -> Duration {
+        self.pending.front().map_or(Duration::ZERO, |&(_, began)| now.since(began))
     }
 
     fn slow_period_at(&self, time: Time) -> Option<(Time, Time)> {

@@ -20,7 +20,7 @@ pub use base::{
     BASE_VERSION, BaseReader, BaseWriter, Bases, CHUNK, HeldBase, IncomingBase, PAGE, Preamble, Verified,
 };
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
-pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, RealDisk, Urgency};
+pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, PendingCalls, RealDisk, Urgency};
 use disk::{Draft, WritePacer};
 use error::At;
 pub use error::{StoreError, with_retries};
@@ -32,6 +32,8 @@ pub struct Store {
     pub log: Log,
     pub bases: Bases,
     pub bundles: Bundles,
+    /// What the disk of the bases and bundles has been asked, and has not answered.
+    pub base_calls: PendingCalls,
     /// Describes what was found and belongs to no session that the log knows of. It is kept.
     pub unexplained: Vec<String>,
     /// Directories with earlier logs that the disk refused to read in full. They may hold what this one lacks.
@@ -90,17 +92,22 @@ impl Unopened {
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Store, Vec<Stored>), StoreError> {
         let Self { disk, log_directory, mut log, .. } = self;
-        let pool_for = |home: &Path| {
+        let base_calls = PendingCalls::default();
+        let base_disk = base_calls.watch(disk.clone());
+        let pool_for = |disk: &Arc<dyn Disk>, home: &Path| {
             with_retries(|| {
-                disk.create_directory(home).and_then(|()| make_files_private(&*disk, home)).at(home)?;
+                disk.create_directory(home).and_then(|()| make_files_private(&**disk, home)).at(home)?;
                 FilePool::open(disk.clone(), home, settings).at(home)
             })
         };
-        let base_pool = pool_for(base_directory)?;
-        let log_pool =
-            if base_directory == log_directory { base_pool.clone() } else { pool_for(&log_directory)? };
+        let base_pool = pool_for(&base_disk, base_directory)?;
+        let log_pool = if base_directory == log_directory {
+            base_pool.clone()
+        } else {
+            pool_for(&disk, &log_directory)?
+        };
         let pacer = WritePacer::new(settings.base_bytes_per_second);
-        let open_bases = || Bases::open(disk.clone(), base_directory, pacer.clone(), base_pool.clone());
+        let open_bases = || Bases::open(base_disk.clone(), base_directory, pacer.clone(), base_pool.clone());
         let bases = with_retries(|| open_bases().at(base_directory))?;
         let listed = with_retries(|| bases.list().at(base_directory))?;
         if log.was_refused() {
@@ -113,7 +120,7 @@ impl Unopened {
         }
         let (mut stored, set_aside) =
             (log.stored(), with_retries(|| set_aside::list(&*disk, &log_directory))?);
-        let mut bundles = Bundles::new(disk.clone(), base_directory, pacer);
+        let mut bundles = Bundles::new(base_disk, base_directory, pacer);
 
         let mut unexplained = log.unexplained();
         unexplained.extend(set_aside.iter().map(|place| place.display().to_string()));
@@ -137,7 +144,7 @@ impl Unopened {
             unexplained.extend(kept.iter().filter(|_| stored.is_empty()).map(|it| it.display().to_string()));
         }
         let log = Log::open(disk, &log_directory, log, settings, log_pool, Box::new(report))?;
-        Ok((Store { log, bases, bundles, unexplained, set_aside }, stored))
+        Ok((Store { log, bases, bundles, base_calls, unexplained, set_aside }, stored))
     }
 }
 

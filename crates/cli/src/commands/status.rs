@@ -87,7 +87,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     for row in rows.iter().filter(|row| row.disk_failing) {
         text += &format!(
-            "\n{} has a disk that is full or failing; make room, or replace it",
+            "\n{} has a disk that is full, failing or hung; make room, or replace it",
             row.host.in_cell(row.cell)
         );
     }

@@ -3,8 +3,8 @@
 use std::time::SystemTime;
 
 use statite_net::Invalid;
-use statite_protocol::SiteName;
 use statite_protocol::wire::HostStatus;
+use statite_protocol::{HungDisk, SiteName};
 use statite_store::Damage;
 
 /// What only the live thread knows.
@@ -13,6 +13,7 @@ pub(crate) struct LiveStats {
     /// Either disk.
     pub disk_failing: bool,
     pub base_disk_failing: bool,
+    pub hung_disk: Option<HungDisk>,
     pub damage: Damage,
     pub connections: usize,
     /// The version of the cluster's configuration.
@@ -31,6 +32,8 @@ pub(crate) fn health_problem(live_stats: Option<&LiveStats>) -> Option<String> {
         None => Some("the live thread does not answer".into()),
         Some(live_stats) if live_stats.base_disk_failing => Some("the bases' disk is full or failing".into()),
         Some(live_stats) if live_stats.disk_failing => Some("the log's disk is full or failing".into()),
+        Some(LiveStats { hung_disk: Some(HungDisk::Log), .. }) => Some("the log's disk hangs".into()),
+        Some(LiveStats { hung_disk: Some(HungDisk::Bases), .. }) => Some("the bases' disk hangs".into()),
         Some(live_stats) if !live_stats.damage.is_healed() => {
             Some("the log is damaged, and has not healed yet".into())
         }

@@ -183,7 +183,11 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
         ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),
         ("connections", "Connections to hosts, clients and operators", live_stats.connections as f64),
         ("draining", "Whether the host is handing its sessions on", f64::from(live_stats.status.draining)),
-        ("disk_failing", "Whether a disk is full or refuses writes", f64::from(live_stats.disk_failing)),
+        (
+            "disk_failing",
+            "Whether a disk is full, failing or hung",
+            f64::from(live_stats.status.disk_failing),
+        ),
         (
             "log_damaged_sessions",
             "Sessions with entries that cannot be read, or may have been lost",

@@ -213,6 +213,16 @@ impl Driver {
         self.node.set_disk_failing(self.is_disk_unfit());
     }
 
+    /// A call to the disk that holds bases has gone unanswered for too long, or has returned at last.
+    pub fn set_base_disk_hung(&mut self, is_hung: bool) {
+        self.node.set_base_disk_hung(is_hung);
+    }
+
+    /// The log's, if both hang.
+    pub fn hung_disk(&self, now: Time) -> Option<crate::HungDisk> {
+        self.node.hung_disk(now)
+    }
+
     /// Call it before each poll. Disks record when their crew last served, and a recovery asks the hosts that the
     /// session could have moved to from then on.
     pub fn set_sky_time(&mut self, time: statite_sky::SkyTime) {

@@ -8,7 +8,7 @@ use super::offers::Purpose;
 use super::replica::Replica;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{ClientId, Ending, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
+use crate::{ClientId, Ending, HungDisk, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -73,7 +73,18 @@ impl Node {
     /// A host whose disk fails drains itself until it recovers.
     pub fn set_disk_failing(&mut self, failing: bool) {
         self.host.disk_failing = failing;
-        self.host.draining = failing || self.operator_draining;
+        self.host.draining = failing || self.operator_draining || self.is_base_disk_hung;
+    }
+
+    /// The host drains, but gives up no state as it would for a full disk: that would not end the hang.
+    pub fn set_base_disk_hung(&mut self, is_hung: bool) {
+        self.is_base_disk_hung = is_hung;
+        self.set_disk_failing(self.host.disk_failing);
+    }
+
+    pub fn hung_disk(&self, now: Time) -> Option<HungDisk> {
+        let log = self.host.sync_times.is_hung(now).then_some(HungDisk::Log);
+        log.or(self.is_base_disk_hung.then_some(HungDisk::Bases))
     }
 
     pub(super) fn source(&mut self, now: Time, session: SessionId) -> Result<&mut Source, String> {
@@ -168,7 +179,7 @@ impl Node {
         HostStatus {
             host: self.host.id,
             draining: self.host.draining,
-            disk_failing: self.host.disk_failing,
+            disk_failing: self.host.disk_failing || self.hung_disk(now).is_some(),
             sessions,
         }
     }

@@ -6,6 +6,7 @@ mod file_pool;
 mod memory;
 mod real;
 mod stream;
+mod watched;
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -18,6 +19,7 @@ pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub(crate) use stream::{Draft, PIECE, WritePacer, with_backoff};
 pub use stream::{FileReader, Urgency};
+pub use watched::PendingCalls;
 
 /// With less room than this, or than an eighth of a small disk, a host is warned. It is ten seconds of a busy host's log.
 const LEAST_ROOM: u64 = 256 << 20;
