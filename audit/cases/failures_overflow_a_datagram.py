@@ -25,7 +25,8 @@ def is_served_after_an_upgrade(earlier_inputs, unfinished):
     client.record.add = record
     client.must_be_served(*[b"w", b""] * unfinished)
     say(client)
-    cluster.operate("session", "upgrade", session, "--app", apps.from_text(APP.replace("VERSION", "another")))
+    another = apps.from_text(APP.replace("VERSION", "another"))
+    cluster.operate("session", "upgrade", session, "--app", another, "--fail-unfinished")
     is_served = client.is_served(10, b"hello")
     if not is_served:
         say("after the upgrade:", client, "and the session is", cluster.state(session))

@@ -120,25 +120,32 @@ def the_work_of_a_handler_that_it_woke_throws():
     demand_not_both(session, session.send("open(), store('A')"), b"A")
 
 
+def demand_that_an_upgrade_is_refused(session, number):
+    result = session.cluster.attempt(*session.upgrade_command())
+    demand_not_both(session, number, b"A")
+    demand(not session.client.failed, f"an input was reported as failed: {session}")
+    demand(result.status == 1 and "--fail-unfinished" in result.text, f"it was not refused: {result.text}")
+
+
 @case("O89", seconds=60, online=True)
-@expected_to_fail("reported as failed and done")
 def an_upgrade_comes_before_its_handler_returns():
     session = Session()
     number = session.send("store('A'), sleep(600e3)")
-    data = session.upgrade()
+    demand_that_an_upgrade_is_refused(session, number)
+    demand(session.upgrade("--fail-unfinished") == b"A" and number in session.client.failed, str(session))
     demand_not_undone(session, number)
-    demand(data != b"A" or number not in session.client.failed, f"it was reported as failed and done: {session}")
 
 
 @case("O89", seconds=60, online=True)
-@expected_to_fail("reported as failed and done")
 def the_export_wakes_a_handler_that_awaits_its_work():
     session = Session()
     session.send("exporting = async () => (await open(), notes.join())")
     number = session.send("(async () => await (async () => await storeAfter(gate, 'A'))())()")
-    data = session.upgrade()
-    demand_not_undone(session, number)
-    demand(data != b"A" or number not in session.client.failed, f"it was reported as failed and done: {session}")
+    demand_that_an_upgrade_is_refused(session, number)
+    demand(not is_stored(session, b"A"), f"the export left a trace: {session}")
+    session.send("open()")
+    session.demand_handled(number, b"A")
+    demand(session.upgrade() == b"A" and not session.client.failed, str(session))
 
 
 @case("O90", seconds=70, online=True)

@@ -44,10 +44,13 @@ class Session:
         self.send("sleep(1).then(() => null.x)")
         self.resume()
 
-    def upgrade(self):
-        """Returns the data that the new version got."""
+    def upgrade_command(self):
         (self.app / "src/main.js").write_text(MAIN + "// The next version.\n")
-        self.cluster.operate("session", "upgrade", self.id, "--app", self.app)
+        return ["session", "upgrade", self.id, "--app", self.app]
+
+    def upgrade(self, *flags):
+        """Returns the data that the new version got."""
+        self.cluster.operate(*self.upgrade_command(), *flags)
         self.send("statite.broadcast('end')")
         wait_for(lambda: self.client.last_output == b"end", "the new version's answer")
         return self.client.outputs()[-2].removeprefix(b"imported ")

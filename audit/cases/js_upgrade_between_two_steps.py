@@ -39,7 +39,8 @@ def upgrade_under_load(main, upgrades=5):
     session, client = cluster.serve("job", version(0))
     count = 0
     for number in range(1, upgrades + 1):
-        upgrade = cluster.operate_in_background("session", "upgrade", session, "--app", version(number))
+        command = ["session", "upgrade", session, "--app", version(number), "--fail-unfinished"]
+        upgrade = cluster.operate_in_background(*command)
         while upgrade.poll() is None:
             if client.offered - client.acknowledged < 40:
                 count += 1

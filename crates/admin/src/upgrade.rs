@@ -37,25 +37,47 @@ impl Operator {
         bundle: &Bytes,
         wait: Duration,
     ) -> Result<Upgraded, OperatorError> {
+        self.upgrade_by(|upgrade| Request::Upgrade { session, upgrade }, session, bundle, wait)
+    }
+
+    /// The same, but inputs that the app has not finished with are reported as failed, and do not prevent it.
+    pub fn upgrade_failing_inputs(
+        &mut self,
+        session: SessionId,
+        bundle: &Bytes,
+        wait: Duration,
+    ) -> Result<Upgraded, OperatorError> {
+        self.upgrade_by(|upgrade| Request::UpgradeFailingInputs { session, upgrade }, session, bundle, wait)
+    }
+
+    fn upgrade_by(
+        &mut self,
+        request: impl Fn(Upgrade) -> Request,
+        session: SessionId,
+        bundle: &Bytes,
+        wait: Duration,
+    ) -> Result<Upgraded, OperatorError> {
         let mut progress = Progress::default();
-        let outcome =
-            self.within(wait, |operator| match operator.ask_for_upgrade(session, bundle, &mut progress) {
+        let outcome = self.within(wait, |operator| {
+            match operator.ask_for_upgrade(&request, session, bundle, &mut progress) {
                 // Sources die and change, and the next one is asked.
                 Err(OperatorError::NoSource(_) | OperatorError::Unreachable(_)) => None,
                 outcome => outcome.transpose(),
-            });
+            }
+        });
         outcome.unwrap_or(Ok(Upgraded::Unknown))
     }
 
     fn ask_for_upgrade(
         &mut self,
+        request: impl Fn(Upgrade) -> Request,
         session: SessionId,
         bundle: &Bytes,
         progress: &mut Progress,
     ) -> Result<Option<Upgraded>, OperatorError> {
         let (source, status) = self.source_of(session)?;
         let upgrade = match (progress.request, status.upgrades) {
-            (Some(request), _) => request,
+            (Some(sent), _) => sent,
             (None, None) => return Ok(None),
             (None, Some(attempts)) => Upgrade { number: attempts + 1, bundle: blake3::hash(bundle).into() },
         };
@@ -69,7 +91,7 @@ impl Operator {
             progress.uploaded_to = Some(source);
         }
         progress.request = Some(upgrade);
-        match self.call(source, &Call::Node(Request::Upgrade { session, upgrade })) {
+        match self.call(source, &Call::Node(request(upgrade))) {
             Ok(Reply::Node(Response::Done)) => Ok(Some(Upgraded::Done)),
             Ok(Reply::Node(Response::Pending)) => Ok(None),
             Ok(_) => Err(OperatorError::Garbled(source)),

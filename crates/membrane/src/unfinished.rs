@@ -36,6 +36,10 @@ pub(crate) enum Retry {
 }
 
 impl Unfinished {
+    pub fn inputs(&self) -> u32 {
+        self.inputs
+    }
+
     pub fn is_retrying(&self) -> bool {
         self.has_steps || !self.events.is_empty()
     }

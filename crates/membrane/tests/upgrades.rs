@@ -100,6 +100,36 @@ fn an_upgrade_that_fails_in_any_way_changes_nothing() {
     }
 }
 
+/// O89. The new version might have the work of an input that the upgrade would report as failed.
+#[test]
+fn an_upgrade_fails_and_changes_nothing_if_an_input_is_unfinished_after_the_export() {
+    let begin = r#"(import "statite_v1" "input_continues" (func $continues (param i32 i64) (result i32)))
+        (import "statite_v1" "input_ended" (func $ended (param i32 i64 i32 i32)))
+        (memory (export "memory") 1)
+        (func (export "statite_export") (call $ended (i32.const 0) (i64.const 1) (i32.const 0) (i32.const 0)))"#;
+    let old = app("", begin, "(drop (call $continues (i32.const 0) (call $argument)))");
+    let new = version("", &importing(TAKE));
+    let with_unfinished = |tickets: &[u64]| {
+        let (mut wasm, upgrade) = unstarted(&old, &new, Engine::Winch);
+        record(&mut wasm, &start()).unwrap();
+        tickets.iter().for_each(|&ticket| _ = record(&mut wasm, &input(ticket)).unwrap());
+        (wasm, upgrade)
+    };
+
+    let (mut wasm, upgrade) = with_unfinished(&[1, 2]);
+    let (before, mut emitted) = (state_hash(&wasm), Vec::new());
+    let trap = wasm.record_upgrade_if_finished(new.hash(), &mut Vec::new(), &mut emitted).unwrap_err();
+    assert!(trap.why.contains("not finished with 1 of its inputs"), "{}", trap.why);
+    assert_eq!((state_hash(&wasm), emitted), (before, Vec::new()));
+    record(&mut wasm, &upgrade).unwrap();
+
+    let ((mut source, _), (mut follower, _), mut tape) =
+        (with_unfinished(&[1]), with_unfinished(&[1]), Vec::new());
+    source.record_upgrade_if_finished(new.hash(), &mut tape, &mut Vec::new()).unwrap();
+    replay(&mut follower, &upgrade, &tape).unwrap();
+    assert_eq!(state_hash(&follower), state_hash(&source));
+}
+
 #[test]
 fn a_missing_bundle_is_the_hosts_fault_and_a_tape_that_differs_is_not() {
     let (old, new) = (version("", EXPORT), version("", &importing(TAKE)));

@@ -14,7 +14,12 @@ use crate::{
 
 impl Wasm {
     /// While recording, a failure leaves this instance as it was. In replay it is known to succeed.
-    pub(super) fn upgrade(&mut self, bundle: BundleHash, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
+    pub(super) fn upgrade(
+        &mut self,
+        bundle: BundleHash,
+        may_fail_inputs: bool,
+        emitted: &mut Vec<Emission>,
+    ) -> Result<(), Trap> {
         if self.broken {
             return Err(explain(&Failure::Broken.into(), None));
         }
@@ -34,13 +39,14 @@ impl Wasm {
             trade_bindings_and_tape(self, &mut new);
         } else if self.membrane().tape.is_replaying() {
             // From here on a failure is a divergence, as in any other turn that is replayed.
-            self.hand_over(&mut new, bundle, &mut own_emissions).map_err(|trap| Trap::new(trap.why))?;
+            self.hand_over(&mut new, bundle, may_fail_inputs, &mut own_emissions)
+                .map_err(|trap| Trap::new(trap.why))?;
         } else {
             // Projections never run an upgrade that fails, so not even the export may change this instance.
             let image = self.image().map_err(no_memory)?;
             let mut old = Self::restore(&self.program, image, unbound()).map_err(no_memory)?;
             trade_bindings_and_tape(self, &mut old);
-            let outcome = old.hand_over(&mut new, bundle, &mut own_emissions);
+            let outcome = old.hand_over(&mut new, bundle, may_fail_inputs, &mut own_emissions);
             outcome.inspect_err(|_| trade_bindings_and_tape(self, &mut old))?;
         }
         emitted.append(&mut own_emissions);
@@ -71,6 +77,7 @@ impl Wasm {
         &mut self,
         new: &mut Self,
         bundle: BundleHash,
+        may_fail_inputs: bool,
         emitted: &mut Vec<Emission>,
     ) -> Result<(), Trap> {
         let room = new.program.outline.summary.max_memory as usize;
@@ -81,6 +88,15 @@ impl Wasm {
         };
 
         let mut state = self.membrane().state.clone();
+        // Only the app knows whether the data has their work, so to report them as failed is a guess.
+        if let count @ 1.. = state.unfinished.inputs()
+            && !may_fail_inputs
+        {
+            return Err(Trap::new(format!(
+                "the app has not finished with {count} of its inputs; try again, or give --fail-unfinished to have \
+                 them reported as failed, although the new version may have some or all of their work"
+            )));
+        }
         state.files.clear();
         (state.holds_inputs, state.unfinished) = Default::default();
         if !new.membrane().grants(Capability::Timers) {

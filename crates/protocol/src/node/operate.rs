@@ -63,7 +63,10 @@ impl Node {
                 return self.log_rejections(now, session, rejections);
             }
             Request::Bar { session, client } => return self.bar(now, session, client),
-            Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade),
+            Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade, false),
+            Request::UpgradeFailingInputs { session, upgrade } => {
+                return self.upgrade(now, session, upgrade, true);
+            }
             Request::LogSaving { session, saving } => return self.log_saving(now, session, saving),
             Request::RememberSave(session) => return self.remember_save(now, session),
         };
@@ -115,7 +118,13 @@ impl Node {
     }
 
     /// Any member with a copy can give the outcome. Until then the operator must find the source, if this is not it.
-    fn upgrade(&mut self, now: Time, session: SessionId, upgrade: Upgrade) -> Response {
+    fn upgrade(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        upgrade: Upgrade,
+        may_fail_inputs: bool,
+    ) -> Response {
         let Some(Replica { member, source, wake, .. }) = self.replicas.get_mut(&session) else {
             return Response::Pending;
         };
@@ -123,7 +132,9 @@ impl Node {
             return outcome.map_or_else(Response::Refused, |()| Response::Done);
         }
         *wake = now;
-        let taken = source.as_mut().map_or(Ok(()), |source| source.request_upgrade(now, member, upgrade));
+        let taken = source
+            .as_mut()
+            .map_or(Ok(()), |source| source.request_upgrade(now, member, upgrade, may_fail_inputs));
         taken.map_or_else(Response::Refused, |()| Response::Pending)
     }
 

@@ -60,7 +60,13 @@ impl Source {
     }
 
     /// Does nothing while the pipeline is not open, since the operator asks until the outcome is committed.
-    pub fn request_upgrade(&mut self, now: Time, member: &Member, upgrade: Upgrade) -> Result<(), String> {
+    pub fn request_upgrade(
+        &mut self,
+        now: Time,
+        member: &Member,
+        upgrade: Upgrade,
+        may_fail_inputs: bool,
+    ) -> Result<(), String> {
         let Some(pipeline) = &self.pipeline else { return Ok(()) };
         // An upgrade that has been run is only waiting for its commit, and must not be reported as refused.
         if upgrade.number <= pipeline.upgrades() {
@@ -69,7 +75,7 @@ impl Source {
         // An upgrade that cannot be run yet is not kept pending, since a pending one stops former members from
         // being released.
         let may_run = pipeline.may_upgrade()? && upgrade.number == pipeline.upgrades() + 1;
-        if may_run { self.upgrader.request(now, member, upgrade) } else { Ok(()) }
+        if may_run { self.upgrader.request(now, member, upgrade, may_fail_inputs) } else { Ok(()) }
     }
 
     /// How many upgrades the whole log has, committed or not. `None` until the source has replayed it.

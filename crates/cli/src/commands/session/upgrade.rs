@@ -28,6 +28,10 @@ pub struct Args {
     /// The new version's directory, or the hash that `statite deploy` printed
     #[arg(long, default_value = ".")]
     app: String,
+    /// Go ahead even if the app has not finished with some inputs. They are reported as failed, although the new version
+    /// may have some or all of their work
+    #[arg(long)]
+    fail_unfinished: bool,
     /// How long to wait for the outcome
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
@@ -38,7 +42,11 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let (name, id) = (&args.session, survey.find(&args.session).into_diagnostic()?.id());
     let bundle = find_bundle(operator, &survey, &args.app)?;
     let hash = blake3::hash(&bundle).to_string();
-    let (upgraded, why, text) = match operator.upgrade(id, &bundle, wait).into_diagnostic()? {
+    let outcome = match args.fail_unfinished {
+        true => operator.upgrade_failing_inputs(id, &bundle, wait),
+        false => operator.upgrade(id, &bundle, wait),
+    };
+    let (upgraded, why, text) = match outcome.into_diagnostic()? {
         Upgraded::Done => (Some(true), None, format!("{name} now runs {hash}")),
         Upgraded::Unchanged => (Some(true), None, format!("{name} runs {hash} already")),
         Upgraded::Refused(why) => {
