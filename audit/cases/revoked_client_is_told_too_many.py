@@ -3,11 +3,10 @@
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, advisory, apps, case, demand, wait_for
 
 
 @case("O123")
-@expected_to_fail("the log has one of its inputs")
 def after_an_accepted_loss():
     cluster = Cluster(keys="file_pool_mib = 8")
     data, backup = cluster.directory / "data", cluster.directory / "backup"
@@ -29,3 +28,30 @@ def after_an_accepted_loss():
     wait_for(lambda: client.ending, "the refusal")
     told = client.record.of("refused")[-1][-1]
     demand(told["saved_through"] <= 1 or told["reason"] == "lost", f"the log has one of its inputs, and it is told {told}")
+
+
+@case("O123")
+def a_host_that_does_not_serve_the_session_names_no_inputs():
+    cluster = Cluster()
+    session, client = cluster.serve("job", apps.notes())
+    client.must_be_answered(*[apps.note("kept")] * 3)
+    client.leave()
+    cluster.operate("cluster", "revoke", "client", session, 0)
+    cluster.kill(*cluster.hosts)
+    cluster.start(0)
+    client.come_back()
+    wait_for(lambda: client.ending, "the refusal")
+    told = client.record.of("refused")[-1][-1]
+    demand((told["reason"], told["saved_through"]) == ("barred", 0), f"one disk cannot say what is saved, and it is told {told}")
+
+
+@case("O123")
+@advisory("on a busy machine, the source may take so long that another host answers first")
+def the_source_names_the_inputs_that_are_saved():
+    cluster = Cluster()
+    session, client = cluster.serve("job", apps.notes())
+    client.must_be_answered(*[apps.note("kept")] * 3)
+    cluster.operate("cluster", "revoke", "client", session, 0)
+    wait_for(lambda: client.ending, "the refusal")
+    told = client.record.of("refused")[-1][-1]
+    demand((told["reason"], told["saved_through"]) == ("barred", 3), f"three inputs are saved, and it is told {told}")

@@ -68,7 +68,7 @@ class Headset {
             refused: ({ reason, message, saved_through, can_reopen }) => {
                 const reopens = reason === "suspended" ? "An operator can resume it." : "It will reopen by itself.";
                 const outlook = can_reopen ? reopens : "It cannot reopen for this client.";
-                const detail = `Refused: ${message}. Inputs are saved through number ${saved_through}. ${outlook}`;
+                const detail = `Refused: ${message}. Inputs are known to be saved through number ${saved_through}. ${outlook}`;
                 setStatus(can_reopen ? "waiting" : "bad", "Refused", detail);
                 log(`Refused: ${message}`);
             },

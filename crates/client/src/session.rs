@@ -26,7 +26,7 @@ pub struct Session {
 
 /// A refusal as an error.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("refused because {}; inputs are saved through number {}", .0.reason, .0.saved_through)]
+#[error("refused because {}; inputs are known to be saved through number {}", .0.reason, .0.saved_through)]
 pub struct Refused(pub Refusal);
 
 struct Shared {

@@ -5,11 +5,12 @@ use std::time::Instant;
 use bytes::Bytes;
 use statite_admin::Call;
 use statite_cluster::RevokedClient;
-use statite_net::Peer;
+use statite_net::{Grant, Peer};
 use statite_protocol::wire::{self, ClientMessage, HostMessage, Reason, Refusal, Request};
-use statite_protocol::{ClientId, Removal, SessionId, Time};
+use statite_protocol::{ClientId, Removal, Seq, SessionId, Time};
 
 use super::Live;
+use super::receive::named_by;
 
 const MOST_EARLY_CALLS: usize = 64;
 
@@ -76,14 +77,19 @@ impl Live {
         }
     }
 
-    /// Any host may refuse a revoked client, because revocations are permanent.
-    pub(super) fn refuse_revoked(&mut self, client: Peer, message: &[u8]) {
-        if let Ok(ClientMessage::Hello(hello)) = wire::decode(message) {
-            let refusal =
-                Refusal { reason: Reason::Removed(Removal::Barred), saved_through: hello.acknowledged };
+    /// Any host may refuse a revoked client, because revocations are permanent. But only the source knows how far its
+    /// inputs are saved: what the client says was acknowledged may have been lost since. So the others give the source
+    /// time to answer, and then name no inputs.
+    pub(super) fn refuse_revoked(&mut self, now: Time, grant: Grant, message: &[u8]) {
+        let Ok(ClientMessage::Hello(hello)) = wire::decode(message) else { return };
+        let (session, client) = named_by(grant);
+        let saved = self.driver.saved_through(now, session, client, &hello);
+        let has_waited = hello.unserved || hello.behind;
+        if let Some(saved_through) = saved.or(has_waited.then_some(Seq(0))) {
+            let refusal = Refusal { reason: Reason::Removed(Removal::Barred), saved_through };
             let answer =
                 HostMessage::Refused { term: hello.term.max(hello.recovery), holder: hello.holder, refusal };
-            let _ = self.endpoint.send_datagram(client, &wire::encode(&answer));
+            let _ = self.endpoint.send_datagram(Peer::Client(grant), &wire::encode(&answer));
         }
     }
 }

@@ -22,9 +22,10 @@ pub use self::runner::Runner;
 use self::transfers::Transfers;
 use crate::context::Need;
 use crate::node::Node;
-use crate::wire::{HostStatus, Layout, Request, Response};
+use crate::wire::{Hello, HostStatus, Layout, Request, Response};
 use crate::{
-    Action, BundleHash, HostId, Input, Notice, Position, SessionId, SessionSpec, Settings, Stored, Time,
+    Action, BundleHash, ClientId, HostId, Input, Notice, Position, Seq, SessionId, SessionSpec, Settings,
+    Stored, Time,
 };
 
 /// How often connections to other members' hosts are checked, and so how soon one to a restarted host is made
@@ -179,6 +180,17 @@ impl Driver {
     /// The version of its app that a session here runs.
     pub fn bundle_of(&self, session: SessionId) -> Option<BundleHash> {
         self.node.bundle_of(session)
+    }
+
+    /// How far the inputs of the process that says `hello` are saved, if this host is serving its session.
+    pub fn saved_through(
+        &self,
+        now: Time,
+        session: SessionId,
+        client: ClientId,
+        hello: &Hello,
+    ) -> Option<Seq> {
+        self.node.saved_through(now, session, client, hello)
     }
 
     /// The bundles that some base or log on this host may name, whatever state its session is in.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Source;
 use super::pipeline::Pipeline;
 use crate::member::Member;
-use crate::wire::{Resume, Role, State};
+use crate::wire::{Hello, Resume, Role, State};
 use crate::{ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, Time, Upgrade};
 
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
@@ -38,6 +38,12 @@ impl Source {
 
     pub fn bar(&mut self, client: ClientId) {
         self.barred.insert(client);
+    }
+
+    /// `None` unless it is serving, since the log may otherwise be behind, or of a history that has been given up.
+    pub fn saved_through(&self, now: Time, member: &Member, client: ClientId, hello: &Hello) -> Option<Seq> {
+        self.pipeline.as_ref()?.serving_since().filter(|_| member.consensus.has_lease(now))?;
+        Some(hello.saved_through(&member.ledger()?.clients, client))
     }
 
     /// Accepting a loss after the confirmation lets hosts delete what the recovery left out.
