@@ -1,5 +1,5 @@
 Open, and fixed in part. **R83: a host with the tombstone of a history that an operator has given up tells the clients of the crew that carried on that the session is `closed`.** They give up for good, while the session goes on.
-What is left is a client which that crew has not served, and which asks before the crew has reached that host.
+What is left is a client which that crew has not served, and which hears that host for a second while it hears none of the crew's. That has no fix.
 
 ## How it showed
 Found with [R82](r82-given-up-close-deletes-the-crew.md), by a tester of the fix of [R73](r73-voter-returns-with-more.md). It is older than that fix.
@@ -14,10 +14,15 @@ A host answers a hello from its tombstone, in a term above the client's own. A h
 - **A tombstone answers only a client whose term its crew knows** (`Crew::knows_term`). Each recovery draws a term of its own, so a client of the crew that carried on has one that the tombstone has never heard of. That holds while the crew is down, too.
   A source whose term has jumped logs its crew again, so that its own tombstones know that term.
 - **A crew with a waiver asks every host of its census each 5 s**, and has any that shows a close which it has given up replace the tombstone with a former member's (`node/tombstone_repair.rs`). It used to stop at a host's first answer, but an old disk can return later.
+- **A client asks the other hosts first** (`client/end_reports.rs`). It believes that a session has ended, on the word of a host which is not serving it, only after a second of such answers.
+  No host may have answered in the last second as a member of another crew, or with a refusal that can reopen. Terminals are such clients.
+
+The first version of that wait was only for tombstones. But a closed log that still owes outputs is recovered after a power cut, and its source said `closed` too, or `lost` to a client of the crew that carried on.
+The second made a waiting client complain of no service, which moved a closed session and so deleted it early (`a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed`).
+The third stopped every complaint, and a crew without a base says `lost` only to a client that complains (`every_base_is_corrupt:on_every_host`).
 
 **What is left** is a new client, or one that has been away since before the backups. While the crew is down or out of reach, that has no fix. In one history the session is closed, and its other hosts are down.
-In the other they were put back and resumed first, and this host was down meanwhile. The host and the client have seen the same. To say nothing in both is never to tell a client that a session is closed.
-While the crew serves, it lasts for up to 5 s after the host's return. A client could wait for a source before it believes a tombstone. That would slow every `closed`, and has not been tried.
+In the other they were put back and resumed first, and this host was down meanwhile. The host and the client have seen the same. To say nothing in both is to tell the clients of every closed session to keep trying for as long as any host of the cluster is down or out of reach, which in orbit is always.
 
 ## Cost
 A session that has a waiver sends a census to up to 64 hosts every 5 s. No type changes: the replacement is a `Tombstone` message without an ending.
@@ -25,10 +30,15 @@ The replaced tombstone's last outputs and rejections go, as does all else of a h
 
 A client that was last served by a history which a closed session's crew never heard of, or between two jumps of its term, now hears `unreachable` from its tombstones, and not `closed`.
 
+A client that the present source has not served hears `closed`, `discarded` or `lost` a second later, and may hear `unreachable` first. It hears none of them while a host in range is a member of another crew, or is recovering one.
+One that waits to believe `lost` complains meanwhile, which can cause a handover.
+
 ## Tests
 `outside_the_crew` in `audit/cases/tombstone_of_a_lost_history.py` failed with "its client is ended as closed". Its control has no close.
 `a_close_that_has_been_given_up_does_not_end_a_client_of_the_crew_that_carried_on` and `nor_a_new_one_once_that_crew_has_reached_the_host_however_often_its_disk_comes_back` fail without the fix.
 `a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jumped` shows that a true close is still reported, and fails if the jump is not logged.
+`nor_one_that_asks_a_serving_crew_and_the_tombstones_at_once`, `nor_one_that_has_waited_through_a_power_cut_and_hears_the_tombstones_first` and `nor_does_a_closed_log_that_is_recovered_beside_the_crew_that_carried_on` were told `closed` without the wait.
+So was a new client of real hosts whose crew was paused for its first half second, and with the wait it was served. That run depends on the machine's speed, and is not kept as a case.
 Expected to fail: `nor_a_new_one_before_then`.
 
 ## Attacks

@@ -508,6 +508,11 @@ fn resumed_after_a_close(is_logged: bool) -> Story {
         REAL.into_iter().for_each(|host| drop(stage.operate(host, Request::Discard(stage.spec.id()))));
     }
     stage.run_until("the deletion", |stage| REAL.iter().all(|&host| stage.hosts[host].disk.is_retired()));
+    resumed_without_the_later_crew(story)
+}
+
+fn resumed_without_the_later_crew(mut story: Story) -> Story {
+    let stage = &mut story.stage;
     stage.quit(story.present);
     REAL.into_iter().for_each(|host| stage.kill(host));
     stage.wanted = vec![0, 1, 2];
@@ -546,6 +551,59 @@ fn nor_a_new_one_once_that_crew_has_reached_the_host_however_often_its_disk_come
             stage.run(1000);
             assert_eq!(stage.processes[new].reason(), None);
         }
+    }
+}
+
+/// Without a log of the close the tombstones say `discarded`, and otherwise `closed`.
+#[test]
+fn nor_one_that_asks_a_serving_crew_and_the_tombstones_at_once() {
+    for is_logged in [true, false] {
+        let Story { mut stage, .. } = resumed_after_a_close(is_logged);
+        stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+        REAL.into_iter().for_each(|host| stage.start(host));
+        let new = stage.open(7, Start::Fresh);
+        stage.send(new, "input");
+        stage.run(3000);
+        assert_eq!((stage.processes[new].reason(), stage.processes[new].is_saved()), (None, true));
+    }
+}
+
+#[test]
+fn nor_one_that_has_waited_through_a_power_cut_and_hears_the_tombstones_first() {
+    for is_logged in [true, false] {
+        let Story { mut stage, .. } = resumed_after_a_close(is_logged);
+        (0..3).for_each(|host| stage.kill(host));
+        let new = stage.open(7, Start::Fresh);
+        stage.send(new, "input");
+        stage.run(3000);
+        REAL.into_iter().for_each(|host| stage.start(host));
+        stage.run(400);
+        (0..3).for_each(|host| stage.start(host));
+        stage.run(5000);
+        assert_eq!((stage.processes[new].reason(), stage.processes[new].is_saved()), (None, true));
+    }
+}
+
+/// The later crew still owed a client outputs, so its hosts recover the closed log, and a source answers for it.
+#[test]
+fn nor_does_a_closed_log_that_is_recovered_beside_the_crew_that_carried_on() {
+    for delay in (0..600).step_by(50) {
+        let mut story = moved_on();
+        let (stage, present) = (&mut story.stage, story.present);
+        stage.send(present, "shout");
+        stage.settle(present);
+        stage.close(false);
+        stage.await_state(|state| *state == State::Closed);
+        stage.run(1000);
+        let Story { mut stage, .. } = resumed_without_the_later_crew(story);
+        stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+        REAL.into_iter().for_each(|host| stage.start(host));
+        stage.run(delay);
+        let new = stage.open(7, Start::Fresh);
+        stage.send(new, "input");
+        stage.run(3000);
+        assert!(REAL.iter().all(|&host| !stage.hosts[host].disk.is_retired()));
+        assert_eq!((stage.processes[new].reason(), stage.processes[new].is_saved()), (None, true), "{delay}");
     }
 }
 
