@@ -1,9 +1,10 @@
 """After an accepted loss, a save must not silently take a history that was given up, nor pass over the session's own base."""
 
+import re
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait_for
+from harness import Cluster, apps, case, demand, say, wait_for
 from harness.histories import send_away
 
 NOTE = apps.note("x" * 4000)
@@ -53,11 +54,11 @@ def save(cluster):
     return result
 
 
-def count_saved_notes(cluster, stopped=()):
+def count_saved_notes(cluster, stopped=(), directory="saved"):
     cluster.attempt("session", "close", "job", "--force")
     cluster.start(*stopped)
     wait_for(lambda: not cluster.sessions(), "its deletion", every=0.3)
-    cluster.operate("session", "restore", "again", "--from", cluster.directory / "saved")
+    cluster.operate("session", "restore", "again", "--from", cluster.directory / directory)
     return apps.note_count(cluster.client("again").must_be_answered(b"count"))
 
 
@@ -123,17 +124,25 @@ def put_back_the_logs(raise_term):
         shutil.copytree(cluster.directory / f"backup/{host}/log", cluster.data(host) / "log")
     cluster.start(*cluster.hosts)
     time.sleep(4)
-    save(cluster)
-    count = count_saved_notes(cluster)
+    return cluster
+
+
+def demand_the_notes(count):
     demand(count > 500, f"it had over 1,000 notes, and the save has {count}")
 
 
 @case("O99", seconds=20)
 def own_base_after_a_handover():
-    put_back_the_logs(lambda cluster, _, client: cluster.operate("session", "move", "job", "--to", (client.source + 1) % 3))
+    cluster = put_back_the_logs(lambda cluster, _, client: cluster.operate("session", "move", "job", "--to", (client.source + 1) % 3))
+    save(cluster)
+    demand_the_notes(count_saved_notes(cluster))
 
 
 @case("O99", seconds=20)
-@expected_to_fail("it had over 1,000 notes")
 def own_base_after_a_power_cut():
-    put_back_the_logs(lambda *all_three: cut_the_power(*all_three, times=1))
+    """Nothing tells this base from one of a history that was given up, so the operator follows the save's advice."""
+    cluster = put_back_the_logs(lambda *all_three: cut_the_power(*all_three, times=1))
+    close = cluster.attempt("session", "close", "job", "--force")
+    demand(close.status == 2 and "--discard-unsaved" in close.text, f"a close deleted the base, which no save had: {close.text}")
+    other = re.search(r"saved/base-[0-9-]+", save(cluster).text)
+    demand_the_notes(count_saved_notes(cluster, directory=other[0] if other else "saved"))

@@ -11,7 +11,7 @@ It takes the logs in which the latest loss was accepted, if what has a higher te
 A term that is close to theirs continues them. If a loss was accepted in each of two histories, and no waiver orders them, an unconfirmed save is refused and names a host of each, and so does a close (`SessionSurvey::rival_histories`).
 
 ## Cost
-After an accepted loss, a base of the session's own from a later recovery than any log is named, and not saved, which leaves [O99](o99-save-ignores-a-base-ahead.md) open. To save one of two such histories, an operator has to stop the hosts of the other.
+After an accepted loss, a base of the session's own from a later recovery than any log is not taken for the save's end. It is kept as a second save ([O99](o99-save-ignores-a-base-ahead.md)). To save one of two such histories, an operator has to stop the hosts of the other.
 
 ## Tests
 `disk_of_a_history_that_was_given_up` and `bases_of_a_history_that_was_given_up` in `audit/cases/save_ignores_a_lone_base.py` are the finder's. Both failed without the fix.

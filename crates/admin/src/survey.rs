@@ -251,6 +251,25 @@ impl SessionSurvey {
     /// Where the logs end in which an operator has accepted a loss, if some other log or base is of a later term and is
     /// not known to continue them. A recovery's term can be below that of the history which it gives up.
     pub fn accepted_end(&self) -> Option<Position> {
+        self.accepted_ends().map(|(_, end)| end)
+    }
+
+    /// The bases beyond that end, each the newest of its term, and a host that has it. A base does not say whether it
+    /// continues those logs, or is of the history that was given up.
+    pub fn doubtful_bases(&self) -> Vec<(HostId, Position)> {
+        let is_confirmed = self.status().has_lease && self.status().crew.is_confirmed();
+        let Some((served, _)) = self.accepted_ends().filter(|_| !is_confirmed) else { return Vec::new() };
+        let bases = self.holders.iter().flat_map(|(host, held)| {
+            let bases = held.former_logs.iter().filter_map(|it| it.base);
+            bases.filter(move |&base| base > served).map(|base| (base, *host))
+        });
+        let by_term: BTreeMap<_, _> =
+            BTreeSet::from_iter(bases).into_iter().map(|(base, host)| (base.term, (host, base))).collect();
+        by_term.into_values().collect()
+    }
+
+    /// The end of what those logs have served, and their own.
+    fn accepted_ends(&self) -> Option<(Position, Position)> {
         let everyone = self.holders.iter().map(|(_, held)| held);
         let all = || everyone.clone().filter(|held| !held.is_stale_crew(everyone.clone()));
         let accepted = all().map(|held| held.crew.loss_accepted).max().filter(|&it| it > Term(0))?;
@@ -260,7 +279,7 @@ impl SessionSurvey {
         let is_rival = |it: Position| it.term >= served.term + Term::LEAST_JUMP;
         all()
             .any(|held| is_rival(held.served_end()) || held.base_ahead().is_some_and(is_rival))
-            .then_some(end)
+            .then_some((served, end))
     }
 
     /// Two hosts with different histories, in each of which a loss was accepted. Only an operator knows which came last.

@@ -139,6 +139,20 @@ pub(super) fn plans(surveyed: &SessionSurvey, end: End) -> Vec<Plan> {
     plans
 }
 
+/// The ways to get a base that no log leads to, one for each host that has it.
+pub(super) fn plans_for_base(surveyed: &SessionSurvey, base: Position) -> Vec<Plan> {
+    let has_it = |held: &SessionStatus| held.former_logs.iter().any(|it| it.base == Some(base));
+    let plan = |&(host, _): &(HostId, _)| Plan {
+        session: surveyed.id(),
+        base_host: host,
+        base,
+        stretches: vec![Stretch { host, log_start: base, through: base }],
+        end: End { through: base, confirmed: false, is_last: false, committed: Index(0) },
+        reformed: surveyed.status().crew.reformed,
+    };
+    surveyed.holders.iter().filter(|(_, held)| has_it(held)).map(plan).collect()
+}
+
 /// The ways to get from `base` to the end of `last`. A member that has joined lately has a log that starts after the
 /// others' bases, and their logs have what lies between.
 fn joined(surveyed: &SessionSurvey, base: Position, last: Stretch) -> Vec<Vec<Stretch>> {

@@ -13,7 +13,7 @@ use statite_protocol::wire::{self, Trace};
 use statite_protocol::{BundleHash, Entry, HostId, Index, Position, SessionId};
 use statite_store::BaseReader;
 
-use super::plan::{COMMIT_TIME, End, Plan, Stretch, newest_end, plans};
+use super::plan::{COMMIT_TIME, End, Plan, Stretch, newest_end, plans, plans_for_base};
 use super::salvage::readable_plans;
 use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved, UNFINISHED, upgrade_file};
 
@@ -33,14 +33,38 @@ impl Archive {
         self.save_if(operator, session, |end| end.is_last)
     }
 
+    /// Saves a base that no log leads to. Nothing in it counts as known to be committed.
+    pub fn save_base(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        base: Position,
+    ) -> Result<Saved, ArchiveError> {
+        operator.set_cell(session.cell);
+        let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
+        self.fill(|| {
+            let mut outcome = Err(ArchiveError::NoHolder);
+            for plan in plans_for_base(session, base) {
+                outcome = outcome.or_else(|_| {
+                    self.copy(operator, &plan, &holders, None).inspect_err(|_| self.remove_files())
+                });
+            }
+            outcome
+        })
+    }
+
     fn save_if(
         &self,
         operator: &mut Operator,
         session: &SessionSurvey,
         will_do: fn(End) -> bool,
     ) -> Result<Saved, ArchiveError> {
+        self.fill(|| self.try_plans(operator, session.clone(), will_do))
+    }
+
+    fn fill(&self, save: impl FnOnce() -> Result<Saved, ArchiveError>) -> Result<Saved, ArchiveError> {
         let lock = self.prepare_directory()?;
-        let saved = self.try_plans(operator, session.clone(), will_do);
+        let saved = save();
         fs::remove_file(self.directory.join(UNFINISHED)).map_err(self.failed(UNFINISHED))?;
         self.sync(".")?;
         drop(lock);

@@ -12,10 +12,10 @@ use statite_protocol::wire::{Request, State};
 use statite_protocol::{HostId, Index, Saving, SessionId};
 
 use super::condition::{numbers, waits_for};
-use super::find;
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
 use super::unlogged_save::UnloggedSave;
+use super::{doubtful_bases, find};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
@@ -42,7 +42,7 @@ pub struct Args {
     // It closes without another save. There is no gain to measure. It is off because it deletes acknowledged
     // inputs that the save lacks. Use it when that save will not be restored. See
     // journal/bugs/o2-documented-restore-loses-inputs.md.
-    /// Delete it although it has taken inputs since it was last saved
+    /// Delete it although it has taken inputs since it was last saved, or has a base from beyond its logs that no save has kept
     #[arg(long)]
     discard_unsaved: bool,
     // It ends a session that cannot close by itself. There is no gain to measure. It is off because it destroys
@@ -82,6 +82,9 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             return Ok(ExitCode::SUCCESS);
         }
     };
+    if args.force && !args.discard_unsaved {
+        doubtful_bases::ensure_all_are_kept(&session, out.cluster_path())?;
+    }
     for line in beyond_the_recovery(&session, None) {
         out.say(&format!("{line} Closing deletes them."));
     }
@@ -207,6 +210,7 @@ fn force(
 ) -> Result<ExitCode> {
     let (name, id, discarded) = (&args.session, session.id().to_string(), owed(&session));
     out.say(&format!("Discarding the state of {name} ({id}), with {discarded}"));
+    let before = session.clone();
     let Discarded { unreached, may_serve } =
         match Closer::new(args, args.wait.min(SOURCE_TIME)).close(operator, &mut session) {
             true => Discarded::default(),
@@ -228,6 +232,7 @@ fn force(
     };
     if !may_serve {
         UnloggedSave::of(session.id(), out.cluster_path()).forget();
+        doubtful_bases::forget(&before, out.cluster_path());
     }
     let state = if may_serve { "unknown" } else { "closed" };
     out.print(

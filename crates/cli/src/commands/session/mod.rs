@@ -4,6 +4,7 @@ mod close;
 pub mod condition;
 mod create;
 pub mod describe;
+mod doubtful_bases;
 mod later_owners;
 mod restore;
 mod resume;

@@ -17,6 +17,7 @@ use statite_protocol::wire::{Request, State};
 use statite_protocol::{ClientId, MemberId, Position, Progress, Seq, SessionId};
 
 use super::create::{ensure_name_is_free, namesakes, site_in_force};
+use super::doubtful_bases;
 use super::later_owners::LaterOwner;
 use super::save::{UNCONFIRMED, left_out};
 use super::uncalled_effects::term_if_none_was_applied;
@@ -72,6 +73,7 @@ pub struct Args {
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
     let mut state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
+    doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
     let survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
     let original = &state.saved.spec.clone();

@@ -10,8 +10,8 @@ use statite_admin::{Operator, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::{Index, Position, Saving};
 
-use super::find;
 use super::unlogged_save::UnloggedSave;
+use super::{doubtful_bases, find};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 
@@ -33,7 +33,8 @@ pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hos
 #[command(
     after_help = "It works in any state, as long as one host that holds the session answers. The session
 runs on, so to restore it with nothing lost, use `statite session close --save` instead. Exits with 1 if damage to
-the logs has cut the save short, or the session was closed meanwhile, or has not logged a save that it confirmed.
+the logs has cut the save short, or a base from beyond them could not be kept, or
+the session was closed meanwhile, or has not logged a save that it confirmed.
 
 Examples:
   statite session save turbine-7 --out saved && statite replay saved --engine pulley"
@@ -67,6 +68,17 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     for line in beyond_the_recovery(&session, Some(through)) {
         text += &format!("\n{line} This save lacks them. Keep that disk if you need them.");
     }
+    let (mut kept, mut keeps_all) = (Vec::new(), true);
+    for (host, base) in session.doubtful_bases().into_iter().filter(|_| !confirmed) {
+        match doubtful_bases::keep(operator, &session, base, &args.out, out.cluster_path()) {
+            Ok(directory) => kept.push(directory),
+            Err(error) => {
+                text += &format!("\nThe base at {base} on {host} could not be saved: {error}");
+                keeps_all = false;
+            }
+        }
+    }
+    kept.iter().for_each(|directory| text += &format!("\n{}", doubtful_bases::explain(directory)));
     let is_overtaken = was_open && !is_last && operator.resurvey(&session).is_some_and(|it| !it.is_open());
     if is_overtaken {
         text += &format!("\n{OVERTAKEN}");
@@ -87,12 +99,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         json!({
             "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed, "logged": is_logged,
             "left_out": beyond_the_recovery(&session, Some(through)),
-            "short_of": short_of.map(|end| end.index),
+            "short_of": short_of.map(|end| end.index), "other_saves": Vec::from_iter(kept.iter().map(|it| it.to_string_lossy())),
         }),
         &text,
     );
     let is_known = is_logged || (!confirmed && (is_remembered || recorded.is_ok()));
-    Ok(exit::verdict(is_known && short_of.is_none() && !is_overtaken))
+    Ok(exit::verdict(is_known && keeps_all && short_of.is_none() && !is_overtaken))
 }
 
 /// From now on a close keeps all that the session has, until it is told how far this save goes.

@@ -14,8 +14,11 @@ pub struct UnloggedSave(Vec<PathBuf>);
 
 impl UnloggedSave {
     pub fn of(session: SessionId, cluster_file: &Path) -> Self {
-        let name = format!("{session}.saved");
-        let in_home = env::home_dir().map(|home| home.join(".local/state/statite").join(&name));
+        Self::named(&format!("{session}.saved"), cluster_file)
+    }
+
+    pub fn named(name: &str, cluster_file: &Path) -> Self {
+        let in_home = env::home_dir().map(|home| home.join(".local/state/statite").join(name));
         Self([Path::new(".").join(cluster_file).with_file_name(name)].into_iter().chain(in_home).collect())
     }
 
