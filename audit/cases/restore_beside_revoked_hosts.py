@@ -2,10 +2,11 @@
 
 import json
 import re
+import shutil
 import time
 
 from forwarder import FIRST_HOST, FIRST_TERMINAL, OPERATOR
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait_for
+from harness import Cluster, Service, apps, case, demand, need, say, wait_for
 
 
 def serve_through_the_sites_terminal():
@@ -110,8 +111,8 @@ def after_the_crew_has_moved_and_a_voter_has_lost_its_disk():
     demand("could still" in restore.text, f"the original serves, and the restore says: {restore.text}")
 
 
-def restore_after_the_crew_has_left_every_last_voter(step):
-    """One voter hears nothing of two changes of crew, and the other two return with empty disks."""
+def restore_after_the_crew_has_left_every_last_voter(step, has_old_disk=False):
+    """One voter hears nothing of two changes of crew, and the other two return with empty disks, or one with an old one."""
     cluster, _, original, client = serve_through_the_sites_terminal()
     client.stream(20, b"x")
     client.must_be_served()
@@ -120,6 +121,10 @@ def restore_after_the_crew_has_left_every_last_voter(step):
     crew, source = list(cluster.members(original)), client.source
     emptied = [next(it for it in crew if it != source), source]
     far = [it for it in cluster.hosts if it not in crew]
+    if has_old_disk:
+        cluster.freeze(emptied[0])
+        shutil.copytree(cluster.data(emptied[0]), cluster.directory / "old")
+        cluster.thaw(emptied[0])
     cut_off(cluster, emptied + far)
     far_voters = lambda: sum(any(it.startswith(f"{host}.") for it in cluster.voters(source) or []) for host in far)
     for count, host in enumerate(emptied, 1):
@@ -127,6 +132,8 @@ def restore_after_the_crew_has_left_every_last_voter(step):
         time.sleep(3)
         cluster.kill(host)
         cluster.empty(host)
+    if has_old_disk:
+        shutil.copytree(cluster.directory / "old", cluster.data(emptied[0]))
     near = [OPERATOR, *(FIRST_HOST + it for it in crew)]
     cluster.network.impose([(one, other) for one in near for other in near if one != other], loss=0)
     cut_off(cluster, far)
@@ -145,6 +152,10 @@ def after_the_crew_has_moved_to_revoked_hosts():
 
 
 @case("O96", seconds=40)
-@expected_to_fail("the restore succeeded")
 def after_the_crew_has_moved_to_removed_hosts():
     restore_after_the_crew_has_left_every_last_voter("remove")
+
+
+@case("O96", seconds=40)
+def after_the_crew_has_moved_and_a_voter_has_an_old_disk():
+    restore_after_the_crew_has_left_every_last_voter("revoke", has_old_disk=True)

@@ -33,7 +33,7 @@ pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::owner::{OwnerError, Search};
 pub use self::rejections::{Awaited, CallError, Callers};
 pub use self::restore::{Liveness, WriteBase};
-pub use self::stranding::{CREW, stranded};
+pub use self::stranding::{CREW, forgotten, stranded};
 pub use self::survey::{NameError, SessionSurvey, Survey};
 pub use self::upgrade::Upgraded;
 

@@ -4,6 +4,7 @@
 //! present owner's hosts record the next owner. Only those hosts, and the hosts of the earlier owners that lead
 //! to it, have to answer, unless their disks may be stale.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -268,8 +269,14 @@ impl Operator {
         let with_owner =
             traces.iter().filter(|(_, trace)| ending(trace).is_some_and(|it| it.owner.is_some()));
         let unstored = self.with_unstored_tombstones(&Vec::from_iter(with_owner.map(|&(host, _)| host)));
-        let revoked = Vec::from_iter(self.cluster.file.revoked.hosts.iter().copied());
-        Ownership::of(session, &traces, &unstored, &self.unrevoked_processes(), &revoked)
+        Ownership::of(session, &traces, &unstored, &self.unrevoked_processes())
+            .with(&self.former_hosts(), &traces)
+    }
+
+    /// Every host that may once have been in the cluster. One that has left the sky has been revoked, or held nothing.
+    fn former_hosts(&self) -> BTreeSet<HostId> {
+        let (file, in_sky) = (&self.cluster.file, (0..self.cluster.sky.host_count()).map(HostId));
+        &(&in_sky.collect() - &BTreeSet::from_iter(file.book.host_ids())) | &file.revoked.hosts
     }
 
     /// A revoked host can no longer take part in any session with these.
@@ -313,7 +320,6 @@ impl Ownership {
         traces: &[(ProcessId, Trace)],
         unstored: &[ProcessId],
         everyone: &[ProcessId],
-        revoked: &[HostId],
     ) -> Self {
         let tombstones = || traces.iter().filter_map(|(process, trace)| Some((*process, ending(trace)?)));
         let Some((process, _)) = tombstones().next() else { return Self::open(session, traces, everyone) };
@@ -352,12 +358,6 @@ impl Ownership {
         // has lost its disk may have helped them to a new crew first.
         if !is_committed && crew.majority(|voter| tombstone(host(voter)).is_none()) {
             silent.extend(silent_among(&voters, traces).into_iter().filter(|it| !everyone.contains(it)));
-            // That crew may have none of these voters, if enough hosts are revoked to be its majority.
-            if revoked.len() > CREW / 2 {
-                let others =
-                    revoked.iter().map(|it| it.in_cell(process.cell)).filter(|it| !voters.contains(it));
-                silent.extend(silent_among(&Vec::from_iter(others), traces));
-            }
         }
         voters.retain(|&voter| tombstone(voter).is_some());
         let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };
@@ -382,6 +382,23 @@ impl Ownership {
         let is_closed =
             traces.iter().any(|(_, trace)| matches!(trace, Trace::Retired(it) if it.ending.is_some()));
         Self { session, owner, is_settled: true, is_whole, is_closed, arbiter, silent }
+    }
+
+    /// Any disk that answers may be old. So without a confirmed log or a committed close, the crew may have moved on to
+    /// hosts that have left the cluster and have not heard of that, if there are enough of them to be its majority.
+    fn with(mut self, former_hosts: &BTreeSet<HostId>, traces: &[(ProcessId, Trace)]) -> Self {
+        let is_committed = traces.iter().filter_map(|(_, it)| ending(it)).any(|it| it.progress.is_some());
+        if !self.is_whole
+            && !is_committed
+            && former_hosts.len() > CREW / 2
+            && let Some((sign, _)) = traces.iter().find(|(_, it)| !matches!(it, Trace::Nothing))
+        {
+            let former = Vec::from_iter(former_hosts.iter().map(|it| it.in_cell(sign.cell)));
+            self.silent.extend(silent_among(&former, traces));
+            self.silent.sort();
+            self.silent.dedup();
+        }
+        self
     }
 
     /// Whether the hosts that answer are too few to say what became of it.

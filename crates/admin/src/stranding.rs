@@ -25,6 +25,20 @@ pub fn stranded(survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> 
     reasons
 }
 
+/// The hosts that would leave the sky unrevoked, although they may hold a session. Nothing would then show that they
+/// have existed, and a restore could start a copy beside that session.
+pub fn forgotten(survey: &Survey, old: &Cluster, new: &Cluster) -> Vec<HostId> {
+    let holds_nothing = |host| {
+        let mut cells = survey.hosts.iter().filter(|(it, _)| it.host == host).peekable();
+        cells.peek().is_some()
+            && cells.all(|(_, status)| {
+                status.as_ref().is_ok_and(|it| !it.sessions.iter().any(|it| it.needs_host()))
+            })
+    };
+    let leaving = (new.sky.host_count()..old.sky.host_count()).map(HostId);
+    leaving.filter(|&host| !new.file.revoked.hosts.contains(&host) && !holds_nothing(host)).collect()
+}
+
 fn reason(session: &SessionSurvey, old: &Cluster, new: &Cluster, now: SkyTime) -> Option<String> {
     let (site, cell) = (session.status().site, session.cell);
     let is_dropped = |host| is_dropped(old, new, HostId::in_cell(host, cell));

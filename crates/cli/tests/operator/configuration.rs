@@ -142,6 +142,26 @@ fn a_forwarder_with_an_old_file_calls_a_host_that_has_been_added() {
     });
 }
 
+/// O96: a restore could no longer tell that a crew may be serving there.
+#[test]
+fn a_silent_host_leaves_the_sky_only_once_it_is_revoked() {
+    let (mut fleet, last) = (Fleet::start(), HOSTS - 1);
+    fleet.edit_cluster("draft.toml", |file| {
+        file.book.hosts.retain(|it| it.host.0 != last);
+        file.sky.passes.retain(|it| it.host != last);
+    });
+    fleet.json("cluster diff draft.toml");
+    fleet.kill(last);
+    assert!(fleet.failure(2, "cluster apply --force draft.toml").contains("h3 would leave the sky"));
+
+    fleet.edit_cluster("cluster.toml", |file| file.book.hosts.retain(|it| it.host.0 != last));
+    fleet.json("cluster apply");
+    fleet.edit_cluster("cluster.toml", |file| file.sky.passes.retain(|it| it.host != last));
+    assert!(fleet.failure(2, "cluster apply --force").contains("h3 would leave the sky"));
+    fleet.edit_cluster("cluster.toml", |file| _ = file.revoked.hosts.insert(HostId(last)));
+    fleet.json("cluster apply");
+}
+
 #[test]
 fn a_change_that_would_strand_a_session_or_undo_another_is_refused_and_a_new_sky_moves_it() {
     let (fleet, service) = (Fleet::start(), Service::start());

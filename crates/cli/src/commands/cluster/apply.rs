@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
-use statite_admin::{Operator, stranded};
+use statite_admin::{Operator, forgotten, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration};
 use statite_net::{CellId, Plane};
 
@@ -15,6 +15,7 @@ use super::difference::differences;
 use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
+use crate::output::list;
 
 const ONLY_MERGES: &str = "The file has no edits, and another operator's version has replaced it. `apply` keeps that one, \
                            with the revocations and keys of both. Make any other change again";
@@ -111,8 +112,15 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
         changes.clear();
     }
     let new = if only_merges { old.clone() } else { Cluster::new(file.clone(), sky) };
+    let mut mistakes = if changes.is_empty() { Vec::new() } else { mistakes(&old.file, &new, has_lost) };
+    if let hosts @ [_, ..] = &forgotten(&survey, &in_force, &new)[..] {
+        mistakes.push(format!(
+            "{} would leave the sky, and may hold a session; leave each in the sky, drain it while it answers, or revoke it",
+            list(hosts)
+        ));
+    }
     Ok(Review {
-        mistakes: if changes.is_empty() { Vec::new() } else { mistakes(&old.file, &new, has_lost) },
+        mistakes,
         stranded: stranded(&survey, &in_force, &new, old.sky_time(Instant::now())),
         changes,
         file,
