@@ -51,6 +51,8 @@ export class Session {
     send(payload) {
         if (this.closed)
             throw new Error("the session is closed");
+        if (!(payload instanceof Uint8Array))
+            throw new TypeError("an input must be a Uint8Array");
         if (payload.length > MAX_PAYLOAD)
             throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
         if (this.keptBytes >= MAX_KEPT_BYTES)

@@ -127,6 +127,8 @@ export class Session {
   /** Returns the input's number, or `undefined` if too much awaits acknowledgement to take it now. */
   send(payload: Uint8Array): number | undefined {
     if (this.closed) throw new Error("the session is closed");
+    // Not every caller has types, and the copy below would make other bytes of anything else.
+    if (!(payload instanceof Uint8Array)) throw new TypeError("an input must be a Uint8Array");
     if (payload.length > MAX_PAYLOAD) throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
     if (this.keptBytes >= MAX_KEPT_BYTES) return undefined;
     if (this.pending === 0) this.waitingSince = performance.now();
