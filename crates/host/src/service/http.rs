@@ -244,6 +244,8 @@ fn agent(
         .max_redirects(0)
         .proxy(None)
         .user_agent(concat!("statite/", env!("CARGO_PKG_VERSION")))
+        // Without this a service may compress its answer, and the app sees no header that would say so.
+        .accept_encoding("identity")
         .timeout_connect(Some(CONNECT_TIME))
         .timeout_global(Some(ANSWER_TIME));
     if address.starts_with("https:") {
