@@ -41,7 +41,7 @@ A line that takes several turns costs the source a copy of the program's memory,
 ## Tests
 `wasm_toolchain_a_line_that_fails_in_a_later_turn_is_dropped_and_no_other_is`, in `membrane/tests/commands.rs`. The script now prints that the program answers again.
 `wasm_toolchain_one_line_that_prints_for_two_turns_and_then_exits_is_survived` found the command wedged before the duplicate was added. `wasm_toolchain_a_line_that_sleeps_and_then_exits_fails_at_once` failed too.
-`wasm_toolchain_a_line_that_sleeps_and_then_takes_much_memory_fails_at_once_if_it_ever_will` failed while the duplicate had 16 MiB. The change of clock has no test.
+`wasm_toolchain_a_line_that_sleeps_and_then_takes_much_memory_fails_at_once_if_it_ever_will` failed while the duplicate had 16 MiB. `wasm_toolchain_a_line_that_will_exit_fails_at_once_although_its_host_freezes` failed with the wall clock put back.
 `wasm_toolchain_a_line_that_exits_after_thousands_of_turns_fails_at_once` shows what is open, and is expected to fail.
 
 ## Attacks

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
-use statite_membrane::{Bundle, Engine, Finish, Reason, Wasm, check, limits};
+use statite_membrane::{Bindings, Bundle, Engine, Finish, LogLevel, Program, Reason, Wasm, check, limits};
 use statite_protocol::{App, ClientId, Emission, Event};
 
 /// `$read` and `$write` make one call each, and return how many bytes it moved. `$argument` reads a number.
@@ -379,6 +379,41 @@ fn wasm_toolchain_a_line_that_sleeps_and_then_takes_much_memory_fails_at_once_if
     let grow_to = |mib: u64| record(&mut started(&bundle, Engine::Winch), &input(16 * mib)).map(drop);
     grow_to(100).unwrap();
     assert!(grow_to(200).is_err_and(|trap| trap.why.contains("exited")), "the command will be wedged");
+}
+
+/// Stands still for longer than a turn may take, when it is asked for room for a second duplicate.
+struct Freezing;
+
+impl Bindings for Freezing {
+    fn probe(&mut self) -> u64 {
+        0
+    }
+
+    fn log(&mut self, _: LogLevel, _: &str) {}
+
+    fn reserve_memory(&mut self, bytes: u64, _: bool) -> bool {
+        if bytes > 64 << 20 {
+            std::thread::sleep(Duration::from_millis(2100));
+        }
+        true
+    }
+}
+
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_line_that_will_exit_fails_at_once_although_its_host_freezes() {
+    let sleep = "(drop (call $poll (i32.const 200) (i32.const 300) (i32.const 1) (i32.const 8)))";
+    let main = format!(
+        "(drop (call $argument))
+        (i32.store (i32.const 216) (i32.const 1)) (i64.store (i32.const 224) (i64.const 3600_000_000_000))
+        {sleep} (drop (memory.grow (i32.const 320))) {sleep}"
+    );
+    let bundle =
+        command("[capabilities]\nclock = true\n[limits]\nturn_time = '2s'\nmemory_mib = 128", "", &main);
+    let mut wasm = Wasm::new(&Program::load(&bundle, Engine::Winch).unwrap(), Box::new(Freezing)).unwrap();
+    record(&mut wasm, &start()).unwrap();
+    let outcome = record(&mut wasm, &input(0));
+    assert!(outcome.is_err_and(|trap| trap.why.contains("exited")), "the command will be wedged");
 }
 
 /// Known issue H7: the turns of a line are tried in advance only so far.
