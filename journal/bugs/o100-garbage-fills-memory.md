@@ -1,4 +1,4 @@
-Open. **O100: once a JavaScript app's heap had been over two thirds of its memory, garbage filled the rest, and every input failed for good.** An upgrade failed too. That is fixed, except for an input that needs a large block after others have left small garbage, or a large block that outlived its turn.
+Open. **O100: once a JavaScript app's heap had been over two thirds of its memory, garbage filled the rest, and every input failed for good.** An upgrade failed too. That is fixed, except for an input that needs a large block after others have left small garbage, or a large string or array whose predecessor outlived its turn.
 
 ## How it showed
 Found by a tester of the clients.
@@ -11,9 +11,11 @@ QuickJS collects cycles when its heap has grown by half since the last collectio
 ## Fix
 Near the limit, the runtime tries for a free block of a sixteenth of memory as QuickJS allocates. If there is none, QuickJS collects before half of the largest that there is has been used. A new host call, `memory_limit`, gives the limit. A turn that follows one which has kept large blocks begins with a collection if the same would not fit again, and `exportData` always does.
 
-Collecting when an allocation fails was rejected, since QuickJS is not then in a state that its collector can walk.
+If the bytes of an `ArrayBuffer` or a typed array do not fit, the runtime collects and tries again. QuickJS has then just made the object, when it may collect in any case.
+At other allocations it need not be in a state that its collector can walk, so those cannot do the same.
 
-**Still open:** the first block of over a thirty-second of the limit can fail for the sake of smaller garbage, and does so until other inputs bring on a collection. No threshold can foresee it. So can a block whose predecessor was still live at that collection, as after an `await`.
+**Still open:** the first block of over a thirty-second of the limit can fail for the sake of smaller garbage, and does so until other inputs bring on a collection. No threshold can foresee it. A collection at that moment was tried, and did not help: the turn's own small blocks, which cannot be moved, probably divide the free space by then.
+A string or an array can also fail if its predecessor was still live at the last collection, as after an `await`.
 Left to try: a turn for a collection after each one that has run out of memory.
 
 ## Cost
@@ -21,7 +23,8 @@ A heap that leaves less than a sixteenth free is collected more often. A collect
 
 ## Tests
 `wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live` failed without the fix. The tester's two runs on real hosts each passed 30,000 inputs with it.
-`wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next` is a tester's app that takes a picture for each input, which the second fix left failing for good. Expected to fail: `wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one` and `…_of_a_large_block_that_outlives_its_turn_makes_way_for_the_next`.
+`wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next` is a tester's app that takes a picture for each input, which the second fix left failing for good. `wasm_toolchain_garbage_of_a_large_block_that_outlives_its_turn_makes_way_for_the_next` failed without the collection for a buffer.
+Expected to fail: `wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one` and `…_of_a_large_string_that_outlives_its_turn_makes_way_for_the_next`.
 
 ## Attacks
 The test also has a heap of small objects, and one turn that makes more garbage than there is room for.

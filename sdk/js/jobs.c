@@ -49,6 +49,15 @@ void collect_within(JSContext *js, size_t bytes) {
     if (threshold < JS_GetGCThreshold(js->rt)) JS_SetGCThreshold(js->rt, threshold);
 }
 
+/* Whether the newest object is a buffer that has yet to get its bytes. QuickJS may collect as it makes any object, and
+ * has changed nothing else since, so it can collect now too. That is not so at every allocation. */
+bool is_making_buffer(JSContext *js) {
+    JSGCObjectHeader *newest = list_entry(js->rt->gc_obj_list.prev, JSGCObjectHeader, link);
+    if (js->rt->gc_phase != JS_GC_PHASE_NONE || JS_GC_TYPE(newest) != JS_GC_OBJ_TYPE_JS_OBJECT) return false;
+    JSObject *object = (JSObject *)newest;
+    return object->class_id == JS_CLASS_ARRAY_BUFFER && !object->u.array_buffer;
+}
+
 static void push(JSContext *js, JSValueConst array, JSValueConst value) {
     JS_SetPropertyUint32(js, array, JS_VALUE_GET_OBJ(array)->u.array.count, js_dup(value));
 }
@@ -163,13 +172,16 @@ static JSValueConst collect(JSContext *js, JSValueConst all, JSValueConst found)
     return push(js, all, found), JS_UNDEFINED;
 }
 
-/* The first argument of the nearest call of `function` that waits for a reaction. Undefined if none does. */
+/* The first argument of the nearest call of `function` that waits for a reaction. Undefined if none does.
+ * If there is a `budget`, each promise on the way takes one from it, and the search ends with it. */
 static JSValueConst find_call(JSContext *js, JSValueConst function, JSValueConst handler, JSValueConst resolve,
-                              JSValueConst all) {
+                              JSValueConst all, uint32_t *budget) {
     JSRuntime *rt = js->rt;
     init_list_head(&reached);
     JSValueConst found = collect(js, all, follow(rt, function, handler, resolve));
     for (struct list_head *link = reached.next; link != &reached && JS_IsUndefined(found); link = link->next) {
+        if (budget && !*budget) break;
+        if (budget) --*budget;
         JSPromiseData *promise = JS_GetOpaque(as_object(link), JS_CLASS_PROMISE);
         struct list_head *each;
         list_for_each(each, &promise->promise_reactions[RESOLVE]) {
@@ -183,14 +195,15 @@ static JSValueConst find_call(JSContext *js, JSValueConst function, JSValueConst
 }
 
 /* The same for the next job, which must be a promise's. */
-JSValue find_waiting_call(JSContext *js, JSValueConst function) {
-    return js_dup(find_call(js, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE], JS_UNDEFINED));
+JSValue find_waiting_call(JSContext *js, JSValueConst function, uint32_t *budget) {
+    JSJobEntry *job = next_job(js);
+    return js_dup(find_call(js, function, job->argv[HANDLER], job->argv[RESOLVE], JS_UNDEFINED, budget));
 }
 
 /* An array of the same for every call that waits. */
 JSValue find_waiting_calls(JSContext *js, JSValueConst function) {
     JSValue all = JS_NewArray(js);
-    find_call(js, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE], all);
+    find_call(js, function, next_job(js)->argv[HANDLER], next_job(js)->argv[RESOLVE], all, NULL);
     return all;
 }
 
@@ -199,7 +212,7 @@ static bool is_awaited_only_by(JSContext *js, JSValueConst function, JSValueCons
     struct list_head *link;
     list_for_each(link, &((JSPromiseData *)JS_GetOpaque(promise, JS_CLASS_PROMISE))->promise_reactions[RESOLVE]) {
         JSPromiseReactionData *next = list_entry(link, JSPromiseReactionData, link);
-        JSValueConst found = find_call(js, function, next->handler, next->resolving_funcs[RESOLVE], JS_UNDEFINED);
+        JSValueConst found = find_call(js, function, next->handler, next->resolving_funcs[RESOLVE], JS_UNDEFINED, NULL);
         if (JS_IsUndefined(found)) return false;
     }
     return true;

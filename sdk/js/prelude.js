@@ -22,6 +22,8 @@
   // The host's limit. It has room for one more, which is kept for an input that wakes the others.
   const MOST_UNFINISHED = 16384;
   const TOO_MANY = "too many inputs are waiting for their handlers to finish";
+  // What a version exports in place of data begins with this, if its main.js has not loaded.
+  const NOT_LOADED = host.encode("\0statite: not loaded\0");
 
   const timers = new Map();
   const effects = new Map();
@@ -70,6 +72,9 @@
   let lastDoubtfulEffect = 0;
   // The exports of main.js, once it has loaded.
   let loaded;
+  let loadEndsAt;
+  // Until then, the session's arguments and the clients that have joined, which the app has yet to be given.
+  let untold;
   // An upgrade is over when its turn is, so it must not be left waiting for a timer or an answer.
   let isUpgrading = false;
   // The promise of what `exportData` returns.
@@ -151,7 +156,8 @@
   const logAt = (level) => (...values) => host.log?.(level, bytes(values.map(show).join(" ")));
   globalThis.console = { error: logAt(0), warn: logAt(1), info: logAt(2), log: logAt(2), debug: logAt(3) };
 
-  globalThis.setTimeout = (callback, delay, ...args) => schedule(++lastTimer, delay, () => callback(...args));
+  // A callback's result is dropped. To wait for it would be one more promise, whose rejection the app could not handle.
+  globalThis.setTimeout = (callback, delay, ...args) => schedule(++lastTimer, delay, () => void callback(...args));
   globalThis.setInterval = (callback, delay, ...args) => {
     const id = ++lastTimer;
     let spareFailures = MOST_FAILED_TICKS - 1;
@@ -159,9 +165,7 @@
       schedule(id, delay, fire);
       let hasFailed = true;
       try {
-        const result = callback(...args);
-        hasFailed = host.is_rejected(result);
-        return result;
+        hasFailed = unhandled.has(callback(...args));
       } finally {
         if (!hasFailed) spareFailures = MOST_FAILED_TICKS - 1;
         else if (spareFailures < 0) cancel(id);
@@ -171,7 +175,8 @@
     fire.prepare = () => spareFailures-- > 0 && schedule(id, delay, fire);
     return schedule(id, delay, fire);
   };
-  globalThis.clearTimeout = globalThis.clearInterval = cancel;
+  // An id that has been an object's key is a string.
+  globalThis.clearTimeout = globalThis.clearInterval = (id) => cancel(typeof id === "string" ? Number(id) : id);
 
   function required(main, name) {
     if (typeof main[name] !== "function") throw new TypeError(`main.js must export a function \`${name}\``);
@@ -181,14 +186,20 @@
   // A top-level `await` makes loading last for several turns. An input is acknowledged with its own turn, and cannot be
   // reported as failed after that, so inputs must wait in the host and not here.
   function load() {
-    isHolding = true;
+    [isHolding, loadEndsAt] = [true, host.clock() + LONGEST_LOAD_MS * NANOSECONDS_PER_MS];
     host.hold_inputs(1);
     app = import("main.js").then((main) => {
       required(main, "input");
       endHold();
+      untold = undefined;
       return (loaded = main);
     });
     return app;
+  }
+
+  function start(args) {
+    untold = { args, clients: [] };
+    return load().then((main) => main.start?.(args));
   }
 
   // An event that fails during the hold is dropped with no retry, so this is the only sign of it.
@@ -235,6 +246,7 @@
     // The job holds the app's function itself, so that a retry can tell what that could have resolved.
     const handler = loaded?.joined;
     isClientsTurn = true;
+    untold?.clients.push(client);
     app.then((main) => (returned = (handler ?? main.joined)?.(client)));
   }
 
@@ -337,7 +349,18 @@
     return Promise.resolve().then(fire);
   }
 
+  const saysNotLoaded = (payload) => NOT_LOADED.every((byte, at) => payload[at] === byte);
+
   async function importData(payload) {
+    if (saysNotLoaded(payload)) {
+      payload = payload.slice(NOT_LOADED.length);
+      // Otherwise it is an app's own data, which happens to begin in that way.
+      if (!saysNotLoaded(payload)) {
+        const [args, clients] = JSON.parse(host.decode(payload));
+        start(Uint8Array.from(args));
+        return clients.forEach(joined);
+      }
+    }
     isUpgrading = true;
     await required(await load(), "importData")(payload);
     isUpgrading = false;
@@ -348,8 +371,8 @@
     [isUpgrading, current, waker] = [true, undefined, undefined];
     unhandled.clear();
     try {
-      if (!loaded) throw new Error("main.js has not finished loading");
-      data = Promise.resolve(required(loaded, "exportData")());
+      const exporting = loaded ? required(loaded, "exportData") : () => JSON.stringify([[...untold.args], untold.clients]);
+      data = Promise.resolve(exporting());
     } catch (error) {
       throw show(error);
     }
@@ -358,7 +381,9 @@
   function exported(value) {
     if (unhandled.size > 0) throw show(unhandled.values().next().value);
     if (value === undefined) throw "`exportData` must return a string or bytes, and cannot wait for a later turn";
-    host.export_data(bytes(value));
+    const payload = bytes(value);
+    if (!loaded || saysNotLoaded(payload)) host.export_data(NOT_LOADED);
+    host.export_data(payload);
     // No job runs from here on, so `handle` would not end these, and the upgrade would fail them.
     for (const [ticket, { handling }] of unfinished) {
       if (host.is_fulfilled(handling.deref()?.result)) end(ticket, "");
@@ -369,7 +394,7 @@
 
   // Handlers run inside promises, so what they throw is reported in the same way whether or not they are async.
   return {
-    start: (args) => load().then((main) => main.start?.(args)),
+    start,
     import: importData,
     export: exportData,
     exported,
@@ -421,7 +446,7 @@
       [isClientsTurn, hasYielded] = [false, yields];
       if (yields) return;
       endEvent();
-      if (!loaded && effects.size === 0 && host.clock() > LONGEST_LOAD_MS * NANOSECONDS_PER_MS) endHold();
+      if (!loaded && effects.size === 0 && host.clock() > loadEndsAt) endHold();
       if (unhandled.size > 0) throw show(unhandled.values().next().value);
       if (isUpgrading) throw "`importData` cannot wait for a later turn";
     },

@@ -25,14 +25,19 @@ enum { ANSWER_OVERHEAD_BYTES = 16 << 10 };
 /* Garbage is collected early only if no block of this share of memory is free, and at most once in about so many bytes. */
 enum { AMPLE_SHARE = 16, LEAST_GARBAGE_BYTES = 16 << 10 };
 
+/* Each job of a chain would search the rest of it for a handler. So once a turn's searches have passed this many
+ * promises, the others look only nearby. A handler at the chain's end has been found by then. */
+enum { SEARCHED_PER_TURN = 1 << 21, SEARCHED_NEARBY = 32 };
+
 /* In jobs.c. */
 void collect_within(JSContext *js, size_t bytes);
+bool is_making_buffer(JSContext *js);
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
 uint32_t count_jobs(JSContext *js);
 JSPromiseHook date_promise;
 uint32_t date_of_next_job(JSContext *js);
-JSValue find_waiting_call(JSContext *js, JSValueConst function);
+JSValue find_waiting_call(JSContext *js, JSValueConst function, uint32_t *budget);
 JSValue find_waiting_calls(JSContext *js, JSValueConst function);
 void note_next_job(JSContext *js, JSValueConst callbacks);
 void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst function,
@@ -41,6 +46,7 @@ void reject_orphans(JSContext *js, JSValueConst error);
 
 static JSContext *js;
 static uint32_t turns;
+static uint32_t search_budget;
 /* The last turn has left its jobs to the next. */
 static bool has_yielded;
 /* While a failed turn is retried, each job has a turn of its own. */
@@ -309,7 +315,8 @@ static bool run_job(void) {
 static bool resume_handler(void) {
     uint32_t date = date_of_next_job(js);
     if (!date || date == turns || !JS_ToBool(js, get("hasWaiting"))) return false;
-    JSValue handle = get("handle"), handling = find_waiting_call(js, handle);
+    if (search_budget < SEARCHED_NEARBY) search_budget = SEARCHED_NEARBY;
+    JSValue handle = get("handle"), handling = find_waiting_call(js, handle, &search_budget);
     JS_FreeValue(js, handle);
     if (JS_IsUndefined(handling)) return false;
     call("resuming", 2, (JSValue[]){handling, JS_NewUint32(js, date)});
@@ -321,6 +328,7 @@ static bool resume_handler(void) {
  * Work that no handler awaits, such as a loop over a queue, stays in the turn that wakes it. If it fails it is then undone
  * with that event, where a later turn would end it for good. */
 static void run_jobs(void) {
+    search_budget = SEARCHED_PER_TURN;
     while (JS_IsJobPending(JS_GetRuntime(js))) {
         has_yielded = resume_handler() && JS_ToBool(js, get("mayYield"));
         if (has_yielded) break;
@@ -376,7 +384,18 @@ static void *granted(void *bytes, size_t size) {
     return bytes;
 }
 
-static void *heap_calloc(void *unused, size_t count, size_t size) { return granted(calloc(count, size), count && size); }
+/* No threshold can foresee a large block. */
+static void *heap_calloc(void *unused, size_t count, size_t size) {
+    void *bytes = calloc(count, size);
+    if (!bytes && js && is_making_buffer(js)) {
+        /* Otherwise the host would put a later exception down to a lack of memory. */
+        statite_memory_limit();
+        JS_RunGC(JS_GetRuntime(js));
+        bytes = calloc(count, size);
+    }
+    return granted(bytes, count && size);
+}
+
 static void *heap_malloc(void *unused, size_t size) { return granted(malloc(size), size); }
 static void *heap_realloc(void *unused, void *bytes, size_t size) { return granted(realloc(released(bytes), size), size); }
 static void heap_free(void *unused, void *bytes) { free(released(bytes)); }
@@ -414,6 +433,7 @@ void statite_export(void) {
     free_reserve();
     JS_RunGC(JS_GetRuntime(js));
     turns++;
+    search_budget = SEARCHED_PER_TURN;
     call("export", 0, NULL);
     JSValue data = get("data");
     while (JS_PromiseState(js, data) == JS_PROMISE_PENDING && JS_IsJobPending(JS_GetRuntime(js))) {
@@ -461,6 +481,7 @@ int32_t statite_retry(int32_t failures) {
     }
     uint32_t strikes = failures + ++steps / MOST_STEPS + (dropped_jobs > 0);
     if (failures < 2 && !JS_IsUndefined(callbacks)) note_next_job(js, callbacks);
+    search_budget = SEARCHED_PER_TURN;
     if (!strikes) resume_handler();
     if (strikes == 1) reject_next_job(js, get(dropped_jobs ? "stranded" : "exhausted"));
     if (strikes > 1) cancel_next_job(js);

@@ -344,10 +344,8 @@ fn wasm_toolchain_garbage_is_not_collected_for_large_blocks_that_were_freed() {
     ]);
 }
 
-/// Known issue O100.
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-#[should_panic(expected = "it.push(it): Err")]
 fn wasm_toolchain_garbage_of_a_large_block_that_outlives_its_turn_makes_way_for_the_next() {
     let twice = ["globalThis.it = [new Uint8Array(3 << 20)]; it.push(it)", "it = null"].repeat(2);
     all_succeed([KEEPS_MOST].into_iter().chain(twice));
@@ -359,6 +357,62 @@ fn wasm_toolchain_garbage_of_a_large_block_that_outlives_its_turn_makes_way_for_
 #[should_panic(expected = "litter(3 << 20): Err")]
 fn wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one() {
     all_succeed([KEEPS_MOST].into_iter().chain(["litter(4000)"; 600]).chain(["litter(3 << 20)"]));
+}
+
+/// Known issue O100.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+#[should_panic(expected = "it.push(it): Err")]
+fn wasm_toolchain_garbage_of_a_large_string_that_outlives_its_turn_makes_way_for_the_next() {
+    let twice = ["globalThis.it = ['x'.repeat(3 << 20)]; it.push(it)", "it = null"].repeat(2);
+    all_succeed([KEEPS_MOST].into_iter().chain(twice));
+}
+
+/// O124. An object's key is a string.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_timer_is_cancelled_by_its_id_as_a_string() {
+    let mut app = Moving::start_on(&Program::load(&BUILT, Engine::Winch).unwrap(), String::new());
+    app.run(
+        "const say = () => statite.broadcast('fired');
+        clearTimeout(`${setTimeout(say)}`), clearInterval(`${setInterval(say)}`), setTimeout(say);
+        ['', 'x', undefined, null].forEach(clearTimeout)",
+    )
+    .unwrap();
+    assert_eq!([1, 2, 3].map(|id| app.fire(id)), ["", "", "fired"]);
+}
+
+/// O128.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_timer_fails_for_a_rejection_that_it_returns_only_if_nothing_handles_that() {
+    let mut app = Moving::start_on(&Program::load(&BUILT, Engine::Winch).unwrap(), String::new());
+    app.run(
+        "const handled = (job) => (job.catch(() => statite.broadcast('caught')), job);
+        setTimeout(() => handled(Promise.resolve().then(() => null.x)));
+        setInterval(() => handled(Promise.reject()));
+        setTimeout(async () => (await 0, null.x))",
+    )
+    .unwrap();
+    assert_eq!([1, 2, 2, 2, 2, 2].map(|id| app.fire(id)), ["caught"; 6]);
+    assert!(app.turn(Event::Timer { id: 3 }).is_err_and(|why| why.contains("TypeError")));
+}
+
+/// O129. A search of the whole chain for each of its links would take minutes.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_a_long_chain_of_promises_fits_in_a_turn_while_a_handler_waits() {
+    let main = "let done = 0, tail = new Promise((wake) => setTimeout(wake));
+        for (let n = 0; n < 100e3; n++) tail = tail.then(() => ++done);
+        export const input = async (client) => statite.send(client, `${await tail}`);";
+    let bundle = with_main(&BUILT, 128, main);
+    let mut manifest = bundle.manifest().clone();
+    (manifest.limits.turn_time, manifest.limits.start_time) =
+        (Duration::from_secs(20), Duration::from_secs(20));
+    let bundle = Bundle::new(&manifest, bundle.module(), &Assets::from([("main.js".into(), main.into())]));
+    let mut app = Moving::start_on(&Program::load(&bundle.unwrap(), Engine::Winch).unwrap(), String::new());
+    app.run("").unwrap();
+    assert_eq!(app.fire(1), "100000");
 }
 
 /// Every input waits for the same timer.
