@@ -2,8 +2,9 @@
 
 import json
 import os
+import re
 
-from harness import Cluster, case, changes, demand, expected_to_fail, say
+from harness import Cluster, case, changes, demand, expected_to_fail, need, say
 
 
 def sites(cluster):
@@ -14,9 +15,9 @@ def revoke(number):
     return "cluster", "revoke", "credential", f"{number:032x}"
 
 
-def add_site(cluster, site):
+def add_site(cluster, site, *flags):
     changes.edit(cluster.file, '"farm"', f'"farm", "{site}"')
-    cluster.operate("cluster", "apply")
+    cluster.operate("cluster", "apply", *flags)
 
 
 def revoke_while_no_host_answers(revocations):
@@ -54,7 +55,7 @@ def made_on_other_hosts():
         cluster.kill(2, 3)
         cluster.start(0, 1)
         changes.edit(cluster.file, '"farm"', f'"farm", "north{attempt}"')
-        cluster.operate("cluster", "apply")
+        cluster.operate("cluster", "apply", "--without-majority")
         cluster.start(2, 3)
         demand(f"north{attempt}" in sites(cluster), "the site was confirmed, and a rival version removed it")
         cluster.operate("cluster", "apply")
@@ -74,7 +75,7 @@ def on_other_hosts(cluster, first, second):
 def with_a_higher_number_and_then_applied():
     cluster = Cluster(4)
     bob = changes.other_operator(cluster, "bob")
-    on_other_hosts(cluster, lambda: [cluster.operate(*revoke(n), file=bob) for n in (1, 2)], lambda: add_site(cluster, "north"))
+    on_other_hosts(cluster, lambda: [cluster.operate(*revoke(n), file=bob) for n in (1, 2)], lambda: add_site(cluster, "north", "--without-majority"))
     cluster.operate("cluster", "apply", file=bob)
     demand("north" in sites(cluster), "the site was confirmed, and revocations removed it")
 
@@ -82,7 +83,7 @@ def with_a_higher_number_and_then_applied():
 @case("O82")
 def made_by_the_same_operator():
     cluster = Cluster(4)
-    on_other_hosts(cluster, lambda: add_site(cluster, "north"), lambda: cluster.operate(*revoke(1)))
+    on_other_hosts(cluster, lambda: add_site(cluster, "north", "--without-majority"), lambda: cluster.operate(*revoke(1)))
     demand("north" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
 
 
@@ -94,7 +95,7 @@ def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it):
 
     def replace_site():
         changes.edit(cluster.file, '"north"', '"south"')
-        cluster.operate("cluster", "apply", "--force")
+        cluster.operate("cluster", "apply", "--force", "--without-majority")
         after_it(cluster)
 
     on_other_hosts(cluster, replace_site, lambda: cluster.operate(*revoke(1)))
@@ -111,9 +112,38 @@ def made_after_a_change_that_seems_to_strand_sessions():
 
 
 @case("O82")
-@expected_to_fail("its own operator's revocation removed it")
 def made_after_such_a_change_while_a_key_is_replaced():
     revoke_on_hosts_that_lack_a_removal(changes.add_key, lambda _: None)
+
+
+@case("O82", seconds=30)
+def made_after_such_a_change_and_a_new_key_that_the_hosts_lack():
+    cluster = Cluster(4)
+    add_site(cluster, "north")
+
+    def replace_site_and_add_key():
+        changes.edit(cluster.file, '"north"', '"south"')
+        cluster.operate("cluster", "apply", "--force", "--without-majority")
+        changes.add_key(cluster)
+
+    on_other_hosts(cluster, replace_site_and_add_key, lambda: say(cluster.attempt(*revoke(1)).text))
+    demand("south" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
+    cluster.operate(*revoke(1))
+
+
+@case("O82", seconds=20)
+def a_key_is_retired_through_a_host_that_lacks_the_change():
+    cluster = Cluster()
+    new_key = changes.add_key(cluster)
+    changes.renew_all(cluster, new_key)
+    bob = changes.other_operator(cluster, "bob")
+    cluster.kill(0)
+    add_site(cluster, "north")
+    cluster.kill(1, 2)
+    cluster.start(0)
+    say(cluster.attempt("cluster", "authority", "retire", "--force", "--key", new_key, file=bob).text)
+    cluster.start(1, 2)
+    demand("north" in sites(cluster), "the site was confirmed, and a retirement that had not seen it removed it")
 
 
 def apply_while_another_is_held_up(cluster, bob, site, other_site):
@@ -146,11 +176,29 @@ def overlapping_applies():
 
 
 @case("O82", seconds=15)
-@expected_to_fail("both were confirmed")
 def applies_on_other_hosts():
     cluster = Cluster(4)
     bob, statuses = changes.other_operator(cluster, "bob"), []
     changes.edit(bob, '"farm"', '"farm", "south"')
     changes.edit(cluster.file, '"farm"', '"farm", "north"')
     on_other_hosts(cluster, *(lambda it=it: statuses.append(cluster.attempt("cluster", "apply", file=it).status) for it in (bob, cluster.file)))
+    demand(any(statuses) or {"north", "south"} <= set(sites(cluster)), "both were confirmed, and one site is gone")
+
+
+@case("O82", seconds=25)
+@expected_to_fail("both were confirmed")
+def applies_after_a_removal_of_hosts_that_few_have():
+    """The flag leaves the hosts as an `apply` does that loses three of them between its two rounds."""
+    cluster = Cluster(5)
+    bob, statuses = changes.other_operator(cluster, "bob"), []
+    cluster.kill(2, 3, 4)
+    bob.write_text(re.sub(r"\[\[book.hosts\]\]\nhost = [34]\n(?:[a-z].*\n)*", "", bob.read_text()))
+    need(cluster.attempt("cluster", "apply", "--force", "--without-majority", file=bob).status == 0, "the hosts were not removed")
+    changes.edit(bob, '"farm"', '"farm", "south"')
+    changes.edit(cluster.file, '"farm"', '"farm", "north"')
+    statuses.append(cluster.attempt("cluster", "apply", file=bob).status)
+    cluster.kill(0, 1)
+    cluster.start(2, 3, 4)
+    statuses.append(cluster.attempt("cluster", "apply").status)
+    cluster.start(0, 1)
     demand(any(statuses) or {"north", "south"} <= set(sites(cluster)), "both were confirmed, and one site is gone")

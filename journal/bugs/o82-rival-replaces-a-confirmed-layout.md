@@ -1,4 +1,4 @@
-Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can if both are `apply`s, and the second reaches a host that has not heard of the first. While a key is being replaced, a revocation can too.
+Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can after a change of the hosts themselves that no majority has taken.
 
 ## How it showed
 Found by a tester of the fix of [O64](o64-apply-undoes-a-rivals-change.md). One operator revoked a credential while two of four hosts were up, and another added a site while the other two were.
@@ -16,23 +16,33 @@ Nobody hands out version numbers, and the higher number or hash won. A version d
 - While hosts are silent, a revocation delivers a later layout that the operator's file has. It signs the hosts' layout over it only if all answer and none has it, or if theirs is another change with the same number.
 - If that layout could strand a session, the revocation neither delivers it nor signs over it. It is made on the hosts' own version, so the layout comes into force if a silent host has it, and otherwise never.
 - `apply` names the layout that it was checked against, and a host that has taken another change of that declines (`Call::ChangeLayout`). If all do, nothing is changed, and the operator's file is as it was.
+- A change of layout takes two rounds, as in Paxos. A majority of the hosts first reserves its number on disk (`Call::ReserveLayout`), and only then is it saved and sent. It is confirmed once a majority has taken it, and a host declines it if it has reserved a later one.
+  Counting the takers alone would not do: a change that few had taken could spread, and replace one that a majority had confirmed. A repeated `apply` needs that majority too.
+- While a key is being replaced, a revocation sets a layout aside as at other times. If the answering hosts also lack the file's keys, it is refused.
+- `retire` drops whatever only the old key has signed, so it needs a majority to answer, even with `--force`. This form was found by reading.
 
-**Still open:** two `apply`s whose hosts are cut off from each other are both confirmed, and one layout is lost when they meet. The hosts that answer cannot tell silent hosts that are down from those that another operator is changing.
-To refuse in both cases, `apply` would have to need a majority of all hosts. A cluster that had lost half of its hosts could then never remove them or add others, and this bug's own first case applies with two hosts of four. That has not been built.
-Merging the two would put a layout in force that nobody has checked for stranded sessions.
+`--without-majority` overrules the count, for a cluster that has lost half of its hosts. Merging rival layouts instead would put one in force that nobody has checked for stranded sessions.
 
-While a key is being replaced, a revocation through hosts that lack a confirmed layout still signs theirs over it if it seems to strand a session. Any removal of a site seems to, once two hosts are silent.
-The version that would be set aside may be the one that adds or retires a key, and carrying that over to the hosts' version has not been built.
+**Still open:** the majority is of the hosts in the layout that is being replaced, and nothing records whether that one was confirmed. An `apply` that removes hosts can lose its majority between its rounds, and exits with 1.
+The few that took it may be a majority of the hosts that it keeps, and confirm the next change, while a majority of the former hosts confirms another. Closing this needs the former hosts to count until a third round has said that the change was confirmed. That has not been built.
 
 ## Cost
 One line in a signed file, and one call of an operator's. Earlier builds read the line as a comment, and are given the change without the condition. They follow the newest version's layout until the next `apply`, and a revocation that they have signed counts as a change of layout.
 An `apply` that reached no host can be put in force by its operator's next revocation, if a host is silent then and it strands no session. So can the old layout in a revocation that an earlier build signed while no host answered. A layout that is set aside leaves the operator's file, until `pull` brings it back. `made_on_other_hosts` now runs all of its 20 rounds, which takes over three minutes, mostly idle.
 
+With half of the hosts silent, a change of layout or a forced retirement needs a flag, and an `apply` with no changes exits with 1. Hosts that have been added and not started count as silent. An `apply` that is abandoned uses up a version number.
+There is a second call and a small file, `reserved-layout`, which earlier builds ignore. Their hosts count as having reserved, and their `apply` needs no majority, so the fix holds only among this build's. One kind of revocation is refused.
+
 ## Tests
 In `audit/cases/revocation_undoes_a_layout.py`, `made_on_other_hosts`, `with_a_higher_number_and_then_applied`, `made_by_the_same_operator` and `overlapping_applies` each failed without the fix.
 `a_version_that_reached_no_host_does_not_replace_another_with_its_number` has the third form, and `a_version_that_only_carries_a_layout_does_not_replace_a_later_one` the rule.
 
-Expected to fail: `applies_on_other_hosts` and `made_after_such_a_change_while_a_key_is_replaced`, in the same file.
+So did `applies_on_other_hosts`, `made_after_such_a_change_while_a_key_is_replaced`, `made_after_such_a_change_and_a_new_key_that_the_hosts_lack` and `a_key_is_retired_through_a_host_that_lacks_the_change`, in the same file.
+`half_of_the_hosts_confirm_a_layout_only_with_a_flag` has the flag. `a_change_that_was_held_up_before_it_was_sent_cannot_replace_one_that_was_confirmed_meanwhile` and
+`hosts_decline_a_layout_that_a_reserved_one_could_replace_and_apply_then_signs_it_again` fail if hosts forget what they have reserved.
+The cases that apply through two hosts of four now give `--without-majority` in their set-up, as does O44's, which retires a key with no host up. Their demands are the same.
+
+Expected to fail: `applies_after_a_removal_of_hosts_that_few_have`.
 
 ## Attacks
 A tester of the build before this fix found two more routes from unsent revocations: `apply` with the cluster file named by another path, and with an edited copy of it. Both of those cases pass with it.
@@ -44,3 +54,4 @@ The fix of the first hole let a revocation undo a confirmed layout that seemed t
 Twenty-five races of two `apply`s and a revocation, a rival layout through a change of keys, and hosts of two builds held. The changed tests are as strict as before.
 Another applied a draft over a revocation that had reached no host, and after an `apply` that no host had answered, with and without a silent host. Nothing was lost. The test that now also names a file is stricter than before.
 A tester set aside a layout whose version was up to three numbers further on, and then revoked a host or added a key. The layout and every revocation were in force once the silent hosts returned, and an edit of the file that lacked the layout did not undo it.
+The author of the majority ran `overlapping_applies` and `applies_on_other_hosts` with this build's commands and the earlier one's hosts. By reading, the holder of a leaked key could have reserved the last number under a key of their own, and so outlasted its retirement. A reservation now counts only under the authority that was in force when it was made.

@@ -57,7 +57,8 @@ pub enum Call {
     PutConfiguration(Vec<Signed>),
     /// Asks for the certificate of every peer that is connected to the live port.
     Certificates,
-    /// As `PutConfiguration`, but answered with `RivalLayout` if the host's layout is later than `from` and is not `to`.
+    /// As `PutConfiguration`, but answered with `RivalLayout` if the host's layout is later than `from` and is not `to`,
+    /// or if it has reserved that number or a later one for another.
     ChangeLayout {
         from: LayoutOrigin,
         to: LayoutOrigin,
@@ -68,6 +69,13 @@ pub enum Call {
         service: String,
         session: SessionId,
         term: Term,
+    },
+    /// Asks the host to decline every other `ChangeLayout` up to the number of `to`, which `offer` must have. It takes
+    /// nothing of the offer. Answered with `Reservation`.
+    ReserveLayout {
+        from: LayoutOrigin,
+        to: LayoutOrigin,
+        offer: Vec<Signed>,
     },
 }
 
@@ -90,6 +98,18 @@ pub enum Reply {
     RivalLayout,
     /// `None` if the service keeps none.
     ServicePosition(Option<ServicePosition>),
+    Reservation(Reservation),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reservation {
+    /// It is on the host's disk.
+    Made,
+    /// The host's layout is later than `from`, and is not `to`.
+    RivalLayout,
+    /// Another change has reserved this number, which is no lower.
+    Taken(u64),
+    Failed(String),
 }
 
 /// A host's build, configuration version, certificate and time.

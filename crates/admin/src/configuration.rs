@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed};
+use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed, Stamp};
 use statite_net::{Certificate, ProcessId};
 
-use super::{Call, HostInfo, Operator, OperatorError, Reply, Survey, done};
+use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, Survey, done};
 
 impl Operator {
     /// The answers are in the order of `hosts`.
@@ -20,6 +20,13 @@ impl Operator {
     /// Learns what `hosts` know of the configuration. Returns whether the operator's has changed. Edits to the
     /// operator's own file are set aside, since they are not in force.
     pub fn catch_up_with(&mut self, hosts: &[ProcessId]) -> bool {
+        let before = self.cluster.configuration.stamp;
+        self.collect_from(hosts);
+        self.cluster.configuration.stamp != before
+    }
+
+    /// The same, but returns those whose configuration it has seen.
+    pub fn collect_from(&mut self, hosts: &[ProcessId]) -> Vec<ProcessId> {
         let stamps: Vec<_> =
             self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp)).collect();
         let mut seen = BTreeSet::from([self.cluster.configuration.stamp]);
@@ -32,13 +39,13 @@ impl Operator {
                 let _ = self.cluster.learn(&offer);
             }
         }
-        let before = self.cluster.configuration.stamp;
         let newest = self.cluster.newest();
         let signed = newest.configuration.as_signed().filter(|_| newest.configuration.stamp.is_unsigned);
         self.use_cluster(signed.and_then(|signed| Cluster::build(signed).ok()).unwrap_or(newest));
         let own = self.cluster.configuration.stamp;
         self.is_ahead = stamps.iter().any(Option::is_some).then(|| !stamps.contains(&Some(own)));
-        own != before
+        let is_seen = |stamp: &Stamp| !stamp.is_versioned() || seen.contains(stamp);
+        hosts.iter().zip(stamps).filter_map(|(&host, stamp)| stamp.filter(is_seen).map(|_| host)).collect()
     }
 
     /// Whether [`catch_up_with`](Self::catch_up_with) found that the operator has a version which hosts lack.
@@ -119,6 +126,25 @@ impl Operator {
             reply => done(host.host, reply),
         };
         hosts.iter().zip(replies).map(result).collect()
+    }
+
+    /// Reserves the number of `configuration`'s layout for it. The answers are in the order of `hosts`.
+    pub fn reserve_change_of(
+        &mut self,
+        from: LayoutOrigin,
+        hosts: &[ProcessId],
+        configuration: &Configuration,
+    ) -> Vec<Reservation> {
+        let (to, offer) = (configuration.layout_origin().unwrap_or(from), configuration.offer());
+        let reservation = |(host, reply): (&ProcessId, _)| match reply {
+            Ok(Reply::Reservation(it)) => it,
+            // An earlier build does not know that call, and must not keep the cluster from being changed.
+            Err(OperatorError::Refused { .. }) => Reservation::Made,
+            Ok(_) => Reservation::Failed(OperatorError::Garbled(host.host).to_string()),
+            Err(error) => Reservation::Failed(error.to_string()),
+        };
+        let replies = self.call_each(hosts, &Call::ReserveLayout { from, to, offer });
+        hosts.iter().zip(replies).map(reservation).collect()
     }
 
     /// The certificates of all who are connected to those of `hosts` that answer.

@@ -12,7 +12,7 @@ const PREFIX: &str = "# The sky and the addresses are those of version ";
 const HASH: &str = ", with hash ";
 
 /// A version's number and the hash of its text. The layout with the greatest is in force.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayoutOrigin {
     pub version: u64,
     pub(crate) hash: Hash,

@@ -5,6 +5,7 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use serde_json::json;
+use statite_admin::{OperatorError, Reservation};
 use statite_client::{Cluster, Options, Session};
 use statite_cluster::{ClusterFile, Configuration, Signed, read_secret};
 use statite_net::{CellId, HostAddress, HostId, ProcessId, Versions};
@@ -353,4 +354,53 @@ fn two_silent_hosts_that_hold_all_that_is_left_of_a_session_keep_its_site() {
     let text = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
     fs::write(fleet.path("cluster.toml"), text.replace("\"farm\"", "\"north\"")).unwrap();
     assert!(fleet.failure(2, "cluster apply").contains("2 hosts of cell"));
+}
+
+impl Fleet {
+    /// Another operator's change of version 1, which every host has reserved and none has been sent.
+    fn reserve_for_a_rival(&self) -> (Configuration, Configuration) {
+        let first = Configuration::load(&self.path("cluster.toml")).unwrap();
+        let mut file = ClusterFile { version: 2, ..ClusterFile::clone(&first.file) };
+        file.sky.sites.push("east".into());
+        let key = read_secret(&self.path("cluster.key")).unwrap();
+        let rival = first.merge(&[Signed::new(&file, &key)]).unwrap();
+        let (from, hosts) = (first.layout_origin().unwrap(), file.book.processes());
+        eventually("it is reserved", || {
+            self.operator().reserve_change_of(from, &hosts, &rival).iter().all(|it| *it == Reservation::Made)
+        });
+        (first, rival)
+    }
+}
+
+#[test]
+fn a_change_that_was_held_up_before_it_was_sent_cannot_replace_one_that_was_confirmed_meanwhile() {
+    let mut fleet = Fleet::start();
+    let (_, rival) = fleet.reserve_for_a_rival();
+    fleet.cut_power();
+    eventually("every host is up", || fleet.output("status").1.contains("4 of 4"));
+    fleet.edit_cluster("cluster.toml", add_site);
+    assert_eq!(fleet.json("cluster apply")["version"], 3);
+    fleet.operator().publish(&rival.file.book.processes(), &rival);
+    assert_eq!(fleet.json("cluster show")["sites"], json!(["farm", "north"]));
+}
+
+#[test]
+fn hosts_decline_a_layout_that_a_reserved_one_could_replace_and_apply_then_signs_it_again() {
+    let fleet = Fleet::start();
+    let (first, _) = fleet.reserve_for_a_rival();
+    let (from, hosts) = (first.layout_origin().unwrap(), first.file.book.processes());
+    let answers = fleet.operator().publish_change_of(from, &hosts, &first);
+    assert!(answers.iter().all(|it| matches!(it, Err(OperatorError::RivalLayout(_)))), "{answers:?}");
+    assert_eq!(fleet.json("cluster apply")["version"], 3);
+    assert_eq!(fleet.json("cluster apply")["version"], 3);
+}
+
+#[test]
+fn half_of_the_hosts_confirm_a_layout_only_with_a_flag() {
+    let mut fleet = Fleet::start();
+    (0..2).for_each(|host| fleet.kill(host));
+    fleet.edit_cluster("cluster.toml", add_site);
+    assert!(fleet.failure(2, "cluster apply").contains("only 2 of 4 hosts"));
+    assert_eq!(fleet.json("cluster apply --without-majority")["version"], 2);
+    assert!(fleet.failure(1, "cluster apply").contains("only 2 of 4 hosts"));
 }

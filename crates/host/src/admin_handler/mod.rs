@@ -138,10 +138,13 @@ impl AdminWorker {
                 self.configurator.learn(&offer).map(|()| Reply::Done).map_err(|error| error.to_string())?
             }
             Call::ChangeLayout { from, to, offer } => {
-                match self.configurator.learn_unless(&offer, |own| own > from && own != to) {
+                match self.configurator.change_layout(from, to, &offer) {
                     Err(HostError::Configuration(Unusable::RivalLayout)) => Reply::RivalLayout,
                     taken => taken.map(|()| Reply::Done).map_err(|error| error.to_string())?,
                 }
+            }
+            Call::ReserveLayout { from, to, offer } => {
+                Reply::Reservation(self.configurator.reserve_layout(from, to, &offer))
             }
             Call::ServicePosition { service, session, term } => {
                 Reply::ServicePosition(position_of_ended(&service, session, term)?)

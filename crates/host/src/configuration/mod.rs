@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use statite_admin::HostInfo;
+use statite_admin::{HostInfo, Reservation};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Signed, Unusable, read_secret};
 use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
 use statite_protocol::wire::Layout;
@@ -62,20 +62,53 @@ impl Configurator {
     }
 
     pub fn learn(&self, offer: &[Signed]) -> Result<(), HostError> {
-        self.learn_unless(offer, |_| false)
+        self.learn_unless(offer, |_, _| false)
     }
 
-    /// Takes nothing if the layout in force `is_rival`.
+    /// Takes the change of the layout `from` to `to`, unless it has taken another, or reserved the number for one.
+    pub fn change_layout(
+        &self,
+        from: LayoutOrigin,
+        to: LayoutOrigin,
+        offer: &[Signed],
+    ) -> Result<(), HostError> {
+        self.learn_unless(offer, |newest, stored| {
+            has_rival_layout(newest, from, to) || rival_reservation(newest, stored, to).is_some()
+        })
+    }
+
+    /// A change is sent out only once a majority has done this, and is confirmed once a majority has taken it. So of two
+    /// changes of one layout, the one with the higher number is not sent out if the other can still be confirmed.
+    pub fn reserve_layout(&self, from: LayoutOrigin, to: LayoutOrigin, offer: &[Signed]) -> Reservation {
+        let stored = self.stored.lock();
+        let newest = self.cluster().configuration;
+        if has_rival_layout(&newest, from, to) {
+            return Reservation::RivalLayout;
+        }
+        if let Some(rival) = rival_reservation(&newest, &stored, to) {
+            return Reservation::Taken(rival.version);
+        }
+        // Only the cluster's key may use up numbers, and only until it is retired.
+        if newest.merge(offer).ok().and_then(|it| it.as_signed()?.layout_origin()) != Some(to) {
+            return Reservation::Failed(Unusable::Untrusted.to_string());
+        }
+        match stored.save_reservation(newest.file.authority.fingerprint(), to) {
+            Ok(()) => Reservation::Made,
+            Err(error) => Reservation::Failed(error.to_string()),
+        }
+    }
+
+    /// Takes nothing if it `has_rival`.
     ///
     /// A host that is shut out may only have missed a new key, so it still takes versions. But its key may also have
     /// leaked, and the holder must not replace the peers that have shown it to be out of date with hosts of their own.
-    pub fn learn_unless(
+    fn learn_unless(
         &self,
         offer: &[Signed],
-        is_rival: impl FnOnce(LayoutOrigin) -> bool,
+        has_rival: impl FnOnce(&Configuration, &Stored) -> bool,
     ) -> Result<(), HostError> {
-        self.update(|newest| {
-            if newest.layout_origin().is_some_and(is_rival) {
+        self.update(|newest, stored| {
+            if has_rival(newest, stored) {
                 return Err(Unusable::RivalLayout);
             }
             let merged = newest.merge(offer)?;
@@ -95,11 +128,11 @@ impl Configurator {
     /// A new version is in force even if it cannot be stored, since it may revoke something.
     fn update(
         &self,
-        change: impl FnOnce(&Configuration) -> Result<Configuration, Unusable>,
+        change: impl FnOnce(&Configuration, &Stored) -> Result<Configuration, Unusable>,
     ) -> Result<(), HostError> {
         let mut stored = self.stored.lock();
         let before = self.cluster().file;
-        let has_changed = self.cluster.update(change)?;
+        let has_changed = self.cluster.update(|newest| change(newest, &stored))?;
         let Cluster { file, configuration, .. } = self.cluster();
         if file.revoked.clone().extend(&before.revoked) {
             tracing::warn!(
@@ -150,7 +183,7 @@ impl Configurator {
                 "the cluster file is not signed, so it is not reloaded; use `statite cluster apply`"
             );
         }
-        self.update(|newest| newest.reload(&file))
+        self.update(|newest, _| newest.reload(&file))
     }
 
     fn reload_credential(&self) -> Result<(), HostError> {
@@ -216,6 +249,19 @@ impl Configurator {
             time: self.net.time(),
         }
     }
+}
+
+fn has_rival_layout(configuration: &Configuration, from: LayoutOrigin, to: LayoutOrigin) -> bool {
+    configuration.layout_origin().is_some_and(|own| own > from && own != to)
+}
+
+fn rival_reservation(
+    configuration: &Configuration,
+    stored: &Stored,
+    to: LayoutOrigin,
+) -> Option<LayoutOrigin> {
+    let reserved = stored.reservation(configuration.file.authority.fingerprint());
+    reserved.filter(|&it| it != to && it.version >= to.version)
 }
 
 /// A credential is replaced whenever the key is, and a cluster file is not. So it is the credential that says which key

@@ -1,14 +1,16 @@
-//! The configuration and the agreed time, as stored on a host's disk. Any peer can supply both again, so an
-//! unreadable file only causes a warning.
+//! The configuration, the reserved layout and the agreed time, as stored on a host's disk. Other hosts have them too, so
+//! an unreadable file is passed over.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
 use statite_cluster::gossip::Message;
-use statite_cluster::{Configuration, FileError, Signed, replace_file};
+use statite_cluster::{Configuration, FileError, LayoutOrigin, Signed, replace_file};
+use statite_net::Fingerprint;
 
 const CONFIGURATION: &str = "configuration";
+const RESERVATION: &str = "reserved-layout";
 const TIME: &str = "agreed-time";
 
 pub(crate) struct Stored {
@@ -25,7 +27,7 @@ impl Stored {
 
     /// The cluster file, brought up to date with what was learnt before the restart.
     pub fn recall(&self, file: Configuration) -> Configuration {
-        let recalled = self.configuration_paths().iter().fold(file.clone(), |known, path| {
+        let recalled = self.paths(CONFIGURATION).iter().fold(file.clone(), |known, path| {
             recall_from(path, &known).unwrap_or_else(|problem| {
                 tracing::warn!(problem, path = %path.display(), "ignored the stored configuration");
                 known
@@ -44,7 +46,7 @@ impl Stored {
     pub fn save(&mut self, configuration: &Configuration) -> Result<(), FileError> {
         let offer = configuration.offer();
         if offer != self.saved {
-            let (bytes, paths) = (Message::Offer(offer.clone()).encode(), self.configuration_paths());
+            let (bytes, paths) = (Message::Offer(offer.clone()).encode(), self.paths(CONFIGURATION));
             let outcomes: Vec<_> = paths.iter().map(|path| replace_file(path, &bytes, 0o600)).collect();
             outcomes.into_iter().collect::<Result<(), _>>()?;
             self.saved = offer;
@@ -56,13 +58,25 @@ impl Stored {
     /// be read now may be the newer one, so nothing is written then.
     pub fn save_if_copies_differ(&mut self, configuration: &Configuration) -> Result<(), FileError> {
         let read = |path: &PathBuf| fs::read(path).map_err(|error| error.kind());
-        let copies: Vec<_> = self.configuration_paths().iter().map(read).collect();
+        let copies: Vec<_> = self.paths(CONFIGURATION).iter().map(read).collect();
         let are_readable = copies.iter().all(|it| matches!(it, Ok(_) | Err(io::ErrorKind::NotFound)));
         if are_readable && copies.first() != copies.last() { self.save(configuration) } else { Ok(()) }
     }
 
-    fn configuration_paths(&self) -> Vec<PathBuf> {
-        let mut paths = Vec::from_iter(self.directories.iter().map(|it| it.join(CONFIGURATION)));
+    /// The latest that was made under this authority.
+    pub fn reservation(&self, authority: Fingerprint) -> Option<LayoutOrigin> {
+        let read = |path| serde_json::from_slice::<(Fingerprint, _)>(&fs::read(path).ok()?).ok();
+        let copies = self.paths(RESERVATION).into_iter().filter_map(read);
+        copies.filter(|(under, _)| *under == authority).map(|(_, layout)| layout).max()
+    }
+
+    pub fn save_reservation(&self, authority: Fingerprint, layout: LayoutOrigin) -> Result<(), FileError> {
+        let bytes = serde_json::to_vec(&(authority, layout)).expect("it has no map");
+        self.paths(RESERVATION).iter().try_for_each(|path| replace_file(path, &bytes, 0o600))
+    }
+
+    fn paths(&self, name: &str) -> Vec<PathBuf> {
+        let mut paths = Vec::from_iter(self.directories.iter().map(|it| it.join(name)));
         paths.dedup();
         paths
     }

@@ -42,7 +42,8 @@ impl Live {
                 Ok(Call::HostInfo
                     | Call::GetConfiguration
                     | Call::PutConfiguration(_)
-                    | Call::ChangeLayout { .. })
+                    | Call::ChangeLayout { .. }
+                    | Call::ReserveLayout { .. })
             )
     }
 

@@ -8,10 +8,11 @@ use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
 use statite_admin::{Operator, forgotten, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration};
-use statite_net::{CellId, Plane};
+use statite_net::{CellId, Plane, ProcessId};
 
 use super::change::{Change, catch_up, connect};
 use super::difference::differences;
+use super::majority;
 use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -27,6 +28,7 @@ struct Review {
     /// Errors that `--force` does not override.
     mistakes: Vec<String>,
     stranded: Vec<String>,
+    answering: Vec<ProcessId>,
     /// The file is only an outdated version, and `pull` cannot replace it until the rival versions are signed into one.
     only_merges: bool,
 }
@@ -34,8 +36,12 @@ struct Review {
 pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
     let mut operator = connect(out)?;
     catch_up(&mut operator)?;
-    let Review { changes, mistakes, stranded, only_merges, .. } =
+    let Review { file, changes, mut mistakes, stranded, answering, only_merges } =
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
+    let old = &operator.cluster().file;
+    if let (false, Err(few)) = (only_merges || file.has_layout_of(old), majority::check(old, answering)) {
+        mistakes.push(format!("{few} answer. {}", majority::ADVICE));
+    }
     let (version, refusals) = (operator.cluster().file.version, [mistakes, stranded].concat());
     let mut text = match () {
         () if only_merges => ONLY_MERGES.into(),
@@ -47,18 +53,27 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
     Ok(exit::verdict(refusals.is_empty()))
 }
 
-pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force: bool) -> Result<ExitCode> {
+pub fn apply(
+    out: &OperatorArgs,
+    key: Option<&Path>,
+    path: Option<&Path>,
+    force: bool,
+    without_majority: bool,
+) -> Result<ExitCode> {
     let path = path.unwrap_or(out.cluster_path());
     // A version in the cluster file that no host has goes out with this one, whichever file is applied.
     let is_delivery = Configuration::load(out.cluster_path()).is_ok_and(|it| !it.stamp.is_unsigned);
-    let mut change = if is_delivery { Change::begin_delivery(out, key) } else { Change::begin(out, key) }?;
-    let Review { mut file, changes, mistakes, stranded, only_merges } = review(&mut change.operator, path)?;
+    let mut change =
+        if is_delivery { Change::begin_delivery(out, key, force) } else { Change::begin(out, key) }?;
+    let Review { mut file, changes, mistakes, stranded, answering, only_merges } =
+        review(&mut change.operator, path)?;
     if !mistakes.is_empty() {
         bail!("nothing was changed:\n{}", mistakes.join("\n"));
     }
     if !stranded.is_empty() && !force {
         bail!("nothing was changed, because it would strand sessions:\n{}", stranded.join("\n"));
     }
+    (change.answering, change.needs_majority) = (answering, !without_majority);
     change.updates_cluster_file |= path == out.cluster_path();
     // The other revocations stay in force, and `authority retire` asks whether they are wanted.
     if file.next_authority.is_some() {
@@ -73,7 +88,7 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, path: Option<&Path>, force:
             out.say(ONLY_MERGES);
             change.amend(|_| ())?
         }
-        () if changes.is_empty() && is_signed => change.repeat(),
+        () if changes.is_empty() && is_signed => change.confirm(file)?,
         () => change.apply(file)?,
     };
     let mut json = outcome.json();
@@ -122,6 +137,7 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     Ok(Review {
         mistakes,
         stranded: stranded(&survey, &in_force, &new, old.sky_time(Instant::now())),
+        answering: survey.answering_in(None),
         changes,
         file,
         only_merges,

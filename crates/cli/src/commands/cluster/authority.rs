@@ -9,6 +9,7 @@ use statite_net::{Certificate, ClusterKey, Identity, Trust};
 
 use super::change::{Change, Outcome};
 use super::difference::differences;
+use super::majority;
 use crate::cluster_files::read_key;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -32,6 +33,12 @@ pub enum Step {
         /// Retire it even if that disconnects hosts or clients. Use this if the key has leaked
         #[arg(long)]
         force: bool,
+        // It shuts the old key out of the hosts that are left. There is no gain to measure. It is off because it drops
+        // what only the silent hosts have. Use it after a leak, if they cannot be waited for. See
+        // journal/bugs/s2-retired-key-after-empty-disk.md.
+        /// Retire it even if half of the hosts or more are silent. Changes that only those have may be lost
+        #[arg(long, requires = "force")]
+        without_majority: bool,
         /// What to do with changes that the hosts have and the cluster file lacks. Without this they are only listed
         #[arg(long, value_name = "CHOICE")]
         other_changes: Option<OtherChanges>,
@@ -58,7 +65,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, step: Step) -> Result<ExitCod
     );
     let outcome = match step {
         Step::Add { new_key } => add(&mut change, &new_key)?,
-        Step::Retire { force, other_changes } => retire(&mut change, force, other_changes, out)?,
+        Step::Retire { force, without_majority, other_changes } => {
+            retire(&mut change, force, without_majority, other_changes, out)?
+        }
     };
     out.print(outcome.json(), &outcome.text());
     Ok(exit::verdict(outcome.is_success()))
@@ -88,6 +97,7 @@ fn add(change: &mut Change, path: &Path) -> Result<Outcome> {
 fn retire(
     change: &mut Change,
     force: bool,
+    without_majority: bool,
     other_changes: Option<OtherChanges>,
     out: &OperatorArgs,
 ) -> Result<Outcome> {
@@ -104,7 +114,10 @@ fn retire(
     );
     ensure!(file.next_authority.as_ref() == Some(&new), "name the new key with --key");
     // What the old key alone has signed will no longer count, so every host's revocations are collected first.
-    change.operator.catch_up_with(&file.book.processes());
+    let compared = change.operator.collect_from(&file.book.processes());
+    if let (false, Err(few)) = (without_majority, majority::check(&change.current(), compared)) {
+        bail!("nothing was changed, because {few} answer. {}", majority::ADVICE);
+    }
     file = chosen_file(change, other_changes)?;
     let cut_off = if force { Vec::new() } else { cut_off(change, &file, &new.clone().into()) };
     ensure!(

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
-use statite_admin::{Operator, OperatorError, stranded};
+use statite_admin::{Operator, OperatorError, Reservation, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed, replace_file};
 use statite_net::{Authority, ClusterKey, Plane, ProcessId};
 
 use super::difference::differences;
+use super::majority;
 use crate::cluster_files::{load_cluster, signing_key};
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
@@ -19,6 +20,10 @@ use crate::output::{count, list};
 const ASKED: usize = 64;
 /// The timeout for each host, so that a frozen host does not delay a revocation.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// How many numbers a change of layout tries to reserve. Only a rival that is under way takes the second.
+const RESERVATIONS: usize = 3;
+const RIVAL: &str = "nothing was changed, because another operator has just changed the sky or the addresses, or is about \
+                     to. Run `statite cluster pull --force`, and make the change again";
 
 pub struct Change<'a> {
     /// Its `cluster()` is the version in force.
@@ -33,6 +38,9 @@ pub struct Change<'a> {
     may_publish: bool,
     /// The layout that this change was checked against, if it replaces that and no other.
     replaced: Option<LayoutOrigin>,
+    /// The processes that answered when it was checked. A change of layout is reserved with them.
+    pub answering: Vec<ProcessId>,
+    pub needs_majority: bool,
 }
 
 /// Who has the new version.
@@ -54,19 +62,29 @@ impl<'a> Change<'a> {
         let (own, current) = (local.configuration.stamp, operator.cluster().configuration.stamp);
         let updates_cluster_file = !own.is_unsigned || !own.is_versioned() || own == current;
         let local = Configuration::clone(&local.configuration);
-        Ok(Self { operator, key, out, local, updates_cluster_file, may_publish: true, replaced: None })
+        Ok(Self {
+            operator,
+            key,
+            out,
+            local,
+            updates_cluster_file,
+            may_publish: true,
+            replaced: None,
+            answering: Vec::new(),
+            needs_majority: false,
+        })
     }
 
     /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
     /// file, and this change would put it in force unchecked. So the hosts' sky and addresses are signed over it first.
     pub fn begin_with_layout_kept(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
-        Self::begin_keeping_layout(out, key, |_, _| true)
+        Self::begin_keeping_layout(out, key, false, |_, _| true)
     }
 
     /// For delivering a file that has no edits. If it has revocations or keys that the hosts lack, it is from such a
     /// change, and its sky and addresses were only carried along.
-    pub fn begin_delivery(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
-        Self::begin_keeping_layout(out, key, |own, theirs| {
+    pub fn begin_delivery(out: &'a OperatorArgs, key: Option<&Path>, force: bool) -> Result<Self> {
+        Self::begin_keeping_layout(out, key, force, |own, theirs| {
             let mut revoked = theirs.revoked.clone();
             revoked.extend(&own.revoked);
             revoked != theirs.revoked || own.trust().authorities != theirs.trust().authorities
@@ -76,6 +94,7 @@ impl<'a> Change<'a> {
     fn begin_keeping_layout(
         out: &'a OperatorArgs,
         key: Option<&Path>,
+        may_strand: bool,
         is_carried_along: impl Fn(&ClusterFile, &ClusterFile) -> bool,
     ) -> Result<Self> {
         let mut change = Self::begin(out, key)?;
@@ -113,21 +132,33 @@ impl<'a> Change<'a> {
             () if may_be_confirmed && !strands => false,
             () => is_carried_along(&own.file, &theirs.file),
         };
-        let has_one_key = own.file.next_authority.is_none()
-            && own.file.trust().authorities == theirs.file.trust().authorities;
-        if keeps_theirs && may_be_confirmed && strands && has_one_key {
+        if keeps_theirs && may_be_confirmed && strands {
             // Sending it could strand a session, and signing theirs over it could undo it. A change of their version
-            // does neither, and leaves it to the silent hosts, if they have it.
+            // does neither, and leaves it to the silent hosts, if they have it. But that would drop a change of keys.
+            if own.file.trust().authorities != theirs.file.trust().authorities {
+                ensure!(
+                    may_strand,
+                    "nothing was changed. The cluster file has keys that no host that answers has, and with them a sky or \
+                     addresses that could strand a session. Silent hosts may have both. Try again when they answer, or \
+                     send both with `statite cluster apply --force`, or use an earlier copy of the cluster file"
+                );
+                return Ok(change);
+            }
             out.say(
                 "The cluster file has a sky or addresses that could strand a session, and no host that answers has \
                  them. Those of the hosts are kept, unless a silent host returns with the file's",
             );
-            let revoked = own.file.revoked.clone();
-            operator.use_cluster(theirs);
+            let has_two_keys = own.file.next_authority.is_some();
+            let revoked = if has_two_keys { change.own() } else { change.current() }.revoked;
+            change.operator.use_cluster(theirs);
             change.amend(|file| _ = file.revoked.extend(&revoked))?;
         } else if keeps_theirs {
             out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
+            // This counts as a change of layout, so it must not overtake another operator's either.
+            let from = own.configuration.layout_origin().filter(|_| !own.file.has_layout_of(&theirs.file));
+            (change.replaced, change.answering) = (from, survey.answering_in(None));
             change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
+            change.replaced = None;
         }
         Ok(change)
     }
@@ -183,8 +214,67 @@ impl<'a> Change<'a> {
     /// checked decline it, and if all do, nothing is changed.
     pub fn apply(&mut self, file: ClusterFile) -> Result<Outcome> {
         let checked = &self.operator.cluster().configuration;
-        self.replaced = checked.layout_origin().filter(|_| !file.has_layout_of(&checked.file));
+        let changes_layout = checked.layout_origin_for(&file).is_none();
+        self.replaced = changes_layout.then(|| checked.layout_origin().unwrap_or_default());
         self.commit(file)
+    }
+
+    /// Gives the hosts the version in force, which is `file`, once more. An earlier `apply` may have left its layout
+    /// unconfirmed. If another change has reserved a later number since, only a new version can be confirmed.
+    pub fn confirm(&mut self, file: ClusterFile) -> Result<Outcome> {
+        let current = self.operator.cluster().clone();
+        self.replaced = current.configuration.layout_origin();
+        let told = self.publish(&current.configuration, by_urgency(&current));
+        if !declining(&told).is_empty() {
+            return self.commit(file);
+        }
+        let doubt = self.doubt(&current.file, &told);
+        let mut outcome = Outcome::new(&current.file, told);
+        outcome.problems.extend(doubt);
+        Ok(outcome)
+    }
+
+    /// Signs a change of the layout `from`, with a number that a majority has reserved for it. Otherwise it could reach a
+    /// few hosts, and spread from there to replace a change that a majority had confirmed.
+    fn sign_reserved(&mut self, from: LayoutOrigin, file: &mut ClusterFile) -> Result<Signed> {
+        let old = self.operator.cluster().clone();
+        let mut hosts = self.answering.clone();
+        hosts.retain(|it| it.cell.is_first());
+        if let (true, Err(few)) = (self.needs_majority, majority::check(&old.file, hosts.clone())) {
+            bail!("nothing was changed, because {few} answer. {}", majority::ADVICE);
+        }
+        for _ in 0..RESERVATIONS {
+            let signed = Signed::new(file, &self.key);
+            let new = old.configuration.merge(std::slice::from_ref(&signed)).into_diagnostic()?;
+            let (mut made, mut taken, mut failure) = (Vec::new(), None, String::new());
+            for (&host, answer) in hosts.iter().zip(self.operator.reserve_change_of(from, &hosts, &new)) {
+                match answer {
+                    Reservation::Made => made.push(host),
+                    Reservation::RivalLayout => bail!(RIVAL),
+                    Reservation::Taken(version) => taken = taken.max(Some(version)),
+                    Reservation::Failed(why) => failure = format!(" ({}: {why})", host.number()),
+                }
+            }
+            match (taken, majority::check(&old.file, made)) {
+                (Some(version), _) => file.version = version.saturating_add(1),
+                (None, Err(few)) if self.needs_majority => {
+                    bail!("nothing was changed, because {few} can take it{failure}. {}", majority::ADVICE)
+                }
+                (None, _) => return Ok(signed),
+            }
+        }
+        bail!(RIVAL)
+    }
+
+    /// Why the layout that the hosts of `old` were told of is not confirmed.
+    fn doubt(&self, old: &ClusterFile, told: &[Told]) -> Option<String> {
+        let takers = told.iter().filter(|(_, result)| result.is_ok()).map(|&(host, _)| host);
+        let few =
+            majority::check(old, takers).err().filter(|_| self.needs_majority && self.replaced.is_some())?;
+        Some(format!(
+            "{few} have confirmed its sky and addresses, so another operator's may yet replace them. Run `statite cluster \
+             apply` again when a majority answers"
+        ))
     }
 
     /// `kept` is saved as the cluster file in place of the new version.
@@ -198,8 +288,12 @@ impl<'a> Change<'a> {
             is_trusted(&old.file) && is_trusted(&file),
             "this key has been replaced; name the new one with --key"
         );
-        let carried = old.configuration.layout_origin_for(&file).filter(|_| !is_renumbered);
-        let signed = Signed::carrying(&file, carried, &self.key);
+        let may_carry = !is_renumbered && self.replaced.is_none();
+        let carried = old.configuration.layout_origin_for(&file).filter(|_| may_carry);
+        let signed = match self.replaced {
+            Some(from) => self.sign_reserved(from, &mut file)?,
+            None => Signed::carrying(&file, carried, &self.key),
+        };
         old.learn(std::slice::from_ref(&signed)).into_diagnostic()?;
         let path = self.out.cluster_path();
         let unchanged = fs::read(path).into_diagnostic()?;
@@ -211,17 +305,13 @@ impl<'a> Change<'a> {
 
         let new = old.newest();
         let mut told = self.publish_change(&old, &new);
-        let declined = told.iter().filter(|(_, result)| matches!(result, Err(OperatorError::RivalLayout(_))));
-        let declined: Vec<_> = declined.map(|&(host, _)| host).collect();
+        let (declined, doubt) = (declining(&told), self.doubt(&old.file, &told));
         if !declined.is_empty() {
             if told.iter().all(|(_, result)| result.is_err()) {
                 if self.updates_cluster_file {
                     replace_file(path, &unchanged, 0o644).into_diagnostic()?;
                 }
-                bail!(
-                    "nothing was changed, because another operator has just changed the sky or the addresses. Run \
-                     `statite cluster pull --force`, and make the change again"
-                );
+                bail!(RIVAL);
             }
             // Each change has reached some hosts first. Gossip would bring them together anyway.
             self.replaced = None;
@@ -230,6 +320,7 @@ impl<'a> Change<'a> {
             self.operator.catch_up_with(&declined);
         }
         let mut outcome = Outcome::new(&new.file, told);
+        outcome.problems.extend(doubt);
 
         catch_up(&mut self.operator)?;
         let winner = &self.operator.cluster().configuration;
@@ -284,6 +375,11 @@ impl<'a> Change<'a> {
 }
 
 type Told = (ProcessId, Result<(), OperatorError>);
+
+fn declining(told: &[Told]) -> Vec<ProcessId> {
+    let declined = told.iter().filter(|(_, result)| matches!(result, Err(OperatorError::RivalLayout(_))));
+    declined.map(|&(host, _)| host).collect()
+}
 
 impl Outcome {
     fn new(file: &ClusterFile, told: Vec<Told>) -> Self {

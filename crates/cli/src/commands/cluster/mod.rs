@@ -4,6 +4,7 @@ mod apply;
 mod authority;
 mod change;
 mod difference;
+mod majority;
 mod revoke;
 pub mod versions;
 
@@ -62,6 +63,13 @@ enum Action {
         /// change is undone
         #[arg(long)]
         force: bool,
+        // It lets a cluster that has lost half of its hosts remove them. There is no gain to measure. It is off because
+        // a change can then be lost. Use it when those hosts are gone. See
+        // journal/bugs/o82-rival-replaces-a-confirmed-layout.md.
+        /// Apply it even if half of the hosts or more are silent. If another operator has changed the sky or addresses
+        /// through those, one of the two changes is lost
+        #[arg(long)]
+        without_majority: bool,
     },
     /// Permanently revoke a client, a host or a credential
     #[command(subcommand)]
@@ -77,7 +85,9 @@ pub fn run(Args { action, key, operator: out }: Args) -> Result<ExitCode> {
         Action::Show => show(&out),
         Action::Pull { force } => pull(&out, force),
         Action::Diff { file } => apply::diff(&out, file.as_deref()),
-        Action::Apply { file, force } => apply::apply(&out, key, file.as_deref(), force),
+        Action::Apply { file, force, without_majority } => {
+            apply::apply(&out, key, file.as_deref(), force, without_majority)
+        }
         Action::Revoke(target) => revoke::run(&out, key, target),
         Action::Authority(step) => authority::run(&out, key, step),
     }

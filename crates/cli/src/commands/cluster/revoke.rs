@@ -1,4 +1,4 @@
-//! `statite cluster revoke`. It is never refused, whatever it does to a crew.
+//! `statite cluster revoke`. It is not refused for what it does to a crew.
 
 use std::path::Path;
 use std::process::ExitCode;
