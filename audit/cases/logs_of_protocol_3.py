@@ -6,7 +6,7 @@ that has been through 19 power cuts, and left a tombstone on a drained host afte
 
 import shutil
 
-from harness import Cluster, case, demand, expected_to_fail, machine, sleep_until, wait, wait_for
+from harness import Cluster, case, demand, machine, sleep_until, wait, wait_for
 
 
 def upgraded(hosts, archive):
@@ -67,15 +67,33 @@ def beside_such_hosts_that_have_restarted():
 
 
 @case("R65", seconds=45)
-@expected_to_fail("the former crew serves")
 def beside_logs_that_have_lost_all_but_their_marks():
-    """Those are just what the earlier build left of a host that never had a session, so this is the control."""
+    """Those are just what the earlier build left of a host that never had a session."""
     demand(not is_served_beside(lambda cluster, host: None, 25), "the former crew serves")
 
 
 @case("R65", seconds=20)
 def control():
-    demand(is_served_beside(lambda cluster, host: None, 60), "the upgrade has stopped the session")
+    """No other hosts can have been a later crew."""
+    cluster = upgraded(3, "session")
+    cluster.start(*cluster.hosts)
+    client = cluster.client(only_session(cluster))
+    demand(wait(lambda: client.served, 60), "the upgrade has stopped the session")
+
+
+@case("R65", seconds=10)
+def beside_idle_hosts_on_an_operators_word():
+    """The log then names the disks, so the next power cut needs no operator."""
+    cluster = upgraded(6, "session")
+    cluster.start(*cluster.hosts)
+    session = only_session(cluster)
+    client = cluster.client(session)
+    wait_for(lambda: cluster.attempt("session", "resume", session, "--accept-loss").status == 0, "the resumption", 0.5)
+    demand(wait(lambda: client.served, 60), "the upgrade has stopped the session")
+    client.must_be_served(b"hello")
+    cluster.wait_until_whole(session)
+    cluster.restart(*cluster.hosts)
+    client.must_be_served(b"hello")
 
 
 @case("R64", seconds=10)

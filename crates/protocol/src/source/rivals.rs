@@ -136,7 +136,10 @@ fn doubtful_new_disks<'a>(
     let is_of_protocol_3 = ledger.started && ledger.ownership.tenure != Tenure::Never;
     let is_new = |&(host, it): &(HostId, &CensusAnswer)| {
         if ledger.disks.is_empty() {
-            it.disk_since > stopped_at + STOPPED_WITHIN || (is_of_protocol_3 && it.is_newer_than_protocol_3)
+            // That build kept no sign of a log's having lost all its records, so a disk without any shows nothing.
+            let may_have_forgotten =
+                it.is_newer_than_protocol_3 || (it.disk.is_some() && it.evidence.is_none());
+            it.disk_since > stopped_at + STOPPED_WITHIN || (is_of_protocol_3 && may_have_forgotten)
         } else {
             it.disk != ledger.disks.of(host)
         }
