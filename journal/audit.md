@@ -786,4 +786,5 @@ No seeded run had an output with two values, an effect applied twice, a divergen
 
 Those were some or all of the cases of H1, H3, H5, H6, H7, H9, H10, H11, H12, H13, H14, H15, H17, H18, H19, H21, H22, H23, H24, H25, H26, H27, H28, H29, H30, H31, H32, H33, H34, H36, H37, K5, K7, K8, O1, O2, O3, O4, O5, O6, O7, O8, O9, O10, O11, O12, O13, O14, O15, O16, O17, O18, O19, O20, O22, O27, O28, O29, O30, O31, O32, O33, O34, O35, O37, O38, O39, O40, O41, O43, O44, O45, O46, O48, O49, O50, O51, O52, O53, O54, O55, O56, O57, O58, O59, O60, O63, O64, O65, O68, O69, O71, O72, O73, O74, O75, O76, O77, O78, O79, O80, O81, O82, O83, O84, O85, O86, O87, O88, O89, O90, O91, O92, O94, O95, O96, O97, O99, O102, O103, O104, O105, O106, O107, O110, O111, O112, O113, O114, O115, O116, O117, O118, O119, O121, R1, R2, R3, R4, R5, R6, R9, R10, R11, R12, R15, R16, R17, R20, R21, R22, R23, R24, R25, R26, R27, R28, R29, R30, R31, R32, R33, R34, R36, R41, R43, R45, R50, R51, R52, R53, R54, R55, R56, R57, R58, R59, R60, R62, R63, R64, R65, R66, R67, R68, R69, R70, R71, R72, R73, R74, R75, R76, R77, R78, R79, R80, R81, R82, R83, R84, R87, S1, S2, S3, S5, S6, S7, S10, S11, S12, T2, T3, T5, T6, T7, T8, T9, T10, T11, T12, T14 and T15. **The others had not ended when this was written.**
 The list says which rows nothing tried. Rows 32, 39, 41, 43, 45, 51, 53, 55, 58 to 61, 66, 76, 84, 89, 91, 95, 117, 126, 129, 134 and 141 were tried only as far as these runs reach them.
+The suspension in 917045 has since been shown by a case, and is H42. So have two things that testers had seen once, which are H41 and H43.
 The scripts for seeds 918001 to 918003 are not kept. The simulator and the README's two commands were not part of this check, and the kernel's own killer of processes has still not been used.

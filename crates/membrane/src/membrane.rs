@@ -31,6 +31,8 @@ pub(crate) struct Membrane {
     pub cards: Option<Memory>,
     /// The host refused the last request for memory.
     pub lacks_memory: bool,
+    /// The operating system refused this turn memory that the host had granted.
+    pub machine_lacks_memory: bool,
     pub reading: Reading,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
@@ -77,6 +79,7 @@ impl Membrane {
             memory: None,
             cards: None,
             lacks_memory: false,
+            machine_lacks_memory: false,
             reading: Reading::Nothing,
             bindings,
             line: Vec::new(),
@@ -89,6 +92,7 @@ impl Membrane {
         std::mem::swap(&mut self.bindings, &mut other.bindings);
         std::mem::swap(&mut self.clock_estimate, &mut other.clock_estimate);
         std::mem::swap(&mut self.lacks_memory, &mut other.lacks_memory);
+        std::mem::swap(&mut self.machine_lacks_memory, &mut other.machine_lacks_memory);
     }
 
     pub fn reserve_memory(&mut self, bytes: usize) -> Result<(), Failure> {
@@ -253,6 +257,7 @@ impl ResourceLimiter for Membrane {
     }
 
     fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        self.machine_lacks_memory = error.is::<std::io::Error>();
         Err(error)
     }
 

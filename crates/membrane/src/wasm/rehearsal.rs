@@ -10,7 +10,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use statite_protocol::{App, Event, Trap};
+use statite_protocol::{Event, Trap};
 use statite_sys::thread_time;
 
 use super::Wasm;
@@ -54,7 +54,7 @@ impl Wasm {
                 self.broken = true;
                 return Err(Trap { why: format!("in a later turn for this line, {}", trap.why), ..trap });
             }
-            if !duplicate.lacks_memory() || thread_time() > ends_at {
+            if !duplicate.membrane().lacks_memory || thread_time() > ends_at {
                 break;
             }
             growth *= 4;
@@ -73,7 +73,7 @@ impl Wasm {
             self.membrane().tape.record();
             let outcome = self.turn(&Event::Timer { id }, TimeLimit::of(time), &mut Vec::new());
             // From there on it depends on inputs that have yet to come.
-            if self.membrane().reading == Reading::AskedForMore || self.lacks_memory() {
+            if self.membrane().reading == Reading::AskedForMore || self.membrane().lacks_memory {
                 break;
             }
             outcome?;
