@@ -6,18 +6,19 @@ The other is back at once, and asks for 70 MiB, which it would have been refused
 
 import time
 
-from harness import Cluster, advisory, apps, case, demand, need, wait, wait_for
+from harness import Cluster, apps, case, demand, expected_to_fail, need, wait, wait_for
 
 # Hosts store a session's size with their next record of how far it has committed.
 STORED_WITHIN_S = 5
 
 
-def grower(mib, steps):
+def grower(mib, steps, steps_after=0):
+    spin = lambda count: f"""(local.set $left (i64.const 0))
+       (loop $next (br_if $next (i64.lt_u (local.tee $left (i64.add (local.get $left) (i64.const 1))) (i64.const {count}))))"""
     text = f"""(module {apps.IMPORTS} (memory 1)
      (func (export "statite_input") (param $client i32) (param $length i32) (local $left i64)
       (if (i32.eq (local.get $length) (i32.const 4)) (then
-       (loop $next (br_if $next (i64.lt_u (local.tee $left (i64.add (local.get $left) (i64.const 1))) (i64.const {steps}))))
-       (drop (memory.grow (i32.const {16 * mib - 1})))))
+       {spin(steps)} (drop (memory.grow (i32.const {16 * mib - 1}))) {spin(steps_after)}))
       (drop (call $send (local.get $client) (i32.const 0) (i32.const 1)))))"""
     return apps.from_text(text, limits='memory_mib = 128\nturn_time = "60s"')
 
@@ -69,11 +70,15 @@ def with_one_disk_emptied():
 
 
 def fill_every_host_before_it_loads():
-    """Returns the large session's client, unless a host stored that session's size just before the cut."""
+    """Returns the large session's client, once each of the others has grown on a host of its own.
+
+    They cannot if a host stored the large one's size just before the cut, or hears of one growth before the next begins.
+    So their turns go on for a while after they have grown.
+    """
     cluster = Cluster(tables="[limits]\nmemory_mib = 256")
     _, client = cluster.serve("large", grower(100, 1))
     bundles = {path: path.read_bytes() for path in cluster.directory.glob("data/*/bases/*.bundle")}
-    others = [cluster.serve(f"other{host}", grower(90, 1)) for host in cluster.hosts]
+    others = [cluster.serve(f"other{host}", grower(90, 1, 4_000_000_000)) for host in cluster.hosts]
     client.must_be_answered(b"grow")
     cluster.kill(*cluster.hosts)
     # This stands in for a long replay, which the others would have to race.
@@ -85,8 +90,8 @@ def fill_every_host_before_it_loads():
         cluster.attempt("session", "move", session, "--to", host)
     for _, other in others:
         other.send(b"grow")
-    has_grown = lambda host: cluster.metric(host, "statite_state_bytes") >= 90 << 20
-    if not wait(lambda: all(map(has_grown, cluster.hosts)), 15):
+    have_grown = wait(lambda: all(other.output_count == other.offered for _, other in others), 15)
+    if not have_grown or [cluster.show(session).get("source") for session, _ in others] != cluster.hosts:
         return cluster.kill(*cluster.hosts)
     for path, contents in bundles.items():
         path.write_bytes(contents)
@@ -96,7 +101,7 @@ def fill_every_host_before_it_loads():
 
 
 @case("H19", seconds=60, cores=3)
-@advisory("on some runs a host finds room, for a reason that is not known")
+@expected_to_fail("no host has room")
 def while_every_host_fills_with_a_source():
     """Each of three others grows on a host of its own, and fits beside no other."""
     tries = (fill_every_host_before_it_loads() for _ in range(8))

@@ -34,7 +34,9 @@ Two unit tests of admission expected hosts to take sessions that left no room fo
 Those two now wait as long as the first, and demand that the other session is still served. `on_the_host_that_serves_the_other` needs a move, and `while_every_host_fills_with_a_source` shows what is open.
 That case first raced a replay, passed on a quieter machine, and was made to decide nothing. Another engineer found that **not as strict**: a fix, or a different failure, would have gone unnoticed.
 It no longer races the replay. The large session's bundle is withheld until the others have grown, and the set-up starts afresh if a host stored its size before the cut. It failed in 5 runs of 5 on a busy machine.
-But in a run of CI it then passed three times running, for a reason that is not known, so it still decides nothing. Nothing in it keeps the three others' sources on different hosts.
+But in a run of CI it then passed three times running, and was again made to decide nothing (`a70bb72b`). An engineer who did not make that change found it **not as strict**, for the same reason.
+The set-up was satisfied once every host held 90 MiB, which is also so if one growth has reached all hosts before the others began. There is room then: with half a second between the growths, that case passed.
+Now each turn goes on for a while after it has grown, and the set-up starts afresh unless all three were answered and have sources on different hosts. The case is expected to fail again. It failed as marked in 10 runs of 10, on a busy machine.
 `only_as_many_copies_go_as_must_and_only_if_that_is_enough` has the choice.
 
 ## Attacks

@@ -65,6 +65,9 @@ The change to `give_way` was only read. Beside a live thread that sleeps, the wa
 `cuts_wait_for_memory_by_deadline…` gave its bases hours and waited 60 s for each. Beside busy loops it took up to 27 s in 12 runs, and at the throttle's floor it would fail. It now hurries each base once that has been cut,
 and checks the whole order of the cuts, where it checked only the last. It took up to 14 s in 12 such runs. That change has not been checked in turn.
 
+The flag that stalls the audit's service (`89b2f271`) was read by an engineer who did not write it, and is **as strict**. It is made before the stories' processes are forked, and every story's service waits on it before it answers, as on the event.
+The stall's length and every demand are unchanged. A call that was held now goes on up to 5 ms later, and the new test shows that the flag holds other processes.
+
 Two later changes were read by an engineer who wrote neither, and both are **as strict**.
 - The audit's `keep_old_disks` waits until a host has made its log's directory. That is before the rest between two faults, so it lengthens that rest by the host's start, and only for a disk that was emptied. A host that never starts is given an older copy than before.
 - `1194ec30` changed `census/tests.rs` for a configuration's new type. Every assertion stayed, and one was added. `f33e6df8` only moved a file, and `ead01933` added stories and took a mark off a case.

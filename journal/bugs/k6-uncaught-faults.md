@@ -28,7 +28,8 @@ With all five patches applied, these five failed and no other story or unit test
 | `tombstone-forgets-newer-crew` | `a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen` |
 | `upgrade-ignores-proposed-crew` | `nor_until_a_majority_of_a_crew_that_has_only_been_proposed_has_it` |
 
-What is still open is work that has not been done, so no test can show it.
+`audit/cases/run K6` is expected to fail while [the list](../mutation-survivors.txt) has mutants that are not known to be harmless, and passed when tried with only the four that are.
+It reads that record and applies no mutant, so it is only as true as the list. Nothing shows that the fuzzing is brief.
 
 ## Attacks
 None yet.

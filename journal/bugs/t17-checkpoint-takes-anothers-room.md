@@ -14,7 +14,8 @@ The attempt is undone, so a checkpoint is again kept only after a failure. Makin
 T7's first failed turn again refuses clients if no other host has a hot copy, whatever the state's size. That needs an app that fails, and ends when the source has replayed.
 
 ## Tests
-`audit/cases/run T17` is the tester's case, with a longer wait. The story `a_source_with_no_hot_follower_keeps_no_checkpoint_before_a_failure` fails with the attempt in place.
+`audit/cases/run T17` is the tester's case, and a control in which the followers keep up. The story `a_source_with_no_hot_follower_keeps_no_checkpoint_before_a_failure` fails with the attempt in place.
 
 ## Attacks
-The code is as it was before the attempt, and the finder's case passes with its wait of 20 s. A tester found the case here not as strict, since it waited 60 s and has no control. It now waits 20 s.
+The code is as it was before the attempt, and the finder's case passes with its wait of 20 s. A tester found the case here not as strict, since it waited 60 s and has no control. It now waits 20 s (`a70bb72b`), and has a control.
+An engineer who did not make that change found it **stricter**: only the wait differs, and it is shorter.
