@@ -87,7 +87,7 @@ def made_by_the_same_operator():
     demand("north" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
 
 
-def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it):
+def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it, status=0):
     """Two silent hosts may hold sessions of any site, so the removal of one seems to strand them."""
     cluster = Cluster(4)
     add_site(cluster, "north")
@@ -98,7 +98,11 @@ def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it):
         cluster.operate("cluster", "apply", "--force", "--without-majority")
         after_it(cluster)
 
-    on_other_hosts(cluster, replace_site, lambda: cluster.operate(*revoke(1)))
+    def revoke_there():
+        done = cluster.attempt(*revoke(1))
+        need(done.status == status and "in force on 2 hosts" in done.text, done.text)
+
+    on_other_hosts(cluster, replace_site, revoke_there)
     demand("south" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
     return cluster
 
@@ -113,7 +117,8 @@ def made_after_a_change_that_seems_to_strand_sessions():
 
 @case("O82")
 def made_after_such_a_change_while_a_key_is_replaced():
-    revoke_on_hosts_that_lack_a_removal(changes.add_key, lambda _: None)
+    """The old key's revocation needs a majority to outlast that key, and says so."""
+    revoke_on_hosts_that_lack_a_removal(changes.add_key, lambda _: None, status=1)
 
 
 @case("O82", seconds=30)

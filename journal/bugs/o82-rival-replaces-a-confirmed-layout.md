@@ -1,4 +1,4 @@
-Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can after a change of the hosts themselves that no majority has taken.
+Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can after a change of the hosts themselves that no majority has taken, or during a key's retirement.
 
 ## How it showed
 Found by a tester of the fix of [O64](o64-apply-undoes-a-rivals-change.md). One operator revoked a credential while two of four hosts were up, and another added a site while the other two were.
@@ -25,6 +25,7 @@ Nobody hands out version numbers, and the higher number or hash won. A version d
 
 **Still open:** the majority is of the hosts in the layout that is being replaced, and nothing records whether that one was confirmed. An `apply` that removes hosts can lose its majority between its rounds, and exits with 1.
 The few that took it may be a majority of the hosts that it keeps, and confirm the next change, while a majority of the former hosts confirms another. Closing this needs the former hosts to count until a third round has said that the change was confirmed. That has not been built.
+By reading, `retire` also drops a layout that the old key signs between its asking the hosts and its telling them. Letting a rival change stop it would let the holder of a leaked key stop it for ever.
 
 ## Cost
 One line in a signed file, and one call of an operator's. Earlier builds read the line as a comment, and are given the change without the condition. They follow the newest version's layout until the next `apply`, and a revocation that they have signed counts as a change of layout.

@@ -46,7 +46,7 @@ pub struct Change<'a> {
 /// Who has the new version.
 pub struct Outcome {
     version: u64,
-    confirmed: usize,
+    confirmed: Vec<ProcessId>,
     silent: Vec<ProcessId>,
     problems: Vec<String>,
 }
@@ -384,19 +384,26 @@ fn declining(told: &[Told]) -> Vec<ProcessId> {
 impl Outcome {
     fn new(file: &ClusterFile, told: Vec<Told>) -> Self {
         let mut outcome =
-            Self { version: file.version, confirmed: 0, silent: Vec::new(), problems: Vec::new() };
+            Self { version: file.version, confirmed: Vec::new(), silent: Vec::new(), problems: Vec::new() };
         for (host, result) in told.into_iter().filter(|&(host, _)| file.is_usable(host)) {
             match result {
-                Ok(()) => outcome.confirmed += 1,
+                Ok(()) => outcome.confirmed.push(host),
                 Err(OperatorError::Unreachable(_)) => outcome.silent.push(host),
                 Err(error) => outcome.problems.push(error.to_string()),
             }
         }
         outcome.silent.sort();
-        if outcome.confirmed == 0 {
+        if outcome.confirmed.is_empty() {
             outcome.problems.push("no host has it yet; run `statite cluster apply` when one answers".into());
         }
         outcome
+    }
+
+    /// For what only the old one of two keys has signed. A retirement asks a majority, and drops what those lack.
+    pub fn must_outlast_retirement(&mut self, file: &ClusterFile) {
+        self.problems.extend(majority::check(file, self.confirmed.clone()).err().map(|few| {
+            format!("{few} have it, so the old key's retirement could drop it. Make it again with the new key as --key")
+        }));
     }
 
     pub fn is_success(&self) -> bool {
@@ -405,12 +412,15 @@ impl Outcome {
 
     pub fn json(&self) -> serde_json::Value {
         let silent: Vec<_> = self.silent.iter().map(ToString::to_string).collect();
-        json!({ "version": self.version, "confirmed": self.confirmed, "silent": silent, "problems": self.problems })
+        json!({ "version": self.version, "confirmed": self.confirmed.len(), "silent": silent, "problems": self.problems })
     }
 
     pub fn text(&self) -> String {
-        let mut lines =
-            vec![format!("Version {} is in force on {}", self.version, count(self.confirmed as u64, "host"))];
+        let mut lines = vec![format!(
+            "Version {} is in force on {}",
+            self.version,
+            count(self.confirmed.len() as u64, "host")
+        )];
         if !self.silent.is_empty() {
             lines.push(format!("These do not answer, and will get it from a peer: {}", list(&self.silent)));
         }

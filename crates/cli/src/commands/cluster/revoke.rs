@@ -53,10 +53,17 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
         Target::Credential { file_or_fingerprint: it } => _ = revoked.credentials.insert(fingerprint(&it)?),
     }
     // While a key is being replaced, only what the operator's own file has is sure to outlast it.
-    let mut known = if change.current().next_authority.is_some() { change.own() } else { change.current() };
-    let is_new = known.revoked.extend(&revoked) | change.current().revoked.extend(&revoked);
-    let outcome =
+    // It may also have been signed by the old key alone, so the new one always signs it.
+    let mut current = change.current();
+    let (has_two_keys, is_first_key) =
+        (current.next_authority.is_some(), change.key.authority() == current.authority);
+    let mut known = if has_two_keys { change.own() } else { current.clone() };
+    let is_new = known.revoked.extend(&revoked) | current.revoked.extend(&revoked) | !is_first_key;
+    let mut outcome =
         if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
+    if has_two_keys && is_first_key {
+        outcome.must_outlast_retirement(&current);
+    }
 
     let (mut json, mut text) = (outcome.json(), outcome.text());
     if let Some((session, client)) = barred {

@@ -1,0 +1,24 @@
+"""A revocation that is confirmed while a key is being replaced must outlast that key."""
+
+import json
+
+from harness import Cluster, case, changes, demand, need, say, wait
+
+
+@case("S2", seconds=20)
+def made_through_a_host_that_the_retirement_misses():
+    cluster = Cluster()
+    new_key = changes.add_key(cluster)
+    changes.renew_all(cluster, new_key)
+    bob = changes.other_operator(cluster, "bob")
+    revoke = lambda *flags: cluster.attempt("cluster", "revoke", "credential", f"{1:032x}", *flags, file=bob)
+    cluster.kill(1, 2)
+    if (first := revoke()).status != 0:
+        say(first.text)
+        need(revoke("--key", new_key).status == 0, "the advice does not work")
+    cluster.kill(0)
+    cluster.start(1, 2)
+    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key)
+    cluster.start(0)
+    revoked = lambda: json.loads(cluster.operate("cluster", "show", "--json"))["revoked"]["credentials"]
+    demand(wait(revoked, 10), "the revocation was confirmed, and the retirement dropped it")
