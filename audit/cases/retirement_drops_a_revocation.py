@@ -1,6 +1,7 @@
-"""A revocation that is confirmed while a key is being replaced must outlast that key."""
+"""A change that is confirmed while a key is being replaced must outlast that key."""
 
 import json
+import time
 
 from harness import Cluster, case, changes, demand, need, say, wait
 
@@ -22,3 +23,21 @@ def made_through_a_host_that_the_retirement_misses():
     cluster.start(0)
     revoked = lambda: json.loads(cluster.operate("cluster", "show", "--json"))["revoked"]["credentials"]
     demand(wait(revoked, 10), "the revocation was confirmed, and the retirement dropped it")
+
+
+@case("O82", seconds=15, cores=1)
+def a_layout_that_is_applied_while_the_retirement_waits_for_a_silent_host():
+    """One host is down, so each step of a command takes 1.5 s."""
+    cluster = Cluster(5, terminals=0)
+    new_key = changes.add_key(cluster)
+    changes.renew_all(cluster, new_key)
+    bob = changes.other_operator(cluster, "bob")
+    cluster.kill(4)
+    changes.edit(bob, '"farm"', '"farm", "north"')
+    apply = cluster.operate_in_background("cluster", "apply", file=bob)
+    time.sleep(1.5)
+    retired = cluster.attempt("cluster", "authority", "retire", "--key", new_key, "--force", "--other-changes", "keep")
+    need("is in force on" in retired.text, retired.text)
+    status = apply.wait()
+    sites = json.loads(cluster.operate("cluster", "show", "--json"))["sites"]
+    demand(status != 0 or "north" in sites, "the site was confirmed, and the retirement dropped it")

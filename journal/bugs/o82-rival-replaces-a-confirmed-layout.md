@@ -1,4 +1,4 @@
-Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can after a change of the hosts themselves that no majority has taken, or during a key's retirement.
+Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can after a change of the hosts themselves that no majority has taken.
 
 ## How it showed
 Found by a tester of the fix of [O64](o64-apply-undoes-a-rivals-change.md). One operator revoked a credential while two of four hosts were up, and another added a site while the other two were.
@@ -20,12 +20,12 @@ Nobody hands out version numbers, and the higher number or hash won. A version d
   Counting the takers alone would not do: a change that few had taken could spread, and replace one that a majority had confirmed. A repeated `apply` needs that majority too.
 - While a key is being replaced, a revocation sets a layout aside as at other times. If the answering hosts also lack the file's keys, it is refused.
 - `retire` drops whatever only the old key has signed, so it needs a majority to answer, even with `--force`. This form was found by reading.
+- A tester then had a layout confirmed while `retire` was waiting for a silent host, and it was dropped. [S2](s2-retired-key-after-empty-disk.md) has that fix, its tests and its limit.
 
 `--without-majority` overrules the count, for a cluster that has lost half of its hosts. Merging rival layouts instead would put one in force that nobody has checked for stranded sessions.
 
 **Still open:** the majority is of the hosts in the layout that is being replaced, and nothing records whether that one was confirmed. An `apply` that removes hosts can lose its majority between its rounds, and exits with 1.
 The few that took it may be a majority of the hosts that it keeps, and confirm the next change, while a majority of the former hosts confirms another. Closing this needs the former hosts to count until a third round has said that the change was confirmed. That has not been built.
-By reading, `retire` also drops a layout that the old key signs between its asking the hosts and its telling them. Letting a rival change stop it would let the holder of a leaked key stop it for ever.
 
 ## Cost
 One line in a signed file, and one call of an operator's. Earlier builds read the line as a comment, and are given the change without the condition. They follow the newest version's layout until the next `apply`, and a revocation that they have signed counts as a change of layout.

@@ -23,6 +23,8 @@ Only the stored configuration knew of the new key. And a version signed by the o
   From `authority add` on, commands leave those changes out of that file, and the new key signs no revocation among them (`Change::amend`). Undoing them by default would silently drop another operator's revocations.
 - A retirement could drop a revocation that had been confirmed. It now needs a majority of the hosts to answer, or `--without-majority`. While two keys are trusted, a revocation with the old one exits with 1 unless a majority has it,
   and one that is repeated with the new key is signed by that. Before, it was only sent again.
+- A tester found that it still dropped revocations and layouts that were confirmed after it had asked the hosts, while it waited for a silent one. It now announces itself (`Call::AnnounceRetirement`), and then asks again.
+  From then on a host takes what the old key signs, but does not confirm it. Declining the retirement instead would let the holder of a leaked key put it off for ever.
 
 These remain:
 
@@ -32,7 +34,7 @@ These remain:
    Also, a host that has a credential of the new key learns of the retirement only from a peer's offer, and a holder who keeps reconnecting in every peer's name may take the requests for it. Both were found by reading, and have no test of their own.
    If a new key's certificate were signed by the old key, a host could tell its renewed peers from foreign ones, and believe them although they are revoked. That changes the formats of keys and credentials, and has not been built.
 3. **Another operator's revocation that only the old key has signed is lost** if no host that has it answers `retire --force`. One that was confirmed can now be lost only if it was made through a minority before the new key was added,
-   or while `retire` was running, or if that is given `--without-majority`. One that the new key has signed, or that is in the retiring operator's file, is kept.
+   or if `retire` is given `--without-majority`. By reading, so can a revocation or a layout that hosts confirm after restarting between the announcement and the retirement, since they keep that in memory. One that the new key has signed, or that is in the retiring operator's file, is kept.
    The host that returns has the same bytes whether that operator or the holder signed them. If it kept them in both cases, the holder could revoke every host for good through any that missed the retirement,
    which `nothing_that_a_leaked_key_has_signed_outlasts_its_retirement` forbids. The host logs what it drops, so that a person can decide.
 
@@ -42,6 +44,7 @@ While two keys are trusted, a renewed host that starts refuses the older for up 
 A host keeps a connection open to each of its three or four neighbours. One that is shut out and has also missed a change of hosts needs the cluster file and SIGHUP.
 An operator whose file is out of date must choose at `retire`, even if nothing has leaked. A neighbour behind address translation costs a handshake every 5 s.
 With half of the hosts silent, retiring a leaked key takes a second flag. A revocation that is repeated with the new key takes a version number.
+A retirement takes two more rounds of calls, one of which earlier builds do not know, and is done without. If it stops after its announcement, commands with the old key exit with 1 until it is finished or the hosts restart.
 
 ## Tests
 
@@ -56,7 +59,8 @@ In `cli/tests/operator/leak.rs`:
 `the_old_key_cannot_keep_a_host_from_asking_by_calling_in_its_neighbours_names` printed "gave up waiting until it says what it needs" without its fix.
 `retiring_a_key_undoes_what_its_holder_had_changed` was expected to fail with "the holder's revocation stands". It now has the holder move a host too, and demands the list and then the undoing. `retiring_a_key_can_keep_what_another_operator_had_changed` is the other choice.
 
-`audit/cases/retirement_drops_a_revocation.py` printed "the revocation was confirmed, and the retirement dropped it" without its fix. O82's case of a revocation with the old key through two hosts of four now expects it to exit with 1.
+Both cases in `audit/cases/retirement_drops_a_revocation.py` printed "was confirmed, and the retirement dropped it" without their fixes. The finder's race of twelve revocations failed before and passed three times after. It is not kept, since a copy of it passed twice without the fix.
+`once_its_retirement_is_announced_the_old_key_has_no_change_confirmed` has the hosts' part. O82's case of a revocation with the old key through two hosts of four now expects it to exit with 1.
 
 Expected to fail, for 1 and 3: `a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key` and `a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it`.
 

@@ -77,6 +77,8 @@ pub enum Call {
         to: LayoutOrigin,
         offer: Vec<Signed>,
     },
+    /// From now on the host takes versions that the first of its two keys has signed, and does not confirm them.
+    AnnounceRetirement,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

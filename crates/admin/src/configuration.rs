@@ -147,6 +147,15 @@ impl Operator {
         hosts.iter().zip(replies).map(reservation).collect()
     }
 
+    /// Returns those that have answered. An earlier build does not know this call, and must not keep a key in force.
+    pub fn announce_retirement(&mut self, hosts: &[ProcessId]) -> Vec<ProcessId> {
+        let replies = hosts.iter().zip(self.call_each(hosts, &Call::AnnounceRetirement));
+        replies
+            .filter(|(_, it)| matches!(it, Ok(_) | Err(OperatorError::Refused { .. })))
+            .map(|(&host, _)| host)
+            .collect()
+    }
+
     /// The certificates of all who are connected to those of `hosts` that answer.
     pub fn certificates_at(&mut self, hosts: &[ProcessId]) -> Vec<Certificate> {
         let replies = self.call_each(hosts, &Call::Certificates).into_iter();

@@ -52,10 +52,7 @@ impl Signed {
     }
 
     /// The one of `authorities` that has signed it.
-    pub(crate) fn signer<'a>(
-        &self,
-        authorities: impl IntoIterator<Item = &'a Authority>,
-    ) -> Option<&'a Authority> {
+    pub fn signer<'a>(&self, authorities: impl IntoIterator<Item = &'a Authority>) -> Option<&'a Authority> {
         authorities.into_iter().find(|authority| authority.has_signed(self.text.as_bytes(), &self.signature))
     }
 

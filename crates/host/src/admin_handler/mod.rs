@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use statite_admin::{Call, Reply};
-use statite_cluster::Unusable;
+use statite_cluster::{Signed, Unusable};
 use statite_membrane::Bundle;
 use statite_net::{Endpoint, Peer};
 use statite_protocol::SessionSpec;
@@ -123,6 +123,17 @@ impl AdminWorker {
         })
     }
 
+    /// This is asked after the version has been taken. So a retirement either finds it here, or has been announced.
+    fn confirm(&self, offer: &[Signed], taken: Result<(), HostError>) -> Result<Reply, String> {
+        taken.map_err(|error| error.to_string())?;
+        if offer.first().is_some_and(|newest| self.configurator.is_signer_being_retired(newest)) {
+            return Err(
+                "this key is being retired, which may drop the change; make it again with the new key".into(),
+            );
+        }
+        Ok(Reply::Done)
+    }
+
     fn execute(&self, call: Call) -> Result<Reply, String> {
         let Self { log, bundles, .. } = self;
         Ok(match call {
@@ -134,14 +145,16 @@ impl AdminWorker {
                 let unsigned = known.stamp.is_unsigned.then(|| known.file.shared_text());
                 Reply::Configuration { signed: known.offer(), unsigned }
             }
-            Call::PutConfiguration(offer) => {
-                self.configurator.learn(&offer).map(|()| Reply::Done).map_err(|error| error.to_string())?
-            }
+            Call::PutConfiguration(offer) => self.confirm(&offer, self.configurator.learn(&offer))?,
             Call::ChangeLayout { from, to, offer } => {
                 match self.configurator.change_layout(from, to, &offer) {
                     Err(HostError::Configuration(Unusable::RivalLayout)) => Reply::RivalLayout,
-                    taken => taken.map(|()| Reply::Done).map_err(|error| error.to_string())?,
+                    taken => self.confirm(&offer, taken)?,
                 }
+            }
+            Call::AnnounceRetirement => {
+                self.configurator.expect_retirement();
+                Reply::Done
             }
             Call::ReserveLayout { from, to, offer } => {
                 Reply::Reservation(self.configurator.reserve_layout(from, to, &offer))

@@ -15,7 +15,7 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 use statite_admin::{HostInfo, Reservation};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Signed, Unusable, read_secret};
-use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
+use statite_net::{Authority, Credential, Identity, Invalid, Shared, Trust, Versions};
 use statite_protocol::wire::Layout;
 
 pub(crate) use self::gossip::{Gossip, neighbours};
@@ -30,6 +30,8 @@ pub(crate) struct Configurator {
     config: HostConfig,
     /// Locked throughout a change, so that versions reach the endpoints and the disk in order.
     stored: Mutex<Stored>,
+    /// The authority whose retirement an operator has announced.
+    retiring: Mutex<Option<Authority>>,
     is_starting: AtomicBool,
     is_shut_out: AtomicBool,
     mailbox: Mailbox,
@@ -51,6 +53,7 @@ impl Configurator {
             credential,
             config: config.clone(),
             stored,
+            retiring: Mutex::default(),
             is_starting: true.into(),
             is_shut_out: false.into(),
             mailbox,
@@ -119,6 +122,17 @@ impl Configurator {
             }
             Ok(merged)
         })
+    }
+
+    pub fn expect_retirement(&self) {
+        let file = self.cluster().file;
+        if file.next_authority.is_some() {
+            *self.retiring.lock() = Some(file.authority.clone());
+        }
+    }
+
+    pub fn is_signer_being_retired(&self, version: &Signed) -> bool {
+        version.signer(self.retiring.lock().as_ref()).is_some()
     }
 
     pub fn set_shut_out(&self, is_shut_out: bool) {

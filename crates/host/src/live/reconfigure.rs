@@ -43,7 +43,8 @@ impl Live {
                     | Call::GetConfiguration
                     | Call::PutConfiguration(_)
                     | Call::ChangeLayout { .. }
-                    | Call::ReserveLayout { .. })
+                    | Call::ReserveLayout { .. }
+                    | Call::AnnounceRetirement)
             )
     }
 

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use statite_cluster::{ClusterFile, write_secret};
-use statite_net::{Certificate, ClusterKey, Identity, Trust};
+use statite_net::{Certificate, ClusterKey, Identity, ProcessId, Trust};
 
 use super::change::{Change, Outcome};
 use super::difference::differences;
@@ -114,10 +114,14 @@ fn retire(
     );
     ensure!(file.next_authority.as_ref() == Some(&new), "name the new key with --key");
     // What the old key alone has signed will no longer count, so every host's revocations are collected first.
-    let compared = change.operator.collect_from(&file.book.processes());
-    if let (false, Err(few)) = (without_majority, majority::check(&change.current(), compared)) {
-        bail!("nothing was changed, because {few} answer. {}", majority::ADVICE);
-    }
+    let collect = |change: &mut Change, hosts: &[ProcessId]| {
+        let compared = change.operator.collect_from(hosts);
+        if let (false, Err(few)) = (without_majority, majority::check(&change.current(), compared.clone())) {
+            bail!("nothing was changed, because {few} answer. {}", majority::ADVICE);
+        }
+        Ok(compared)
+    };
+    let compared = collect(change, &file.book.processes())?;
     file = chosen_file(change, other_changes)?;
     let cut_off = if force { Vec::new() } else { cut_off(change, &file, &new.clone().into()) };
     ensure!(
@@ -125,6 +129,10 @@ fn retire(
         "nothing was changed. Renew these under the new key, or use --force:\n{}",
         cut_off.join("\n")
     );
+    // The old key may have signed more meanwhile. What it signs after this is not confirmed.
+    let warned = change.operator.announce_retirement(&compared);
+    collect(change, &warned)?;
+    file = chosen_file(change, other_changes)?;
     let others = file.trust().authorities.into_iter().filter(|it| *it != new);
     file.revoked.authorities.extend(others.map(|it| it.fingerprint()));
     change.commit(ClusterFile { authority: new, next_authority: None, rival_authorities: Vec::new(), ..file })
