@@ -788,3 +788,35 @@ Those were some or all of the cases of H1, H3, H5, H6, H7, H9, H10, H11, H12, H1
 The list says which rows nothing tried. Rows 32, 39, 41, 43, 45, 51, 53, 55, 58 to 61, 66, 76, 84, 89, 91, 95, 117, 126, 129, 134 and 141 were tried only as far as these runs reach them.
 The suspension in 917045 has since been shown by a case, and is H42. So have two things that testers had seen once, which are H41 and H43.
 The scripts for seeds 918001 to 918003 are not kept. The simulator and the README's two commands were not part of this check, and the kernel's own killer of processes has still not been used.
+
+### `a70bb72`, the whole check
+
+A release build, with load averages of up to 52. The audit's network was at most 0.4 s behind. Fixes that landed later were not in it.
+No seeded run had an output with two values, an effect applied twice, a divergence or a lost input. **Eight ended wrong, each by a known bug.** No new bug was found.
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| The 67 of `everything.py`, with stripes, paused copies and a new key in two cells under faults. Three had 256 MiB at the reference load | 1117000 to 1117066 | 56 passed, those three among them. The others follow |
+| The same | 1117012, 1117042, 1117063 | **Wrong:** sessions stopped for the rest of the run. A second disk went bad at a further loss of the majority, before a recovery was confirmed (R81). The crews had logged two or three new disks, and no proof of a later crew |
+| The same | 1117003, 1117005, 1117006, 1117050 | **Wrong:** a save could not be restored without a flag (O92, judged by the refusal's words) |
+| The same | 1117057 | **Wrong:** a new client was refused (R17) |
+| The same | 1117019, 1117029, 1117049 | Late. In the first, clients were told `lost` after most disks had been put back or emptied nine times. In the others they were refused 1.9 s after their terminal was killed. No control ran beside them |
+| Errors in io_uring's completions (EIO, EFBIG, EPERM, and writes cut at a limit), each host on an ext4 of its own. Power cuts that shut those down, with the source's disk emptied at some. One run had upgrades and no inodes left, and one 256 MiB at the reference load | 1118001 to 1118003 | Nothing wrong and nothing late |
+| Each host's `[protocol]` settings drawn afresh at every start, under several plans | 1119001 to 1119010 | Nothing wrong and nothing late |
+| Power cuts aimed at fences, changes of crew and recoveries, beside a host that is cut off, with one old or empty disk. SIGTERM to all, and killed compilers. The aim often missed | 1120001 to 1120005, 1121001 | Nothing wrong and nothing late |
+| 900 power cuts in a row; power cuts in a cell of 60 hosts, and with 60 sessions; eight lasting faults of links, such as a blocked bulk port | | All were served again. The first try with 60 sessions failed, since the script gave its app too little memory |
+| Scripts for rows 42, 46, 48, 49, 64, 108, 115, 125, 128 and 130 | | Each held. The first try at row 108 had a wrong manifest |
+| 281 runs of cases | | 244 kept their demand, 28 failed as they are marked to, and 9 were advisory. None failed otherwise |
+
+A second checker, which shares no code with the audit's, agreed on the 14 runs from 1118001 on that have the audit's first app. It and the scripts above are not kept.
+The cases were `other_promises`, and some or all of those of H1, H3, H4, H7, H9, H10, H12, H14, H19, H24, H29, H30, H37, H40, O1 to O8, O10 to O12, O15 to O18, O20, O28, O35, O49, O53, O55, O56, O82, O87, O88, O90, O92, O96, O99, O106, O110 to O112, O114, O115, O117, O119, O121 to O123,
+R1 to R6, R9 to R11, R15 to R17, R20 to R24, R26 to R34, R36, R41, R45, R50 to R60, R63 to R71, R73, R76 to R84, R87, S1 to S3, S5, S11, T4 to T8, T10 to T12, T15 and T17. **The others were not run.**
+
+These verdicts rest on what this check did not run:
+
+- rows 13, 25, 31, 120 and 142 to 144, which it did not try;
+- rows 36, 81, 83, 112, 121 and 133, whose breaks are known only from their bugs' own tests. So are all those of R4, R12, R19, R26, R72, R83, R91, R92, O2 and O21;
+- rows 6, 11, 12, 24 and 30, which rest on cases in the lab or in virtual time, and not on the seeded runs.
+
+Rows 32, 39, 41, 43, 51, 53, 58, 59, 84, 88, 91, 95, 117, 134, 135 and 141 were tried only as far as these runs reach them.
+`faults.toml` was not run, the simulator only for the known failing seeds, and the kernel's own killer of processes has still not been used.
