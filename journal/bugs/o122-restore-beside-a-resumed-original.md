@@ -1,4 +1,4 @@
-Open. **O122: an original that is resumed from backups, after it was closed and restored, does not take the state back.** It serves beside the copy, and a later restore needs no flag while the original's hosts are silent.
+Open, and fixed in part. **O122: an original that is resumed from backups, after it was closed and restored, does not take the state back.** It served beside the copy for good, and a later restore needed no flag while the original's hosts were silent. It now stops once it reaches a host that knows of the copy.
 
 ## How it showed
 Found by a tester of the fix of [R83](r83-given-up-close-ends-clients.md), in builds from before that too. A session was closed with a save, and restored on three other hosts. While those were frozen, the first three were put back and a loss was accepted, with a warning that the session might run twice.
@@ -8,13 +8,29 @@ Once all were up, both served, and `status` said nothing of it. With the copy cl
 By reading: the old disks know of no later owner, so the original resumes as the first. The search for the owner starts at the newest, which is the closed copy, and never asks about the original.
 
 ## Fix
-None has been tried. The original would have to learn of the later owner when those hosts return, and then stop or take the next epoch.
+A crew with a waiver takes a census every 5 s. Its source now asks each host that answers for the newest owner of the state, and reads that from a tombstone of its own close too (`node/owner.rs`).
+If another session has a later epoch, the source logs that owner, and so runs no more turns and calls the service no more. It is shown as `disputed`, its clients are told that it is suspended, and all that it has acknowledged is kept.
+`session resume --accept-loss` then takes the state back in the usual way, so it is refused while the copy runs, and the copy's tombstones name the original.
+
+**Still open:** the time until then, which is for good if only hosts over another site or in another cell know of the copy. Take two histories:
+
+1. A session is closed and restored on hosts that fall silent. Its first hosts are put back to before the close.
+2. The session is never closed. The same hosts fall silent, and the first are put back in the same way.
+
+The hosts that answer are the same in both, so whatever keeps the original from serving in the first does so in the second. Refusing in both would leave no way to resume while any host is dead, and that is what `--accept-loss` is for. It says that the session may run twice.
+The later restore is alike: the copy's hosts cannot tell a resumed original whose hosts are silent from one that stayed closed. Refusing both would need the flag whenever a last voter of any earlier owner is silent or gone, in every later generation. That was not built.
 
 ## Cost
-None.
+Two messages between hosts, which an earlier build drops as malformed. A session with a waiver sends one to each host of its census every 5 s.
+A session with a waiver that was started with `--original-will-never-run` or `--copy-will-never-run` stops too if a host returns with a later epoch than its own, even that of a closed copy, until an operator resumes it.
+An earlier build shows a session that has stopped like this as `restoring`, and its clients say that the app failed.
 
 ## Tests
-Expected to fail: `while_its_hosts_are_silent` in `audit/cases/restore_beside_a_resumed_original.py`, which is the finder's case with the copy closed.
+In `audit/cases/restore_beside_a_resumed_original.py`, `while_its_hosts_are_silent` is the finder's case with the copy closed. It needed the original to go on serving, and demanded that the restore fail. It now demands that they do not both happen.
+`beside_a_copy_that_runs` is the finder's first case, and goes on to take the state back. Both failed without the fix.
+
+Expected to fail: `before_its_hosts_have_reached_the_copys`.
 
 ## Attacks
-None.
+`beside_a_copy_that_runs` tries to resume the stopped original beside its copy, and to restore the copy's save beside the resumed original. Both are refused, and the original has all of its notes.
+By reading, a stopped copy would have been shown as `restoring`, and a restore under its name would have deleted it as an earlier attempt. That is why it is `disputed`.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::Node;
-use crate::wire::{self, Response};
-use crate::{Owner, SessionId, Time, Write};
+use crate::wire::{self, CensusAnswer, PeerBody, Response};
+use crate::{HostId, Owner, SessionId, Time, Write};
 
 impl Node {
     pub(super) fn logged_owner(&self, session: SessionId) -> Option<Owner> {
@@ -20,6 +20,36 @@ impl Node {
         let copies = open.chain(closed).filter(|&(session, first, _)| first.unwrap_or(session) == origin);
         let records = copies.filter_map(|(session, _, owner)| Some((session, owner?)));
         records.max_by_key(|&(session, owner)| (owner.epoch, owner.session == session))
+    }
+
+    /// The hosts that an operator's waiver did without may have a copy that had taken the state over. A crew with a
+    /// waiver goes on taking its census, so each answer is an occasion to ask.
+    pub(super) fn look_for_later_owner(
+        &mut self,
+        now: Time,
+        from: HostId,
+        session: SessionId,
+        answer: &CensusAnswer,
+    ) {
+        let Some(replica) = self.replicas.get(&session).filter(|it| it.source.is_some()) else { return };
+        let consensus = &replica.member.consensus;
+        if consensus.crew().waivers().is_empty() || !consensus.crew().is_confirmed() {
+            return;
+        }
+        let origin = consensus.spec.origin().unwrap_or(session);
+        self.host.at(now, session).send(from, PeerBody::AskOwner(origin));
+        // The tombstone of a close that has been given up is about to be replaced.
+        if let Some(owner) = answer.evidence.as_ref().and_then(|it| it.ended.as_ref()?.owner) {
+            self.on_owner(now, session, owner);
+        }
+    }
+
+    pub(super) fn on_owner(&mut self, now: Time, session: SessionId, owner: Owner) {
+        if owner.session != session
+            && let Ok(source) = self.source(now, session)
+        {
+            source.give_way_to(owner);
+        }
     }
 
     pub(super) fn log_owner(&mut self, now: Time, session: SessionId, owner: Owner) -> Response {

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::member::Member;
 use crate::source::Source;
 use crate::wire::State;
-use crate::{Closure, Tenure};
+use crate::{Closure, Dispute, Tenure};
 
 /// Enough for an operator to know whom to ask.
 const CLIENTS_NAMED: usize = 64;
@@ -44,7 +44,9 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             event: suspension.failure.event.to_string(),
             why: suspension.failure.why.clone(),
         },
-        (Closure::Open, None) if ledger.ownership.tenure != Tenure::Current => State::Restoring,
+        (Closure::Open, None) if ledger.ownership.tenure == Tenure::Past => {
+            State::Disputed(Dispute::default())
+        }
         (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
         (Closure::Open, None) if source.is_some() && member.is_paused => State::Overloaded,
         (Closure::Open, None) if source.is_some_and(|it| it.is_stalled(ctx.now)) => State::Stalled,

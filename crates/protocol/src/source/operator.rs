@@ -65,6 +65,10 @@ impl Source {
         self.pipeline.as_mut().map_or(Ok(()), |pipeline| pipeline.log_owner(owner, owner.session == session))
     }
 
+    pub fn give_way_to(&mut self, owner: Owner) {
+        self.pipeline.iter_mut().for_each(|pipeline| pipeline.give_way_to(owner));
+    }
+
     /// Does nothing while the pipeline is not open, since the operator asks until the outcome is committed.
     pub fn request_upgrade(
         &mut self,

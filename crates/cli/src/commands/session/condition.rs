@@ -1,7 +1,7 @@
 //! What a session that is not serving waits for, and what an operator can do about it.
 
 use statite_admin::SessionSurvey;
-use statite_protocol::wire::State;
+use statite_protocol::wire::{State, TAKEN_OVER};
 use statite_protocol::{ClientId, Dispute};
 
 use crate::output::{count, list, printable};
@@ -172,7 +172,7 @@ pub fn objections(dispute: &Dispute) -> Vec<String> {
             count(applied.0, "effect")
         )
     });
-    clients.chain(service).collect()
+    clients.chain(service).chain(dispute.is_empty().then(|| TAKEN_OVER.into())).collect()
 }
 
 pub fn numbers(clients: &[ClientId]) -> String {
