@@ -14,6 +14,9 @@ use statite_transfer::Base;
 use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, upgrade_file};
 use crate::copy::{bundle_of, restore};
 
+const UPGRADED: &str =
+    "it cannot be run again, since the save begins after an upgrade of the version that failed";
+
 /// How far a saved session ran.
 #[derive(Clone, Debug)]
 pub struct Replayed {
@@ -35,7 +38,7 @@ pub struct FailedTurn {
     /// If false, the host may have been at fault, and the event was left for another host to retry.
     pub discarded: bool,
     pub suspends: bool,
-    /// Why it failed here. `None` if it finished.
+    /// Why it failed here, or could not be run again. `None` if it finished.
     pub here: Option<String>,
 }
 
@@ -54,7 +57,9 @@ impl Archive {
         let saved = self.verify()?;
         let mut failed_turns = Vec::new();
         let Run { machine, turns, divergence, .. } = self.run(&saved, engine, |app, mut turn| {
-            turn.here = run_again(app, &turn)?;
+            if turn.here.is_none() {
+                turn.here = run_again(app, &turn)?;
+            }
             failed_turns.push(turn);
             Ok(())
         })?;
@@ -72,9 +77,12 @@ impl Archive {
         mut on_failure: impl FnMut(&Wasm, FailedTurn) -> Result<(), ArchiveError>,
     ) -> Result<Run, ArchiveError> {
         let mut machine = self.load(saved, engine)?;
-        // A suspended session is still handed over, so its base may be newer than the failure. No turn has run since.
+        // A suspended session is still handed over, so its base may be newer than the failure. No turn has run
+        // since, but for an upgrade.
         if let Some(Suspension { position, failure }) = machine.base_metadata.ledger.suspension.clone() {
-            let turn = FailedTurn { entry: position, failure, discarded: true, suspends: true, here: None };
+            let version = machine.base_metadata.ledger.upgrades.current;
+            let here = version.is_some_and(|(_, since)| since > position.index).then(|| UPGRADED.into());
+            let turn = FailedTurn { entry: position, failure, discarded: true, suspends: true, here };
             on_failure(&machine.app, turn)?;
         }
         let (mut log, mut turns) = (self.open(LOG)?, 0);

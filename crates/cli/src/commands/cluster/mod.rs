@@ -5,7 +5,7 @@ mod authority;
 mod change;
 mod difference;
 mod majority;
-mod revoke;
+pub(super) mod revoke;
 pub mod versions;
 
 use std::path::PathBuf;

@@ -83,7 +83,7 @@ fn fingerprint(text: &str) -> Result<Fingerprint> {
     text.parse().or_else(|_| Ok(read_credential(Path::new(text))?.certificate().fingerprint))
 }
 
-fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
+pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
     let (call, give_up) = (Call::Node(Request::Bar { session, client }), Instant::now() + LOGGING_TIMEOUT);
     while Instant::now() < give_up {
         let reply = operator.source_of(session).and_then(|(source, _)| operator.call(source, &call));

@@ -6,12 +6,14 @@ use serde::Serialize;
 use statite_admin::{Liveness, Operator, Survey};
 use statite_protocol::{Owner, SessionId};
 
-/// Another session that has had the state since, and may have acknowledged inputs.
+/// Another session that has had the state since, and may have acknowledged inputs or made effects.
 #[derive(Serialize)]
 pub struct LaterOwner {
     id: String,
     /// All that it has acknowledged, if that can be known.
     inputs: Option<u64>,
+    /// The effects that its app has made, with those from before it was restored.
+    effects: Option<u64>,
 }
 
 impl LaterOwner {
@@ -28,11 +30,15 @@ impl LaterOwner {
         let mut sessions = operator.callers(survey, lineage[0]).owners_after(epoch);
         sessions.retain(|it| ![own, new_owner].contains(it));
         let describe = |session: SessionId| {
-            let inputs = match operator.liveness(survey, session) {
-                Liveness::Stopped(progress) => progress.map(|it| it.inputs),
-                Liveness::Alive(_) | Liveness::Unknown => None,
+            let (inputs, effects) = match operator.liveness(survey, session) {
+                Liveness::Stopped(progress) => progress.map(|it| (it.inputs, it.effects.0)).unzip(),
+                Liveness::Alive(_) | Liveness::Unknown => (None, None),
             };
-            (inputs != Some(0)).then(|| Self { id: session.to_string(), inputs })
+            ((inputs, effects) != (Some(0), Some(0))).then(|| Self {
+                id: session.to_string(),
+                inputs,
+                effects,
+            })
         };
         sessions.into_iter().filter_map(describe).collect()
     }
@@ -45,6 +51,11 @@ impl fmt::Display for LaterOwner {
             Some(inputs) => write!(f, "has acknowledged {} in all", crate::output::count(inputs, "input"))?,
             None => write!(f, "may have acknowledged inputs")?,
         }
-        write!(f, ". This session lacks what it did.")
+        write!(f, ". This session lacks what it did")?;
+        f.write_str(if self.effects == Some(0) {
+            "."
+        } else {
+            ", and may repeat its effects under new keys."
+        })
     }
 }

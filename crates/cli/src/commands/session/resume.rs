@@ -12,6 +12,7 @@ use statite_protocol::{ClientId, Dispute};
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
+use crate::commands::cluster::revoke::await_logging;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
@@ -108,6 +109,17 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             take_over(operator, &survey, &session, &args)?;
         }
         session = ask_until_changed(operator, session, &resume, args.wait)?;
+    }
+
+    // Only the confirmation of a recovery bars them by itself, and that may have come before this command's request.
+    if matches!(session.state(), Some(State::Serving | State::OutOfRange | State::Overloaded)) {
+        for &client in &resume.bar {
+            ensure!(
+                await_logging(operator, session.id(), client),
+                "{name} has not logged that it refuses client {}; try again",
+                client.0
+            );
+        }
     }
 
     let is_running = !awaits_confirmation(&session)
