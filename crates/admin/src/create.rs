@@ -114,10 +114,14 @@ impl Operator {
         let mut busy = BusyShares::default();
         for _ in 0..MAX_CREWS {
             let Some(hosts) = self.capable_crew(new, &avoid, &mut busy) else { break };
-            let reserved = self.reserve(new, hosts).map(|founders| new.spec(site, founders));
+            let mut made = Vec::new();
+            let reserved = self.reserve(new, hosts, &mut made).map(|founders| new.spec(site, founders));
             match reserved.and_then(|mut spec| prepare(self, &mut spec).map(|()| spec)) {
                 Ok(spec) => return Ok(spec),
                 Err((host, failure)) => {
+                    // They would take the room that the next crew, or the next command, asks those hosts for.
+                    let cancel = |it: MemberId| (it.host(), Call::Node(Request::CancelReservation(it)));
+                    self.call_all(made.into_iter().filter(|it| it.host() != host).map(cancel));
                     avoid.push(host);
                     error = failure;
                 }
@@ -192,10 +196,12 @@ impl Operator {
         loads.zip(crews).min_by_key(|&(load, _)| load).map(|(_, crew)| crew)
     }
 
+    /// `made` is given the reservations that succeed, even if another fails.
     fn reserve(
         &mut self,
         new: &NewSession,
         hosts: [HostId; 3],
+        made: &mut Vec<MemberId>,
     ) -> Result<[MemberId; 3], (HostId, OperatorError)> {
         for (host, uploaded) in hosts.into_iter().zip(self.upload(&hosts, &new.bundle)) {
             uploaded.map_err(|error| (host, error))?;
@@ -207,6 +213,7 @@ impl Operator {
                 Ok(_) => Err((host, OperatorError::Garbled(host))),
                 Err(error) => Err((host, error)),
             });
+        made.extend([&first, &second, &third].into_iter().flatten());
         Ok([first?, second?, third?])
     }
 

@@ -86,7 +86,9 @@ impl AdminHandler {
             Some(Call::Node(Request::Found(spec))) if !spec.ancestors.is_empty() => {
                 Reply::Refused("a restored session must be founded from its base".into())
             }
-            Some(Call::Node(Request::Found(spec))) if let Err(why) = self.admin_worker.check_site(&spec) => {
+            Some(Call::Node(Request::Found(spec)))
+                if let Err(why) = self.admin_worker.check_founding(&spec) =>
+            {
                 Reply::Refused(why)
             }
             Some(Call::HostInfo) => Reply::HostInfo(self.admin_worker.configurator.info()),
@@ -115,10 +117,15 @@ impl AdminWorker {
         });
     }
 
-    fn check_site(&self, spec: &SessionSpec) -> Result<(), String> {
+    fn check_founding(&self, spec: &SessionSpec) -> Result<(), String> {
         let (cluster, site) = (self.configurator.cluster(), spec.site);
+        let version = cluster.file.version;
+        if !self.configurator.is_in_cluster() {
+            return Err(format!(
+                "version {version} of the configuration has removed this process; try again"
+            ));
+        }
         cluster.sky.site_named(&site).map(drop).ok_or_else(|| {
-            let version = cluster.file.version;
             format!("version {version} of the configuration has no site {site:?}; add it with `statite cluster apply`")
         })
     }
@@ -183,7 +190,7 @@ impl AdminWorker {
                 self.uploads.add(session, offset, part).map(|()| Reply::Done)?
             }
             Call::FoundFromBase(spec) => {
-                self.check_site(&spec)?;
+                self.check_founding(&spec)?;
                 self.uploads.finish(spec.id()).map(|()| Reply::Done)?
             }
             Call::ReadLog { session, from } => match log.read(session, from, PART_BYTES) {

@@ -64,6 +64,11 @@ impl Configurator {
         self.cluster.newest()
     }
 
+    /// Whether commands still ask this process.
+    pub fn is_in_cluster(&self) -> bool {
+        self.cluster().file.is_usable(self.config.process())
+    }
+
     pub fn learn(&self, offer: &[Signed]) -> Result<(), HostError> {
         self.learn_unless(offer, |_, _| false)
     }

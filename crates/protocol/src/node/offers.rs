@@ -64,6 +64,10 @@ impl Offers {
         offer.map(|offer| offer.until = now + offer.purpose.life()).is_some()
     }
 
+    pub fn cancel(&mut self, member: MemberId) {
+        self.0.retain(|&offered, offer| offered != member || offer.purpose != Purpose::Founding);
+    }
+
     pub fn purpose(&self, member: MemberId) -> Option<(Purpose, Needs)> {
         self.0.get(&member).map(|offer| (offer.purpose, offer.needs))
     }

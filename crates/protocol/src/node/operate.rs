@@ -44,6 +44,10 @@ impl Node {
             Request::Renew(_) if self.host.draining => Err(DRAINING.into()),
             Request::Renew(member) if self.offers.extend(now, member) => Ok(()),
             Request::Renew(_) => Err("the reservation lapsed, or the host restarted".into()),
+            Request::CancelReservation(member) => {
+                self.offers.cancel(member);
+                Ok(())
+            }
             Request::Inspect(session) => return Response::Trace(self.trace(session)),
             Request::Discard(session) => {
                 self.discard(now, session);

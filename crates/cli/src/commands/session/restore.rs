@@ -78,11 +78,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
     let original = &state.saved.spec.clone();
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
-    let reached = match operator.liveness(&survey, original.id()) {
-        Liveness::Alive(session) => bail!("the original, {}", still_runs(&session)),
-        Liveness::Stopped(progress) => progress,
-        Liveness::Unknown => None,
-    };
+    if let Liveness::Alive(session) = operator.liveness(&survey, original.id()) {
+        bail!("the original, {}", still_runs(&session));
+    }
     let lineage: Vec<_> = original.ancestors.iter().map(|it| it.session).chain([original.id()]).collect();
     ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
     let search = Search {
@@ -135,6 +133,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         attempts.iter().for_each(|attempt| delete_if_unstarted(operator, attempt.id()));
     }
 
+    // Until it gave up the state, the original or another copy could have been resumed.
+    let survey = operator.survey_of(&survey.answering_in(None));
+    let reached = match operator.liveness(&survey, original.id()) {
+        Liveness::Stopped(progress) => progress,
+        Liveness::Alive(_) | Liveness::Unknown => None,
+    };
     let rejected = operator.callers(&survey, search.lineage[0]).rejections(&awaited).len();
     let later_owners =
         LaterOwner::all(operator, &survey, &search.lineage, state.ledger.ownership.recorded, id);
