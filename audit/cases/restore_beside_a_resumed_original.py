@@ -45,7 +45,7 @@ def restore(cluster):
 
 def thaw_the_copys_hosts(cluster, session):
     cluster.thaw(*OTHERS)
-    wait(lambda: cluster.state(session) == "disputed", 30)
+    wait(lambda: cluster.state(session) == "disputed", 12)
 
 
 @case("O122", seconds=60)
@@ -56,6 +56,7 @@ def while_its_hosts_are_silent():
     is_restored = restore(cluster).status == 0
     cluster.thaw(*FIRST)
     demand(not (is_restored and client.is_served(20)), "the original serves, and the restore succeeded")
+    demand(not is_restored or cluster.state(session) == "disputed", "the restore succeeded, and the original has not given way")
 
 
 @case("O122", seconds=50)
@@ -82,3 +83,15 @@ def before_its_hosts_have_reached_the_copys():
     cluster.freeze(*FIRST)
     cluster.thaw(*OTHERS)
     demand(restore(cluster).status != 0, "the original has not stopped, and the restore succeeded")
+
+
+@case("O122", seconds=55)
+@expected_to_fail("both serve")
+def restored_again_before_then():
+    """The new session has no waiver, so it never asks, and it has the same epoch as the copy."""
+    cluster, session, _, visitor = resume_while_the_copy_is_frozen(is_copy_closed=False)
+    cluster.operate("session", "close", session, "--save", cluster.directory / "second")
+    is_restored = restore(cluster).status == 0
+    cluster.thaw(*OTHERS)
+    time.sleep(12)
+    demand(not (is_restored and cluster.client("third").is_served(20) and visitor.is_served(20)), "both serve")

@@ -146,3 +146,7 @@ def own_base_after_a_power_cut():
     demand(close.status == 2 and "--discard-unsaved" in close.text, f"a close deleted the base, which no save had: {close.text}")
     other = re.search(r"saved/base-[0-9-]+", save(cluster).text)
     demand_the_notes(count_saved_notes(cluster, directory=other[0] if other else "saved"))
+    if other:
+        # Refused or not, a restore of the save itself must not pass over the base in silence.
+        told = cluster.attempt("session", "restore", "older", "--from", cluster.directory / "saved").text
+        demand(other[0] in told, f"the restore did not name the base: {told}")

@@ -17,3 +17,4 @@ One more call for each such client.
 
 ## Attacks
 The case repeats the command, with a client that has never joined as well. It succeeds, and another client is still served.
+A tester barred a streaming client while a move was asked for, and cut the power at once. The client was still barred, and the other was served.

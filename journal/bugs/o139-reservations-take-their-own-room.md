@@ -17,3 +17,4 @@ One more request. An earlier build refuses it, and its reservation lapses as bef
 
 ## Attacks
 The tester's own cases, with a restore straight after the close, and a restore and creations while one host drains, pass with the fix.
+A tester ran three creations at once on hosts with room for one, four times over. Exactly one succeeded each time, and served.

@@ -17,7 +17,7 @@ Hosts that an earlier build has taken out of the sky are still not known.
 
 ## Cost
 If those hosts are really gone, the restore needs `--original-will-never-run`. Once any two hosts of the sky are revoked or have no address, even if they never had one, so does every restore after a close without a source, and every restore beside a disputed original.
-A host that is silent or has no address must be revoked before it can leave the sky.
+A host that is silent must be revoked before it can leave the sky. One that has no address must be revoked too, or be given its address again, and then leave `book.hosts` and the sky in one change.
 
 ## Tests
 `revoked` and `removed` in `audit/cases/restore_beside_revoked_hosts.py` are the finder's, and failed with "both run" without the fix.
@@ -29,3 +29,5 @@ At first only silent voters counted. A tester had the cut-off crew replace a mem
 Reading then showed that a crew which had left every last voter was not seen. `after_the_crew_has_moved_to_revoked_hosts` is that case, and failed before.
 With one voter dead and revoked, a tester's restore needed no flag. With another voter's disk empty as well, it was refused until the flag was given. The changed cases only share their set-up.
 With that fix, a tester's restore was refused until the flag was given, also when the revoked hosts had then been removed. But if one former voter returned with an old disk, the forced close left tombstones on a majority, and a restore succeeded with no flag beside a crew that served on revoked hosts. The last fix is for that.
+A tester drained a host and took it out of `book.hosts`, as the documents said. It could then not leave the sky, and the refusal advised a drain, which needs an address. Putting it back, draining it and removing it from both in one change worked.
+The refusal and the documents now say so. `a_host_without_an_address_leaves_the_sky_as_the_refusal_advises` follows that advice, and failed with the earlier words.

@@ -30,3 +30,5 @@ With the first fix of O112, this bug was back once any loss had been accepted: a
 That case is `own_base_after_a_handover`, which failed before a close term was taken to continue the logs.
 After an accepted loss, a tester twice restarted the source and asked for a move, and then put back every log. The save was still the later base.
 The cases of O112 pass unchanged with the last fix: their restores still have the history that served last.
+A tester tried a plain close, one with `--save` and a forced one before any save, and the forced one again after a power cut. None closed it. The save's own directory then restored 11 notes and named the base, which replayed, and restored 1,012.
+The same tester checked the changed cases. `own_base_after_a_handover` demands what it did. `own_base_after_a_power_cut` takes the notes from the directory that the save names, so it now also demands that a restore of the save itself names that.

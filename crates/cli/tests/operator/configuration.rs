@@ -163,6 +163,29 @@ fn a_silent_host_leaves_the_sky_only_once_it_is_revoked() {
     fleet.json("cluster apply");
 }
 
+/// O96: the refusal advised a drain, which needs an address.
+#[test]
+fn a_host_without_an_address_leaves_the_sky_as_the_refusal_advises() {
+    let (fleet, last) = (Fleet::start(), HOSTS - 1);
+    let (mut book, mut passes) = (Vec::new(), Vec::new());
+    fleet.edit_cluster("cluster.toml", |file| {
+        (book, passes) = (file.book.hosts.clone(), file.sky.passes.clone());
+        file.book.hosts.retain(|it| it.host.0 != last);
+    });
+    fleet.json("cluster apply");
+    fleet.edit_cluster("cluster.toml", |file| file.sky.passes.retain(|it| it.host != last));
+    assert!(fleet.failure(2, "cluster apply").contains("`book.hosts`"));
+
+    fleet.edit_cluster("cluster.toml", |file| (file.book.hosts, file.sky.passes) = (book, passes));
+    fleet.json("cluster apply");
+    fleet.json(&format!("host drain {last}"));
+    fleet.edit_cluster("cluster.toml", |file| {
+        file.book.hosts.retain(|it| it.host.0 != last);
+        file.sky.passes.retain(|it| it.host != last);
+    });
+    fleet.json("cluster apply");
+}
+
 #[test]
 fn a_change_that_would_strand_a_session_or_undo_another_is_refused_and_a_new_sky_moves_it() {
     let (fleet, service) = (Fleet::start(), Service::start());

@@ -130,7 +130,9 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     let mut mistakes = if changes.is_empty() { Vec::new() } else { mistakes(&old.file, &new, has_lost) };
     if let hosts @ [_, ..] = &forgotten(&survey, &in_force, &new)[..] {
         mistakes.push(format!(
-            "{} would leave the sky, and may hold a session; leave each in the sky, drain it while it answers, or revoke it",
+            "{} would leave the sky, and may hold a session; leave each in the sky, or revoke it, or drain it and \
+             take it out of `book.hosts` and the sky in one change. One that has no address must first be put back in \
+             `book.hosts`, with an `apply` of its own",
             list(hosts)
         ));
     }
