@@ -40,4 +40,4 @@ By reading, a stopped copy would have been shown as `restoring`, and a restore u
 A tester tried to have the rule stop the owner, and could not. A third restore, from the first save, was given a waiver after a power cut and served on when the silent hosts returned. So did an original that had taken the state back, also after another power cut.
 An original with a waiver did stop when it had been frozen and a copy had been restored with `--original-will-never-run` and closed. `resume --accept-loss` brought it back with its note.
 An original that was taking inputs stopped within a second of the thaw, and another 2 s after the copy's hosts were restarted. The first stayed stopped through a power cut, and once resumed had each note exactly once. A stopped one was closed with `--save`, and its restore had every note and named the copy.
-Closing and restoring the original before the thaw left two sessions serving, which is `restored_again_before_then`. Apps with a service, and hosts of an earlier build, were not tried.
+Closing and restoring the original before the thaw left two sessions serving, which is `restored_again_before_then`. An app that makes effects from a timer made no more while it was stopped, and went on once resumed. Hosts of an earlier build were not tried.

@@ -17,3 +17,4 @@ A tombstone counts the effects from before its session was restored too. So a co
 
 ## Attacks
 Comparing the count with the save's was considered. A copy of an earlier save can make effects and stay below it.
+A tester restored one save three times, with a power cut after each close. Each restore named every earlier copy, with its effects.

@@ -17,3 +17,4 @@ None.
 
 ## Attacks
 Its control, with no upgrade, still fails in the same way as on the source.
+A tester upgraded first and had the new version fail, before the move and the save. That turn was still run again, and failed in the same way.

@@ -17,3 +17,4 @@ One more call to each host that had answered.
 
 ## Attacks
 By reading, an original that cannot be read just then is reported as not known, and never as having nothing more.
+A tester restored an older save of a closed original while a host outside its crew was dead. The count of missing inputs was right.

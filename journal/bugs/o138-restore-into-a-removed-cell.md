@@ -17,3 +17,4 @@ None.
 
 ## Attacks
 By reading, a session can still be founded between `apply`'s look at the hosts and its change, as at a site that is removed. It is kept, and carries on once the change is undone.
+A tester restored and created sessions in a cell that had just been added. Neither was refused.
