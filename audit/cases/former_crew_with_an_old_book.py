@@ -8,7 +8,7 @@ import shutil
 import time
 
 import model
-from harness import Witness, advisory, case, demand, expected_to_fail, machine, mixed_cluster, say, sky_of, wait, wait_for
+from harness import Witness, advisory, case, demand, expected_to_fail, machine, mixed_cluster, need, say, sky_of, wait, wait_for
 
 
 def add_hosts(cluster, hosts):
@@ -31,15 +31,17 @@ def conflicts(pairs):
     return sum(len(each) > 1 for each in values.values())
 
 
-def revive_the_former_crew(pause_s, knows_new_hosts=False, keeps_position=False, stays=False, terminal="t1"):
+def revive_the_former_crew(pause_s, knows_new_hosts=False, keeps_position=False, stays=False, terminal="t1", has_a_new_disk=True):
     """The real crew is paused for `pause_s` meanwhile, or for as long as the caller likes if that is `None`."""
     cluster = mixed_cluster(3, sky_of([(-10, 5000 + host) for host in range(3)]), terminals=2)
     load, old_disk = Witness(cluster, keeps_position=keeps_position), cluster.directory / "old-disk"
     stayed, returned = load.clients
     load.send_all_away()
-    cluster.freeze(1)
-    shutil.copytree(cluster.data(1), old_disk)
-    cluster.thaw(1)
+    backed_up = (1,) if has_a_new_disk else (1, 2)
+    cluster.freeze(*backed_up)
+    for host in backed_up:
+        shutil.copytree(cluster.data(host), f"{old_disk}-{host}")
+    cluster.thaw(*backed_up)
     cluster.kill(0)
     stayed.stream(50)
     stayed.come_back()
@@ -51,15 +53,17 @@ def revive_the_former_crew(pause_s, knows_new_hosts=False, keeps_position=False,
     if not stays:
         load.send_away(stayed)
     # A disk counts as new only if it is some seconds newer than the crew's last service.
-    time.sleep(6)
+    # Without one, the restart falls between the calls that the added hosts used to make every 5 s.
+    time.sleep(6 if has_a_new_disk else 8)
     if knows_new_hosts:
         for host in (0, 1, 2):
             shutil.copy(cluster.file, cluster.directory / f"etc-{host}")
 
-    # Host 0 has its own disk, host 1 its backup, and host 2 an empty one.
+    # Host 0 has its own disk, host 1 its backup, and host 2 an empty one or its backup.
     cluster.kill(1, 2)
     cluster.empty(1, 2)
-    old_disk.rename(cluster.data(1))
+    for host in backed_up:
+        shutil.move(f"{old_disk}-{host}", cluster.data(host))
     returned.terminal = cluster.address(terminal)  # t1 has had no headset, and so still has the first version.
     returned.stream(50)
     # Without the pause it is a race: the new hosts dial their neighbours every 5 s, and so bring the new version.
@@ -110,6 +114,14 @@ def control():
 @case("R29", seconds=55)
 def real_crew_has_no_fault():
     check(pause_s=0)
+
+
+@case("R29", seconds=35)
+@advisory("the added hosts have a second in which to call")
+def no_disk_is_new():
+    returned = revive_the_former_crew(pause_s=0, has_a_new_disk=False).clients[1]
+    need(returned.is_served(40), "neither crew serves")
+    demand(returned.source > 2, "the former crew serves")
 
 
 @case("R29", seconds=45)

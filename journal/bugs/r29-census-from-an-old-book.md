@@ -1,10 +1,10 @@
-Open. **R29: a former crew does not ask hosts that were added after its disks were copied.** It served beside the real crew for good. It now waits for those hosts to call if one of its disks is new or a client has heard of them, and stops once they do.
+Open. **R29: a former crew does not ask hosts that were added after its disks were copied.** It served beside the real crew for good. It now waits for those hosts to call, for good if a client has heard of them, and stops once they do. What is left needs every one of them to be silent, and has no fix.
 
 ## How it showed
 Found by a tester of the operator's tools. Three hosts were added and the session moved to them. Then [R1](r1-former-crew-forks-a-session.md)'s faults hit the first three. About 1,360 turns had two values, although the real crew had no fault.
 
 ## Cause
-A census lists hosts from the configuration, which is on the same old disks. Added hosts call their neighbours only every 5 s, and a confirmation takes 0.3 s. Nothing was asked after it.
+A census lists hosts from the configuration, which is on the same old disks. Added hosts called their neighbours only every 5 s, and a confirmation took 0.3 s. Nothing was asked after it.
 
 ## Fix
 - A host with a new disk holds a confirmation up until it has run for 10 s, by when an added host that is up has called.
@@ -14,16 +14,22 @@ A census lists hosts from the configuration, which is on the same old disks. Add
   At first any newer version did so, and a lost revocation held a sound crew (`a_revoked_client_is_cut_off_and_stays_so_when_every_host_has_forgotten_the_configuration`). The hello now has a hash of the sky and addresses too, which must differ.
   A census also lists its hosts anew as soon as the configuration changes, where a confirmed crew took up to 5 s.
 
-What is left: if no client that returns has heard of the change, the former crew serves for as long as every added host is silent, and for some seconds if none of its own disks is new. Its hosts, their files and its client's terminal are then exactly as after a power cut
-in a cluster that never grew. Waiting 10 s after every power cut would close the second gap, and not the first. That was not done, since the promise on reopening is 2 s.
+- With old disks alone, the former crew still served for up to 5 s beside a real crew that had no fault. So once a configuration has been changed, each host calls its neighbours four times a second,
+  and no recovery in a signed cluster is confirmed until a second after the first answer of each host that has just started. In four runs the configuration came within 0.1 s of the start.
+
+What is left: if no client that returns has heard of the change, the former crew serves while no host that knows of it can reach one of the former crew's. Its hosts, their files and its client's terminal are then exactly as after a power cut
+in a cluster that never grew. No wait of fixed length outlasts that silence, and to refuse in both is to need an operator after every power cut.
 
 ## Cost
+A recovery after a restart takes up to a second longer, in any cluster whose file is signed. Once that file has been changed, each process sends up to 16 empty datagrams a second, and dials a neighbour that is down without pause.
 A recovery takes up to 10 s longer if a host has come back with an empty disk over 5 s after the crew stopped. After a recovery, each new source asks every host near the site once, until an operator has accepted a loss.
 A hello is a byte larger. A client that the log knows can hold a recovery for an operator by claiming a version, as it can by disputing the log.
 
 ## Tests
 `audit/cases/former_crew_with_an_old_book.py`: `hosts_were_added` failed with "both serve", and `once_they_answer` with "the former crew goes on serving". `one_new_disk_holds_a_recovery_up_for_ten_seconds_and_needs_no_operator` has the wait.
 `while_they_are_silent_and_the_terminal_has_heard_of_them` failed with "the former crew serves".
+`no_disk_is_new` broke that demand in three of seven runs, by how the restart fell between the calls, and kept it in four of four with the wait. It depends on a race, and decides nothing.
+`nothing_is_ruled_out_until_added_hosts_have_had_a_second_to_call_one_that_has_just_started` has the wait.
 Expected to fail: `while_the_added_hosts_are_silent`.
 
 ## Attacks

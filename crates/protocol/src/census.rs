@@ -24,6 +24,8 @@ const REFRESH_AFTER: Duration = Duration::from_secs(1);
 /// How often a confirmed crew looks for hosts that it has not heard from.
 const LATE_INTERVAL: Duration = Duration::from_secs(5);
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
+/// A host that has been added calls its neighbours four times a second, and so brings the configuration that lists it.
+const CALLED_WITHIN: Duration = Duration::from_secs(1);
 const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 /// The hosts that a session moves to first have all risen long before this.
 const SLOWEST_CLOCK: Duration = Duration::from_secs(24 * 3600);
@@ -54,6 +56,8 @@ pub(crate) struct Census {
     replaced: BTreeMap<HostId, BTreeMap<Option<DiskId>, CensusAnswer>>,
     /// What the asker would answer itself.
     own: Option<CensusAnswer>,
+    /// The latest first answer from a host that had just started.
+    start_heard_at: Option<Time>,
     /// What a source has made of the answers, with what earlier sources have logged. None is ever withdrawn.
     pub findings: BTreeSet<Finding>,
 }
@@ -79,6 +83,7 @@ impl Census {
             answers: BTreeMap::new(),
             replaced: BTreeMap::new(),
             own: None,
+            start_heard_at: None,
             findings: BTreeSet::new(),
         }
     }
@@ -110,11 +115,19 @@ impl Census {
         own.version < newest.version && own.hash != newest.hash
     }
 
+    /// Whether hosts that the configuration lacks may be about to call. Only a signed one is passed on.
+    pub fn awaits_callers(&self, ctx: &mut Context) -> bool {
+        self.listed_from.version > 0 && self.start_heard_at.is_some_and(|at| !ctx.is_due(at + CALLED_WITHIN))
+    }
+
     fn discard_list(&mut self, now: Time) {
         (self.hosts, self.list_at, self.lists_outdated) = (None, now, self.lists_awaited);
     }
 
     pub fn on_hosts(&mut self, now: Time, hosts: Vec<HostId>, own: CensusAnswer) {
+        if own.has_just_started && self.own.is_none() {
+            self.start_heard_at = Some(now);
+        }
         self.own = Some(own);
         self.lists_awaited = self.lists_awaited.saturating_sub(1);
         if let Some(left) = self.lists_outdated.checked_sub(1) {
@@ -130,6 +143,9 @@ impl Census {
         let asked_at = Time::at(Duration::from_micros(round.wrapping_sub(self.nonce)));
         let is_latest = self.answers.get(&from).is_none_or(|&(_, earlier)| earlier <= asked_at);
         if (self.since..=now).contains(&asked_at) && is_latest {
+            if answer.has_just_started && !self.answers.contains_key(&from) {
+                self.start_heard_at = Some(now);
+            }
             let disk = answer.disk;
             if let Some((earlier, _)) = self.answers.insert(from, (answer, asked_at))
                 && earlier.disk != disk

@@ -24,6 +24,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 const CHECK_TIME_EVERY: Duration = Duration::from_secs(1);
 /// A host that was cut off or frozen while the key was replaced cannot believe those who dial it, and has to ask.
 const CALL_NEIGHBOURS_EVERY: Duration = Duration::from_secs(5);
+/// A neighbour that starts from an old disk may not know of this host. Its recoveries wait only a second for a call.
+const REMIND_NEIGHBOURS_EVERY: Duration = Duration::from_millis(250);
 const STORE_TIME_EVERY: Duration = Duration::from_secs(3600);
 const NEEDS_FILE: &str = "this host's credential is from a key that its configuration lacks, so it serves nobody until a \
                           peer has sent that; if none does, give it the current cluster file and send SIGHUP";
@@ -59,6 +61,7 @@ pub(crate) struct Gossip {
     store_time_at: Instant,
     check_time_at: Instant,
     call_neighbours_at: Instant,
+    remind_neighbours_at: Instant,
 }
 
 struct Claim {
@@ -94,6 +97,7 @@ impl Gossip {
             store_time_at: now + SHORTEST_BACKOFF,
             check_time_at: now,
             call_neighbours_at: now + CALL_NEIGHBOURS_EVERY,
+            remind_neighbours_at: now,
         }
     }
 
@@ -270,6 +274,17 @@ impl Gossip {
             self.to_notify.iter().for_each(|&it| _ = endpoint.send_datagram(endpoint.peer_for(it), &[]));
             (self.dial_at, self.backoff) = (now + self.backoff, (2 * self.backoff).min(LONGEST_BACKOFF));
         }
+        if self.reminder_at().is_some_and(|at| at <= now) {
+            self.remind_neighbours_at = now + REMIND_NEIGHBOURS_EVERY;
+            for neighbour in neighbours(&self.cluster.file, self.own) {
+                let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
+            }
+        }
+    }
+
+    /// No disk has an older version than the first.
+    fn reminder_at(&self) -> Option<Instant> {
+        (self.stamp().version > 1).then_some(self.remind_neighbours_at)
     }
 
     fn follow_time(&mut self, now: Instant, endpoint: &mut Endpoint) {
@@ -323,7 +338,7 @@ impl Gossip {
         let ask = self.ahead.values().filter_map(|claim| claim.ask_at).min();
         let dial = (!self.to_notify.is_empty()).then_some(self.dial_at);
         let store = self.stamp().is_versioned().then_some(self.store_time_at.min(self.check_time_at));
-        [ask, dial, store, self.admission.deadline()].into_iter().flatten().min()
+        [ask, dial, store, self.reminder_at(), self.admission.deadline()].into_iter().flatten().min()
     }
 
     /// Sends this host's stamp. Hosts of this cell always get it, because a host that is starting waits for it.

@@ -7,7 +7,7 @@ use crate::member::ReplicaMetadata;
 use crate::wire::{CensusAnswer, Tombstone};
 use crate::{Crew, Evidence, Position, SessionId, SessionSpec, StoredLog, Time};
 
-/// A host that has been added calls its neighbours every 5 s, and so brings the configuration that lists it.
+/// A host that has been added brings the configuration that lists it. This allows for its being down or cut off for a while.
 const CONFIGURED_WITHIN: Duration = Duration::from_secs(10);
 
 impl Node {

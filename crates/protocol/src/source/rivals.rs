@@ -31,7 +31,7 @@ pub(super) struct Rivals {
     pub waivers: Option<BTreeSet<Term>>,
     /// A client has a newer configuration, which may list other hosts.
     pub lacks_configuration: bool,
-    /// Some hosts have not had time to answer.
+    /// Some hosts have not had time to answer, or to make themselves known.
     pub is_early: bool,
     /// What must be remembered of the present answers.
     pub findings: Vec<Finding>,
@@ -96,7 +96,8 @@ impl Rivals {
                 .collect(),
             emptied,
             lacks_configuration: census.lacks_configuration(),
-            is_early: !silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN),
+            is_early: census.awaits_callers(ctx)
+                || (!silent.is_empty() && !census.has_lasted(ctx, ANSWERS_WITHIN)),
             silent,
         }
     }

@@ -65,6 +65,19 @@ fn nothing_is_ruled_out_until_the_sky_has_said_whom_to_ask() {
 }
 
 #[test]
+fn nothing_is_ruled_out_until_added_hosts_have_had_a_second_to_call_one_that_has_just_started() {
+    let is_ruled_out = |has_just_started| {
+        let mut recovered = Recovered::new();
+        recovered.host.configuration.version = 1;
+        let ctx = &mut recovered.host.at(ms(0), SessionId::default());
+        recovered.census = Census::new(ctx, spec().site, Duration::ZERO);
+        let mut recovered = recovered.hearing([CensusAnswer { has_just_started, ..<_>::default() }]);
+        [999, 1000].map(|now| recovered.rivals(now).are_ruled_out())
+    };
+    assert_eq!([true, false].map(is_ruled_out), [[false, true], [true, true]]);
+}
+
+#[test]
 fn any_one_doubt_keeps_other_crews_from_being_ruled_out() {
     let one = || vec![HostId(5)];
     let doubts = [
