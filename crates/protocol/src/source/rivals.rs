@@ -134,7 +134,7 @@ fn doubtful_new_disks<'a>(
     is_asked: impl Fn(HostId) -> bool,
 ) -> Vec<HostId> {
     // This build logs disks before it runs a turn, so a log that has served without any is an earlier one's.
-    let is_of_protocol_3 = ledger.started && ledger.ownership.tenure != Tenure::Never;
+    let is_of_protocol_3 = ledger.started && !ledger.is_as_restored();
     let is_new = |&(host, it): &(HostId, &CensusAnswer)| {
         if ledger.disks.is_empty() {
             // That build kept no sign of a log's having lost all its records, so a disk without any shows nothing.

@@ -150,6 +150,20 @@ fn a_log_that_names_no_disks_doubts_those_that_were_first_used_over_five_seconds
     assert_eq!([[5000, 5000], [5000, 5001], [5001, 60_000]].map(doubted), [0, 0, 2]);
 }
 
+/// A copy can be made the owner while its log is unconfirmed, and so before it has logged any disk.
+#[test]
+fn a_restored_log_that_has_served_nobody_is_not_taken_for_an_earlier_builds() {
+    let doubted = |steps: &[Step]| {
+        let mut ledger = Ledger::default();
+        ledger.started = true;
+        ledger.ownership.record(Owner { epoch: 1, session: spec().id() }, true);
+        steps.iter().for_each(|step| ledger.then(step.clone()));
+        let answer = CensusAnswer { is_newer_than_protocol_3: true, ..<_>::default() };
+        Recovered::with(ledger).hearing([answer.clone(), answer]).rivals(0).emptied.len()
+    };
+    assert_eq!([doubted(&[]), doubted(&[Step::Joined(ClientId(1))])], [0, 2]);
+}
+
 #[test]
 fn only_a_client_that_could_confirm_the_log_is_compared_with() {
     let compared = |known: &[u32]| {
