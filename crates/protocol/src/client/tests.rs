@@ -237,3 +237,26 @@ fn a_process_that_hears_another_being_served_says_hello_at_once_but_only_once() 
     };
     assert_eq!([10, 20].map(says_hello), [true, false]);
 }
+
+/// O134. The source takes inputs long before it can commit them, and the ledger keeps only so many of their failures.
+#[test]
+fn no_more_inputs_are_under_way_than_the_ledger_remembers() {
+    let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO);
+    (0..70_000).for_each(|_| _ = client.offer(Bytes::new()).unwrap());
+    let (mut now, mut received) = (Time::ZERO, Seq(0));
+    for (saved, most) in [(0, 65_536), (10, 65_546), (65_546, 70_000)] {
+        for _ in 0..200 {
+            let (inputs, mut sent) = (Received { through: received, ..Received::default() }, Vec::new());
+            client.handle(now, HostId(0), HostMessage::Emit(Emit { inputs, ..emit(1, saved, 0) }));
+            client.poll(now, &mut sent);
+            for (_, message) in sent {
+                let ClientMessage::Inputs(inputs) = message else { continue };
+                received = received.max(inputs.first + inputs.payloads.len() as u64 - 1);
+            }
+            now = now + Duration::from_millis(2);
+        }
+        assert_eq!(received, Seq(most));
+        client.poll(now, &mut Vec::new());
+        assert!(client.deadline() > now, "it would spin");
+    }
+}
