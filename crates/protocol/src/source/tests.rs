@@ -248,6 +248,21 @@ fn every_turn_waits_for_the_only_client_until_it_stops_confirming() {
     assert!(it.may_run_turns(0));
 }
 
+/// O135.
+#[test]
+fn every_turn_waits_for_the_only_client_while_it_connects_again() {
+    for (mut it, waits) in [(Harness::connected(), true), (Harness::beside_one_that_keeps_up(), false)] {
+        it.ledger.weigh_down(Some(CLIENT.0), 17 << 20);
+        it.on_hello(Hello { holder: Holder { nonce: 8, generation: 2 }, ..hello() });
+        assert_eq!((it.may_run_turns(0), it.has_notes()), (!waits, Some(true)));
+        it.commit();
+        it.serve();
+        assert!(!it.may_run_turns(0));
+        it.now = 10_000;
+        assert!(it.may_run_turns(0), "it has confirmed nothing");
+    }
+}
+
 /// O121.
 #[test]
 fn timers_wait_until_a_client_that_they_have_outrun_has_had_its_input_run() {
