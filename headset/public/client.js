@@ -10,6 +10,7 @@ const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
 const MAX_UNACKNOWLEDGED = 65536;
 const OPENING_WINDOW = 16 << 10;
+const MAX_BUFFERED_BYTES = 256 << 10;
 export class Session {
     url;
     token;
@@ -85,6 +86,7 @@ export class Session {
     }
     watch() {
         const now = performance.now();
+        this.pump();
         if (this.socket && now - this.heardAt >= REFUSE_MS)
             this.onSilence(now);
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
@@ -155,11 +157,11 @@ export class Session {
             else
                 this.onOutput(data);
         };
-        socket.onclose = () => this.reconnect();
+        socket.onerror = socket.onclose = () => this.reconnect();
     }
     hangUp() {
         if (this.socket) {
-            this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+            this.socket.onopen = this.socket.onmessage = this.socket.onerror = this.socket.onclose = null;
             this.socket.close();
         }
         this.socket = undefined;
@@ -256,7 +258,7 @@ export class Session {
         const window = this.stage === "opening" ? Math.min(this.window, OPENING_WINDOW) : this.window;
         while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
-            if (!payload)
+            if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
                 return;
             const frame = new Uint8Array(8 + payload.length);
             new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));

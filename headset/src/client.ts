@@ -20,6 +20,8 @@ const MAX_KEPT_BYTES = 64 << 20;
 const MAX_UNACKNOWLEDGED = 65536;
 /** A new connection is served only once it has answered a ping, and that answer waits behind its inputs. */
 const OPENING_WINDOW = 16 << 10;
+/** Confirmations wait behind whatever the socket has been given, so further inputs wait here. */
+const MAX_BUFFERED_BYTES = 256 << 10;
 
 export interface Opened {
   session: string;
@@ -165,6 +167,7 @@ export class Session {
 
   private watch(): void {
     const now = performance.now();
+    this.pump();
     if (this.socket && now - this.heardAt >= REFUSE_MS) this.onSilence(now);
     if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
       [this.isRefused, this.awaited] = [true, 0];
@@ -233,12 +236,13 @@ export class Session {
       if (typeof data === "string") this.onControl(JSON.parse(data));
       else this.onOutput(data);
     };
-    socket.onclose = () => this.reconnect();
+    // Node.js 20 reports a refused connection with an error, and no close.
+    socket.onerror = socket.onclose = () => this.reconnect();
   }
 
   private hangUp(): void {
     if (this.socket) {
-      this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+      this.socket.onopen = this.socket.onmessage = this.socket.onerror = this.socket.onclose = null;
       this.socket.close();
     }
     this.socket = undefined;
@@ -337,7 +341,7 @@ export class Session {
     const window = this.stage === "opening" ? Math.min(this.window, OPENING_WINDOW) : this.window;
     while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
-      if (!payload) return;
+      if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES) return;
       const frame = new Uint8Array(8 + payload.length);
       new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
       frame.set(payload, 8);

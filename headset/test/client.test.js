@@ -106,6 +106,21 @@ test("no more inputs await acknowledgement than the session could compare if the
   assert.equal(world.sent.length, 70_000);
 });
 
+test("a confirmation does not wait behind a backlog of inputs", (t) => {
+  const world = served(t);
+  world.say({ type: "opened", window: 8 << 20 });
+  const { socket } = world;
+  [world.sent.length, socket.bufferedAmount] = [0, 0];
+  socket.send = (message) => (world.sent.push(message), (socket.bufferedAmount += message.length));
+  for (let count = 0; count < 100; count++) world.session.send(new Uint8Array(50_000));
+  assert.ok(socket.bufferedAmount < 320_000, `it would wait behind ${socket.bufferedAmount} bytes`);
+  for (let passed = 0; passed < 1000; passed += 10) {
+    socket.bufferedAmount = 0;
+    t.mock.timers.tick(10);
+  }
+  assert.equal(world.sent.length, 100);
+});
+
 test("a confirmation that may have been lost with its connection is sent again", (t) => {
   const world = served(t);
   const output = new DataView(new ArrayBuffer(16));

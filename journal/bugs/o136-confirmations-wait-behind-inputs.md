@@ -1,0 +1,19 @@
+Fixed. **O136: the JavaScript client was ended as `fell_behind` because its confirmations waited behind its own inputs.**
+
+## How it showed
+Found by a tester of the clients. After a fade of 3 s, a headset with 1.5 Mbit/s up returned with 8 MB of inputs, while the app sent 8 Mbit/s.
+
+## Cause
+The client wrote its whole window to the socket at once, so each later `confirm` waited for 43 s.
+
+## Fix
+It writes no further input while the socket has 256 KiB buffered.
+
+## Cost
+A backlog is topped up only when the client hears something or its timer ticks. What the kernel or a proxy buffers still delays a confirmation.
+
+## Tests
+`audit/cases/run O136` is the finder's, and failed without the fix. "A confirmation does not wait behind a backlog of inputs", in `headset/test/client.test.js`, has the rule.
+
+## Attacks
+None yet.

@@ -1,0 +1,19 @@
+Fixed. **O140: under Node.js 20, the JavaScript client did not notice a refused connection.** A terminal that was down for 0.3 s cost 2.3 s, and one that was down for 0.5 s during a long reply got the client ended as `fell_behind`.
+
+## How it showed
+Found by a tester of the clients, who killed the terminal and started it again.
+
+## Cause
+Node.js 20 reports a failed connection with `error` and no `close`. The client listened only for `close`, and so waited for its own limit on opening.
+
+## Fix
+Either event makes it connect again.
+
+## Cost
+None.
+
+## Tests
+`audit/cases/run O140` is the finder's, and failed without the fix.
+
+## Attacks
+None yet.
