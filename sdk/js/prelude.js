@@ -28,6 +28,8 @@
   const timers = new Map();
   const effects = new Map();
   const unhandled = new Map();
+  // For each rejected promise that an interval's callback has returned, how many more of its ticks may fail.
+  const rejectedTicks = new WeakMap();
   // By timer, the reasons for which the session is to be suspended.
   const suspensions = new Map();
   // The inputs that the host knows to be unfinished, by ticket.
@@ -160,19 +162,21 @@
   globalThis.setTimeout = (callback, delay, ...args) => schedule(++lastTimer, delay, () => void callback(...args));
   globalThis.setInterval = (callback, delay, ...args) => {
     const id = ++lastTimer;
-    let spareFailures = MOST_FAILED_TICKS - 1;
+    const spare = { failures: MOST_FAILED_TICKS - 1 };
     function fire() {
       schedule(id, delay, fire);
       let hasFailed = true;
       try {
-        hasFailed = unhandled.has(callback(...args));
+        const result = callback(...args);
+        hasFailed = unhandled.has(result);
+        if (hasFailed) rejectedTicks.set(result, spare);
       } finally {
-        if (!hasFailed) spareFailures = MOST_FAILED_TICKS - 1;
-        else if (spareFailures < 0) cancel(id);
+        if (!hasFailed) spare.failures = MOST_FAILED_TICKS - 1;
+        else if (spare.failures < 0) cancel(id);
       }
     }
     // A retry calls this even if it drops the call of `fire`.
-    fire.prepare = () => spareFailures-- > 0 && schedule(id, delay, fire);
+    fire.prepare = () => spare.failures-- > 0 && schedule(id, delay, fire);
     return schedule(id, delay, fire);
   };
   // An id that has been an object's key is a string.
@@ -410,7 +414,9 @@
     // Nothing waits for an answer that an earlier version asked for.
     answer: (effect, status, body) => take(effects, effect)?.(body ? { status, body } : Promise.reject(exhausted)),
     rejected: (promise, reason) => reason !== abandoned && unhandled.set(promise, reason),
-    handled: (promise) => unhandled.delete(promise),
+    handled(promise) {
+      if (unhandled.delete(promise) && rejectedTicks.has(promise)) rejectedTicks.get(promise).failures = MOST_FAILED_TICKS - 1;
+    },
     exhausted,
     stranded,
     get hasUnfinished() {
