@@ -22,6 +22,7 @@ use crate::output::{count, list};
 
 /// How long a forced close waits for a source to log it, before it tells each host directly.
 const SOURCE_TIME: Duration = Duration::from_secs(3);
+const MAY_STILL_CLOSE: &str = "Its source was asked to close it, so it may still close by itself. Try again";
 
 /// End a session permanently. Pending outputs and effects are delivered, its clients are told, and its state is deleted
 #[derive(clap::Args)]
@@ -112,7 +113,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let is_remembered = session.holders.iter().any(|(_, held)| held.has_unlogged_save);
     let saving = match &saved {
         Some(saved) => saved.as_ref().map(|saved| Saving::Through(saved.through.index)),
-        None if args.discard_unsaved => Some(Saving::Unwanted),
+        None if args.discard_unsaved => None,
         // Nothing is known to be saved by it.
         None => (is_remembered || unlogged.exists()).then_some(Saving::Through(Index(0))),
     };
@@ -121,22 +122,30 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         None => saved.is_none(),
     };
     let mut is_closed = may_close && closer.close(operator, &mut session);
-    // A host may have reported a save between the note and the close. It cannot undo a note that follows the close.
-    if args.discard_unsaved && may_close && session.state() == Some(&State::Unsaved) {
-        is_closed = operator.log_saving(&mut session, Saving::Unwanted, args.wait)
-            && closer.close(operator, &mut session);
+    // Only once its turns have stopped: if this command were cut short, the note would also give up later inputs.
+    let is_unsaved = session.state() == Some(&State::Unsaved);
+    let has_stopped = is_unsaved || matches!(session.state(), Some(State::Closing { .. }));
+    let is_given_up = args.discard_unsaved
+        && has_stopped
+        && !is_closed
+        && operator.log_saving(&mut session, Saving::Unwanted, args.wait);
+    if is_given_up && is_unsaved {
+        is_closed = closer.close(operator, &mut session);
     }
-    if is_closed || (may_close && args.discard_unsaved) {
+    if is_closed || is_given_up {
         unlogged.forget();
     }
 
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
+        Some(error) if !matches!(error, CallError::Unlogged) && closer.has_asked => {
+            format!("{name} is not closed: {}\n{MAY_STILL_CLOSE}.", explain_doubt(error))
+        }
         Some(error) if !matches!(error, CallError::Unlogged) => {
             format!("{name} has not begun to close: {}", explain_doubt(error))
         }
-        _ => why_open(name, &session),
+        _ => why_open(name, &session, closer.has_asked),
     };
     if let Some((directory, is_saved)) = args.save.zip(is_saved) {
         text += &match is_saved {
@@ -179,7 +188,7 @@ fn stop_and_save(
     archive.save_last(operator, session).map(Some).into_diagnostic()
 }
 
-fn why_open(name: &str, session: &SessionSurvey) -> String {
+fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {
     let next = match session.state() {
         Some(State::Unsaved) => {
             return format!(
@@ -192,6 +201,7 @@ fn why_open(name: &str, session: &SessionSurvey) -> String {
         }
         Some(State::Closing { .. }) => "It will close by itself then",
         Some(State::Disputed(_)) => "It can deliver what it owes once `session resume` has settled that",
+        _ if has_asked => MAY_STILL_CLOSE,
         _ => "It has not begun to close, so try again",
     };
     let waiting = waits_for(session).unwrap_or_else(|| "its source to log the close".into());
@@ -261,6 +271,8 @@ struct Closer {
     wait: Duration,
     /// Why the source was not asked, the last time that it could have been.
     obstacle: Option<CallError>,
+    /// A source may have logged the close, and that entry can be committed long afterwards.
+    has_asked: bool,
 }
 
 impl Closer {
@@ -270,6 +282,7 @@ impl Closer {
             accepts_doubtful_effects: args.accept_doubtful_effects,
             wait,
             obstacle: None,
+            has_asked: false,
         }
     }
 
@@ -292,16 +305,24 @@ impl Closer {
     }
 
     /// The source's reply is ignored: the next poll shows the outcome.
-    fn ask(&self, operator: &mut Operator, source: HostId, session: &SessionSurvey) -> Result<(), CallError> {
+    fn ask(
+        &mut self,
+        operator: &mut Operator,
+        source: HostId,
+        session: &SessionSurvey,
+    ) -> Result<(), CallError> {
         // It may have given up its state. It then calls nothing until it closes, and the owner may call the same effects.
         let is_stopped = |state: &State| matches!(state, State::Suspended { .. }) || state.is_unconfirmed();
         match session.state() {
             None if !self.force => {}
             Some(state) if !self.force && is_stopped(state) && session.status().unanswered_effects > 0 => {
                 let Ok(survey) = operator.survey() else { return Ok(()) };
-                operator.close_stopped(source, session, &survey, self.accepts_doubtful_effects)?;
+                let asked = operator.close_stopped(source, session, &survey, self.accepts_doubtful_effects);
+                self.has_asked |= matches!(asked, Ok(()) | Err(CallError::Unlogged));
+                asked?;
             }
             _ => {
+                self.has_asked = true;
                 _ = operator
                     .call(source, &Call::Node(Request::Close { session: session.id(), force: self.force }))
             }

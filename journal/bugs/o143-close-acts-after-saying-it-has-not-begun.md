@@ -1,0 +1,19 @@
+Fixed. **O143: `close` said that a session had not begun to close, and the session then closed and was deleted by itself.**
+
+## How it showed
+Found by a tester of the commands, who ran `close` just after the hosts had been cut off from each other for 10 s.
+
+## Cause
+The source had logged the close without committing it, and that log won afterwards. The command went only by the session's state.
+
+## Fix
+Once the command has asked a source, it says that the session may still close by itself. A request that has been logged cannot be taken back.
+
+## Cost
+None.
+
+## Tests
+`closes_after_saying_it_has_not_begun`, in `audit/cases/failed_close_acts_later.py`, is the finder's, and failed without the fix.
+
+## Attacks
+None yet.
