@@ -42,3 +42,4 @@ Now each turn goes on for a while after it has grown, and the set-up starts afre
 ## Attacks
 Growth just after a restart broke the first fix, as above. An emptied disk broke the second. A host that was down while a large session closed did not go on keeping room for it. Every host holds a closed session's memory for about 10 s, as it did before.
 A tester found the case with the withheld bundle stricter than the advisory one, and it failed as marked.
+Another found the expected failure stricter than the advisory mark, with the same demand. It failed as marked on a busy machine.

@@ -21,4 +21,5 @@ One more thread, and a lock around the start and the end of each call to the bas
 `a_disk_hangs_only_while_one_and_the_same_call_lasts` has the rule for a disk that is busy.
 
 ## Attacks
-None yet by anyone but its author, who checked that no write of the log may be put off for more than 20 ms, so that a wait of 5 s is always the disk's.
+Its author checked that no write of the log may be put off for more than 20 ms, so that a wait of 5 s is always the disk's.
+A tester froze all three hosts for 12 s under a stream of large inputs, and then one. Every `/health` was 200 afterwards, and no host blamed its disk.

@@ -17,5 +17,6 @@ Each such host that is tried delays the choice of a successor by 10 s. A disk th
 `audit/cases/run H41` failed without the fix.
 
 ## Attacks
-Only its author's so far, on real hosts for 32 s each: the bases' disks of all three hosts hung, or of two among five, or of the only host in range, or both disks of one host. No client was refused, and every host was healthy afterwards.
+Its author's ran on real hosts for 32 s each: the bases' disks of all three hosts hung, or of two among five, or of the only host in range, or both disks of one host. No client was refused, and every host was healthy afterwards.
 In an earlier form of the case the disks hung before `session create`, which then took a minute, with the fix as without it. It waits for each host that it has sent the app to.
+A tester froze hosts for 12 s while they were writing logs and bases. None took that for a hung disk.

@@ -16,4 +16,5 @@ None.
 `audit/cases/run H43` failed without the fix. It also demands that the follower has a copy again once there is memory.
 
 ## Attacks
-None yet by anyone but its author, who read the upgrade's path: the mark goes with the bindings from one version's instance to the other. That path was not run short of memory.
+Its author read the upgrade's path: the mark goes with the bindings from one version's instance to the other. That path was not run short of memory.
+A tester left both followers short of memory for a replay, killed the source, and gave them memory again 4 s later. The session was served, the growth had happened once, and neither logged `Diverged`.

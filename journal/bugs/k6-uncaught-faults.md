@@ -32,4 +32,4 @@ With all five patches applied, these five failed and no other story or unit test
 It reads that record and applies no mutant, so it is only as true as the list. Nothing shows that the fuzzing is brief.
 
 ## Attacks
-None yet.
+A tester ran `mutants_are_left`, which failed as marked. It reads the list of survivors, and shows nothing about the code itself.

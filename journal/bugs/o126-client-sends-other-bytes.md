@@ -17,3 +17,4 @@ The three cases in `audit/cases/js_client_sends_other_bytes.py` failed without t
 
 ## Attacks
 By reading, the headset's page sends only `Uint8Array`s, and Node.js's `Buffer` is one. The app's own `statite.send` already refused other types.
+A tester sent 3,000 `Buffer`s of 4 to 60,000 bytes, and each came back with its own length and number.

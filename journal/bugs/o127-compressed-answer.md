@@ -17,3 +17,4 @@ One header.
 
 ## Attacks
 By reading, a service that compresses all the same still has its bytes passed on as they are.
+A tester reran the cases, and tried nothing else.

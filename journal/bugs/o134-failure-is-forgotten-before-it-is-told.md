@@ -16,4 +16,4 @@ A backlog of tiny inputs drains at no more than 65,536 for each round trip. Clie
 `no_more_inputs_are_under_way_than_the_ledger_remembers`.
 
 ## Attacks
-None yet.
+A tester checked the bound against what the ledger forgets, by reading only.

@@ -16,4 +16,4 @@ None known. A claim is logged without a turn, so the wait ends by itself.
 `audit/cases/run O135` is the finder's, and failed without the fix. `every_turn_waits_for_the_only_client_while_it_connects_again` has the rule.
 
 ## Attacks
-None yet.
+A tester killed the terminal for 3 s during a command's reply of 1,600 outputs. The client got all of them.

@@ -16,4 +16,4 @@ A backlog is topped up only when the client hears something or its timer ticks. 
 `audit/cases/run O136` is the finder's, and failed without the fix. "A confirmation does not wait behind a backlog of inputs", in `headset/test/client.test.js`, has the rule.
 
 ## Attacks
-None yet.
+A tester sent 60 MB in bursts through four restarts of the terminal, a freeze of it and a restart of the source. All 3,000 inputs were acknowledged, and echoed once and in order.

@@ -16,4 +16,4 @@ None.
 `audit/cases/run O140` is the finder's, and failed without the fix.
 
 ## Attacks
-None yet.
+A tester killed the terminal four times for 0.7 s under load. The client connected again each time, and its 3,000 inputs were echoed once and in order.

@@ -16,4 +16,4 @@ If such a client has really gone, turns and a close wait for it for up to 8 s mo
 `audit/cases/run O141` is the finder's, and failed without the fix.
 
 ## Attacks
-None yet.
+A tester froze the terminal for 4 s during a reply of 1,600 outputs, and killed the source meanwhile. The client got all of them. With the terminal killed for good, a close took 2.6 s.

@@ -34,3 +34,5 @@ The cases of H23 and O56 upgrade over unfinished inputs on purpose, and now give
 With the wait, four upgrades of a module whose inputs each stay unfinished for 0.2 s failed none, where the build before failed 40. With a long poll, killing the command, moving the session or restarting the source during an upgrade left no input held, and every count was right.
 
 With the refusal, a handler that the refused export had woken left no output, was woken by a later input, and was stored once. The cases of O72, whose export ends its handler, need no flag.
+A tester restarted the source 0.3, 0.7 and 1.2 s into upgrades without the flag, while an input was unfinished. None went through, and no input was reported as failed. Once it had finished, an upgrade carried its work over once.
+The tester found the changed cases as strict: those that were given `--fail-unfinished` run what they ran before, and the two of this bug now also demand the refusal.

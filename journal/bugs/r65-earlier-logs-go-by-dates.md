@@ -30,4 +30,4 @@ So did `beside_such_hosts_that_have_restarted` and `beside_logs_that_have_lost_a
 The `control` used to be that last case with the opposite demand. It is now a plain upgrade of three hosts, and `beside_idle_hosts_on_an_operators_word` is one of six, followed by a power cut that needs no operator.
 
 ## Attacks
-None yet.
+A tester reran the cases, and tried no new fault. The old `control` and the case that was expected to fail made opposite demands of one set-up, so no fix could keep both. The tester found that its two replacements demand all that can still hold.

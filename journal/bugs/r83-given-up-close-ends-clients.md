@@ -30,7 +30,7 @@ The replaced tombstone's last outputs and rejections go, as does all else of a h
 
 A client that was last served by a history which a closed session's crew never heard of, or between two jumps of its term, now hears `unreachable` from its tombstones, and not `closed`.
 
-A client that the present source has not served hears `closed`, `discarded` or `lost` a second later, and may hear `unreachable` first. It hears none of them while a host in range is a member of another crew, or is recovering one.
+A client that the present source has not served hears `closed`, `discarded` or `lost` a second later, and may hear `unreachable` first. It hears none of them while a host in range is a member of another crew, or is recovering one. A tombstone does not say which crew was its own, so any member counts ([R95](r95-cut-off-member-hides-a-close.md)).
 One that waits to believe `lost` complains meanwhile, which can cause a handover.
 
 ## Tests
@@ -45,3 +45,5 @@ Expected to fail: `nor_a_new_one_before_then`.
 Its author ran fresh simulator seeds, plain and harsh.
 A tester closed sessions after plain power cuts, after an accepted loss with restarts under a moving sky, and by force after a rollback past three recoveries. Every client was told, also one that had been away since before the recoveries. The changes to existing tests only remove marks of expected failure.
 Another replaced tombstones that named a restored copy as the owner. The resumed original and the copy both served, and with the original's hosts frozen a further restore of the closed copy needed no flag. The build before this fix does the same ([O122](o122-restore-beside-a-resumed-original.md)).
+A tester of the wait closed a session plainly. A new client, and one that had been away, were told `closed` after 1.1 s: with no fault, with a follower frozen or restarted, and with 30% of the packets between hosts lost.
+Beside a follower that was cut off from its crew they were told only `unreachable`, after 1.8 s ([R95](r95-cut-off-member-hides-a-close.md)). No client was told nothing for 2 s.

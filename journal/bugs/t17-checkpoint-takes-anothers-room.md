@@ -19,3 +19,4 @@ T7's first failed turn again refuses clients if no other host has a hot copy, wh
 ## Attacks
 The code is as it was before the attempt, and the finder's case passes with its wait of 20 s. A tester found the case here not as strict, since it waited 60 s and has no control. It now waits 20 s (`a70bb72b`), and has a control.
 An engineer who did not make that change found it **stricter**: only the wait differs, and it is shorter.
+A tester found the case unchanged by the addition of its control, and both passed.
