@@ -23,7 +23,7 @@ Each file has its own costs. These are the ones that an operator or an author wi
 | Latency | In three pairs of runs of the farm, the median went from 2.6 to 3.2 ms above the floor, **which is over the limit of 3**, and the pause's p95 from 10 ms to between 12 and 18. The likely cause is [the second sync](r22-damage-to-the-last-frame.md#cost) |
 | Hosts | Connections speak only version 4 ([R26](r26-former-crew-confirmed-without-the-later-disks.md)), so all hosts and terminals are upgraded together. Their disks are still read. They take about 9% more processor time, since io_uring is off ([T10](t10-long-pauses.md)) |
 | Headsets | A client that may lack outputs after a close is told `discarded` ([O30](o30-closed-without-its-outputs.md)). A client repeats its last `confirm` after `opened` ([O18](o18-open-confirms-outputs.md)), keeps at most 65,536 inputs under way ([O15](o15-honest-client-out-of-step.md)), and answers a ping before it takes over a token ([O16](o16-live-headset-displaced.md)). `failed` can follow an acknowledgement ([O19](o19-javascript-handler-fails-after-waiting.md)). It sends only 16 KiB until a new connection is served ([H26](h26-backlog-delays-the-takeover.md)). `failed` says whether the input was undone ([O93](o93-failed-does-not-say-undone.md)) |
-| Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)), and a host keeps room to cut its largest ([H19](h19-sessions-fit-only-in-one-order.md)). After a failure in a JavaScript app, an input that makes no progress for 10 s is reported as failed ([O19](o19-javascript-handler-fails-after-waiting.md)), which is not always true ([O87](o87-failed-and-done-all-the-same.md)). A JavaScript app that is built now needs hosts that have `memory_limit` ([O100](o100-garbage-fills-memory.md)). Turns wait for a slow client if no other keeps up ([O104](o104-command-outruns-its-client.md)). JavaScript apps that are built now need hosts with `memory_limit` ([O100](o100-garbage-fills-memory.md)). Turns wait while every client is far behind ([O104](o104-command-outruns-its-client.md)). An upgrade holds inputs for up to 0.5 s if any is unfinished, and then needs `--fail-unfinished` if one still is ([O89](o89-upgrade-fails-a-done-input.md)). Timers wait for the inputs of a client that they have outrun ([O121](o121-slow-client-is-never-served.md)) |
+| Apps | JavaScript apps must be built again. The first command on a module compiles it for all three engines ([H1](h1-module-takes-hosts-down.md)). A session can have at most half of a host's memory ([H3](h3-memory-limit-only-at-admission.md)), and a host keeps room to cut its largest ([H19](h19-sessions-fit-only-in-one-order.md)). After a failure in a JavaScript app, an input that makes no progress for 10 s is reported as failed ([O19](o19-javascript-handler-fails-after-waiting.md)), which is not always true ([O87](o87-failed-and-done-all-the-same.md)). A JavaScript app that is built now needs hosts that have `memory_limit` ([O100](o100-garbage-fills-memory.md)). Turns wait for a slow client if no other keeps up ([O104](o104-command-outruns-its-client.md)). They wait up to 10 s for one that has fallen silent ([O141](o141-short-absence-ends-the-only-client.md)). An upgrade holds inputs for up to 0.5 s if any is unfinished, and then needs `--fail-unfinished` if one still is ([O89](o89-upgrade-fails-a-done-input.md)). Timers wait for the inputs of a client that they have outrun ([O121](o121-slow-client-is-never-served.md)) |
 | Commands | A change of the sky or addresses, and a key's retirement, need a majority of the hosts or a flag ([O82](o82-rival-replaces-a-confirmed-layout.md)). Restoring is `close --save` and then `restore`, and a close that would drop inputs since a save needs a flag ([O2](o2-documented-restore-loses-inputs.md)). A command that acts needs a name or a whole id ([O1](o1-close-wrong-session.md)). `status` fails while two hosts of a cell are silent ([O28](o28-status-misses-a-silent-crew.md)), and a short save exits with 1. Only the owner of a state calls the service, and a restore needs a flag if another owner's rejections cannot be learnt ([R43](r43-restore-repeats-a-rejected-effect.md)). A forced close waits for its tombstones to reach the disks ([O106](o106-forced-close-is-not-stored.md)), and a restore after one needs a flag if most of the crew is silent, even once revoked ([O96](o96-restore-beside-revoked-hosts.md)). `authority retire` must be told what to do with changes that the operator's file lacks ([S2](s2-retired-key-after-empty-disk.md)). Once two hosts of the sky are revoked or have no address, every restore after a close without a source needs a flag ([O96](o96-restore-beside-revoked-hosts.md)) |
 
 With no fault, the fixes up to `55dfdee` cost nothing that three pairs of runs could show. These are `baseline.toml`, run alternately on a 32-core machine with nothing else on it. All six passed, with every input served and no refusal.

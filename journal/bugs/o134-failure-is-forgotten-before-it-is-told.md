@@ -13,7 +13,7 @@ The protocol's client, which the terminal uses too, sends no input that is more 
 A backlog of tiny inputs drains at no more than 65,536 for each round trip. Clients and terminals must be built again.
 
 ## Tests
-`no_more_inputs_are_under_way_than_the_ledger_remembers`.
+`no_more_inputs_are_under_way_than_the_ledger_remembers` fails without the limit. The finder's run on real hosts reported all ten failures with the fix.
 
 ## Attacks
 A tester checked the bound against what the ledger forgets, by reading only.

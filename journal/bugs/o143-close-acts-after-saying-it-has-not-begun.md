@@ -8,6 +8,7 @@ The source had logged the close without committing it, and that log won afterwar
 
 ## Fix
 Once the command has asked a source, it says that the session may still close by itself. A request that has been logged cannot be taken back.
+A reader noticed that a second command, which finds no source, knows nothing of the first. Its message now allows for that.
 
 ## Cost
 None.

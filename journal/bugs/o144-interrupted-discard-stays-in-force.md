@@ -10,7 +10,7 @@ The command first logged that no save was wanted, and only then asked for the cl
 It logs that note only once the session's turns have stopped.
 
 ## Cost
-An interrupted command can leave the session stopped as `unsaved`, and must then be repeated.
+An interrupted command can leave the session stopped as `unsaved`, and must then be repeated. It can take up to three times `--wait`. A note that an earlier build has left on a running session stays in force.
 
 ## Tests
 `interrupted_discard_outlives_its_command`, in `audit/cases/failed_close_acts_later.py`, is the finder's, and failed without the fix. It now also accepts that the killed command has stopped the session, since the close is asked for first. It has to hit a window of 0.1 s to show the old bug.

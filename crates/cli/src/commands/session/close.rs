@@ -202,7 +202,7 @@ fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {
         Some(State::Closing { .. }) => "It will close by itself then",
         Some(State::Disputed(_)) => "It can deliver what it owes once `session resume` has settled that",
         _ if has_asked => MAY_STILL_CLOSE,
-        _ => "It has not begun to close, so try again",
+        _ => "It has not begun to close, unless an earlier command has asked for that. Try again",
     };
     let waiting = waits_for(session).unwrap_or_else(|| "its source to log the close".into());
     format!(
