@@ -21,3 +21,4 @@ as did `a_client_that_expires_before_it_hears_of_a_loss_is_told_of_the_loss`. `t
 
 ## Attacks
 Its author read every other place that makes a refusal, and found the expired client. Temporary refusals still repeat the client's own count until a source has compared it with the log.
+A tester ran its three cases again, and had a revoked client come back just after every host had restarted. It was told `barred`, with a count of 0, after 0.64 s. Nothing was found.

@@ -31,7 +31,8 @@ The few that took it may be a majority of the hosts that it keeps, and confirm t
 One line in a signed file, and one call of an operator's. Earlier builds read the line as a comment, and are given the change without the condition. They follow the newest version's layout until the next `apply`, and a revocation that they have signed counts as a change of layout.
 An `apply` that reached no host can be put in force by its operator's next revocation, if a host is silent then and it strands no session. So can the old layout in a revocation that an earlier build signed while no host answered. A layout that is set aside leaves the operator's file, until `pull` brings it back. `made_on_other_hosts` now runs all of its 20 rounds, which takes over three minutes, mostly idle.
 
-With half of the hosts silent, a change of layout or a forced retirement needs a flag, and an `apply` with no changes exits with 1. Hosts that have been added and not started count as silent. An `apply` that is abandoned uses up a version number.
+With half of the hosts silent, a change of layout or a forced retirement needs a flag, and an `apply` with no changes exits with 1. Hosts that have been added and not started count as silent.
+So do hosts that are `away`. On a train or written passes that keep half of the hosts out of reach, the flag is therefore always needed, and the majority protects nothing. Leaving those out would let two operators count different hosts at different times. In orbit no host is ever `away`. An `apply` that is abandoned uses up a version number.
 There is a second call and a small file, `reserved-layout`, which earlier builds ignore. Their hosts count as having reserved, and their `apply` needs no majority, so the fix holds only among this build's. One kind of revocation is refused.
 
 ## Tests
@@ -56,3 +57,7 @@ Twenty-five races of two `apply`s and a revocation, a rival layout through a cha
 Another applied a draft over a revocation that had reached no host, and after an `apply` that no host had answered, with and without a silent host. Nothing was lost. The test that now also names a file is stricter than before.
 A tester set aside a layout whose version was up to three numbers further on, and then revoked a host or added a key. The layout and every revocation were in force once the silent hosts returned, and an edit of the file that lacked the layout did not undo it.
 The author of the majority ran `overlapping_applies` and `applies_on_other_hosts` with this build's commands and the earlier one's hosts. By reading, the holder of a leaked key could have reserved the last number under a key of their own, and so outlasted its retirement. A reservation now counts only under the authority that was in force when it was made.
+Another tester wrote passes for 16 hosts, of which the 7 within reach were up. `status` was content, and `apply` was refused, where the earlier build took it. It worked with the flag, and the refusal now names that case.
+Twelve `apply`s were killed as soon as a host had saved their reservation, ten of them before their change was in force. Another operator's next `apply` was confirmed each time, and repeating the killed one undid nothing.
+The cases whose set-up gained the flag, and O44's, were read and demand what they did before.
+`half_of_the_hosts_confirm_a_layout_only_with_a_flag` failed in a build that took any number of hosts for a majority.

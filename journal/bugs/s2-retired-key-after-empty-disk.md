@@ -78,3 +78,9 @@ Three holes were found. Each has a test in `leak.rs` that failed before its fix,
 Restarting every host at once, with one, two, three and all four renewed, reopened the session each time. Rival chains of keys were only read, and nothing was found.
 
 A tester read `--other-changes` and found nothing, and checked that `retiring_a_key_undoes_what_its_holder_had_changed` demands all that it did before. A retirement on bare mount points held ([S11](s11-revocation-on-a-bare-mount-point.md)).
+
+Another tester wrote a revocation into the cluster file and applied it with the old key, through one host of three. That exited with 0, and a retirement through the other two dropped it. `apply` now exits with 1 there, as `revoke` does.
+`written_into_the_file_and_applied_through_a_host_that_the_retirement_misses` failed before that.
+Six retirements without `--force`, each amid 30 revocations with the old key, lost none that was confirmed, and nor did one more run of the finder's races. A retirement that was killed before it had changed the file was simply repeated.
+One that stopped after its announcement, to list another's change, said that nothing was changed, although the old key's next revocation then exited with 1. The new key's was confirmed, and a second `retire` kept both.
+`once_its_retirement_is_announced_the_old_key_has_no_change_confirmed` failed in a build whose hosts ignored the announcement.

@@ -83,7 +83,13 @@ pub fn apply(
     // What rival versions have added is signed into one, so that a single file has it all.
     let known = &change.operator.cluster().configuration;
     let is_signed = !known.stamp.is_unsigned && known.is_in_one_version();
-    let outcome = match () {
+    // A change of layout has a majority anyway. Any other, such as a revocation, needs one to outlast the old key.
+    let old = change.current();
+    let may_be_dropped = old.next_authority.is_some()
+        && change.key.authority() == old.authority
+        && !changes.is_empty()
+        && file.has_layout_of(&old);
+    let mut outcome = match () {
         () if only_merges => {
             out.say(ONLY_MERGES);
             change.amend(|_| ())?
@@ -91,6 +97,9 @@ pub fn apply(
         () if changes.is_empty() && is_signed => change.confirm(file)?,
         () => change.apply(file)?,
     };
+    if may_be_dropped {
+        outcome.must_outlast_retirement(&old);
+    }
     let mut json = outcome.json();
     json["changes"] = json!(changes);
     out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));

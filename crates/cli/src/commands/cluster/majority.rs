@@ -14,5 +14,5 @@ pub fn check(file: &ClusterFile, processes: impl IntoIterator<Item = ProcessId>)
     if count > hosts.len() / 2 { Ok(()) } else { Err(format!("only {count} of {} hosts", hosts.len())) }
 }
 
-pub const ADVICE: &str = "Try again when a majority answers. If the others are lost for good, and no other operator has \
-                          changed anything through them, give --without-majority";
+pub const ADVICE: &str = "Try again when a majority answers. If the others are lost for good, or the sky keeps them \
+                          out of reach, and no other operator has changed anything through them, give --without-majority";
