@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from harness import Cluster, apps, case, demand, say, wait, wait_for
+from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
 from harness.headset import Headset, Radio
 
 # From the first joining on, it broadcasts 50 kB every 50 ms: 8 Mbit/s.
@@ -18,6 +18,8 @@ APP = f"""(module {apps.TIMER_IMPORTS}
 class ThinWayUp(Radio):
     """1.5 Mbit/s up, and no limit down."""
 
+    bytes_a_second_up = 187_500
+
     def take(self, source, in_flight, is_down, fades):
         if is_down:
             return super().take(source, in_flight, is_down, fades)
@@ -27,10 +29,14 @@ class ThinWayUp(Radio):
             with contextlib.suppress(OSError):
                 data = source.recv(4096)
             in_flight.put((0, data))
-            time.sleep(len(data) / 187_500)
+            time.sleep(len(data) / self.bytes_a_second_up)
 
 
-def uploads(link):
+class ThinnerWayUp(ThinWayUp):
+    bytes_a_second_up = 31_250
+
+
+def return_with_a_backlog(link):
     cluster = Cluster()
     session = cluster.create("s", apps.from_text(APP, "clock = true\ntimers = true"))
     cluster.wait_until_whole(session)
@@ -44,12 +50,25 @@ def uploads(link):
     radio.is_faded = False
     wait(lambda: headset.acknowledged == 160 or headset.ending, 90)
     say(headset)
+    return headset
+
+
+def uploads(link):
+    headset = return_with_a_backlog(link)
     demand(headset.acknowledged == 160 and not headset.ending, f"it took every output at once: {headset}")
 
 
 @case("O136", seconds=50)
 def on_a_thin_way_up():
     uploads(ThinWayUp)
+
+
+@case("O136", seconds=60)
+@expected_to_fail("fell_behind")
+def behind_the_kernels_buffer():
+    """The backlog needs minutes, so the client need only last."""
+    headset = return_with_a_backlog(ThinnerWayUp)
+    demand(not headset.ending, f"it took every output at once: {headset}")
 
 
 @case("O136", seconds=50)
