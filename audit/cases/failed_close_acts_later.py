@@ -32,6 +32,19 @@ def control():
     not_begun(False)
 
 
+@case("O143", seconds=10)
+def second_command_allows_for_the_first():
+    """The second finds no source to ask. Whether the first's close stands depends on who is elected next."""
+    cluster = Cluster()
+    _, client = cluster.serve("job", apps.probe())
+    client.must_be_served()
+    cluster.kill(*(host for host in cluster.hosts if host != client.source))
+    cluster.attempt("session", "close", "job", "--wait", "4s")
+    told = cluster.attempt("session", "close", "job", "--wait", "4s")
+    need(told.status == 1, told.text)
+    demand("may still close" in told.text or "earlier command" in told.text, f"it denies the first: {told.text}")
+
+
 def discard(is_asked):
     cluster = Cluster(4)
     session, client = cluster.serve("job", apps.probe())
@@ -42,7 +55,8 @@ def discard(is_asked):
         time.sleep(0.08)  # Between its first request and its second.
         closing.kill()
     if is_asked and not client.is_served(5):
-        return say("it had stopped the session's turns, so no later input can be given up")
+        # The command had got as far as the close, so there is no later input to give up.
+        return demand(client.ending == "closed", f"it neither serves nor has closed: {client}")
     client.must_be_served(*[b"after the interrupted command"] * 50)
     told = cluster.attempt("session", "close", "job")
     demand(told.status == 1, f"a plain close deleted 50 inputs that the save lacks: {told.text}")

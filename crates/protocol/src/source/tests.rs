@@ -263,6 +263,21 @@ fn every_turn_waits_for_the_only_client_while_it_connects_again() {
     }
 }
 
+/// One that confirmed nothing and connected again every few seconds would otherwise stop every turn for good.
+#[test]
+fn a_nearly_full_session_does_not_wait_for_a_claim_while_another_client_keeps_up() {
+    let mut it = Harness::beside_one_that_keeps_up();
+    for away in 10..14 {
+        it.ledger.then(Step::Joined(ClientId(away)));
+        it.ledger.weigh_down(Some(away), 28 << 20);
+    }
+    it.ledger.weigh_down(Some(CLIENT.0), 2 << 20);
+    it.serve();
+    assert!(!it.may_run_turns(0));
+    it.on_hello(Hello { holder: Holder { nonce: 8, generation: 2 }, ..hello() });
+    assert!(it.may_run_turns(0));
+}
+
 /// O121.
 #[test]
 fn timers_wait_until_a_client_that_they_have_outrun_has_had_its_input_run() {
