@@ -17,3 +17,4 @@ A backlog of tiny inputs drains at no more than 65,536 for each round trip. Clie
 
 ## Attacks
 A tester checked the bound against what the ledger forgets, by reading only.
+Another sent 200,000 inputs of one byte through a restart of the terminal and the loss of the source. All were acknowledged. None of them was made to fail.

@@ -21,3 +21,4 @@ Expected to fail: `behind_the_kernels_buffer`, in the case's file.
 
 ## Attacks
 A tester sent 60 MB in bursts through four restarts of the terminal, a freeze of it and a restart of the source. All 3,000 inputs were acknowledged, and echoed once and in order.
+Another offered 40 MB at once on a fast link. It was acknowledged in 2.3 s, so the limit does not stall a backlog.

@@ -17,3 +17,4 @@ None.
 
 ## Attacks
 A tester killed the terminal four times for 0.7 s under load. The client connected again each time, and its 3,000 inputs were echoed once and in order.
+Another killed the terminal eight times, for up to 0.5 s, under a backlog of 800 inputs of 50 kB. Each was acknowledged, and there were as many answers.

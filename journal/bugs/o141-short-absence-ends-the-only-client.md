@@ -17,3 +17,4 @@ If such a client has really gone, turns and a close wait for it for up to 8 s mo
 
 ## Attacks
 A tester froze the terminal for 4 s during a reply of 1,600 outputs, and killed the source meanwhile. The client got all of them. With the terminal killed for good, a close took 2.6 s.
+Another froze the terminal for good during a long reply. A close that began 2.5 s later took 2 s. A second client that came at that time instead had its input acknowledged in 0.7 s.

@@ -16,4 +16,4 @@ The app must be built again.
 `audit/cases/run O142` is the finder's, and failed without the fix.
 
 ## Attacks
-None yet.
+A tester read the change and ran its cases again, and tried nothing else.

@@ -15,6 +15,8 @@ None.
 
 ## Tests
 `closes_after_saying_it_has_not_begun`, in `audit/cases/failed_close_acts_later.py`, is the finder's, and failed without the fix.
+`second_command_allows_for_the_first` failed with the first fix.
 
 ## Attacks
-None yet.
+A tester ran two closes while the hosts were cut off from each other. With the first fix, the second said that the session had not begun to close, and in two runs of four it then closed by itself.
+`--wait 0s` said that it may still close, and it did stop.

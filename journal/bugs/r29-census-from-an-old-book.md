@@ -37,3 +37,4 @@ Hosts that have been removed from the book are called by nobody. By reading, thr
 A tester ran the cases again, on the earlier code too, and read the late census without finding a way past it.
 During a power cut a key was added, so that no host got the version, and the terminal was started from the operator's file. The recovery was held, whether the client came back before the hosts or 5 s after them, and `cluster apply` released it.
 The build before served at once. That was before the hash, with which a key holds nothing up; the attack has not been repeated. A terminal whose file has been edited since it was signed claims no version, and held nothing up.
+A tester checked that the cases' earlier faults and demands are unchanged by the addition of `no_disk_is_new`, and ran them all with the second's wait. After three power cuts, a session served again in 1.2 to 1.3 s, where it had taken 0.3 to 0.5 s.

@@ -17,4 +17,4 @@ So does such a log that a build of protocol 3 has written.
 `a_restored_log_that_has_served_nobody_is_not_taken_for_an_earlier_builds` fails without the fix.
 
 ## Attacks
-None yet.
+A tester cut the power at five times from 0 to 0.4 s after the founding, and again once the restore had exited. Each restore exited with 0, and its session served. No disk was emptied or put back.
