@@ -820,3 +820,36 @@ These verdicts rest on what this check did not run:
 
 Rows 32, 39, 41, 43, 51, 53, 58, 59, 84, 88, 91, 95, 117, 134, 135 and 141 were tried only as far as these runs reach them.
 `faults.toml` was not run, the simulator only for the known failing seeds, and the kernel's own killer of processes has still not been used.
+
+### `35fac96e`, part of the check
+
+A release build, with load averages of 36 to 187, beside a run of CI. The audit's network was at most 0.63 s behind. Fixes that landed later were not in it.
+No seeded run had an output with two values, an effect applied twice, a divergence or a lost input. **Seven ended wrong, and one broke down.** No new bug was shown, but the causes of most of those are inferred, and one may be new.
+
+| Runs | Seeds | Verdict |
+|---|---|---|
+| 46 of the 67 of `everything.py`, and the plans `moves`, `absences` and `empty-sky`. Two had 256 MiB at the reference load | 1317000 to 1317069, but for those that end in 01, 03, 06, 22, 24, 25, 28, 36 to 38, 41, 46 to 48, 50 to 52, 61, 62, 65 and 66, for which there was no time | 27 passed, among them 1317039 at the reference load. The others follow |
+| The same | 1317027, 1317042 | **Wrong:** sessions were `recovering` for the rest of the run. A second disk went bad at a further loss of the majority, which fits R81. The crews' logs were not read. On a quieter machine 1317027 passed, on this commit and on the build from before these fixes. **1317042 failed in three runs of three on this commit, and in none of three on that build.** The victims and the kinds of damage differed between runs, so it is not known whether a fix has made this likelier |
+| The same | 1317018, 1317040 | **Wrong:** not every input was served. The sessions were serving, and still working off their backlogs when the runs ended. 1317040 was at the reference load, and had served 357,556 of 360,086 |
+| The same | 1317005 | **Wrong:** a save could not be restored without a flag (O92 or O130, judged by the refusal's words) |
+| The same | 1317053 | **Wrong:** a new client was refused (R17) |
+| The same | 1317060 | **Wrong:** in `new_key`, the session did not move to the emptied host within 34 s. That host had the new configuration at once, and became a hot voter after 29 s. The sky was moving, so it was probably out of range. This was not confirmed |
+| The same | 1317009 | **Broke down** at the highest load. A turn that loops had not failed after 12 s, its source set, and the audit's `close` failed. The limit counts processor time, so the turn was probably starved. The same seed then passed on this commit and on the build from before these fixes |
+| The same | 1317012 to 1317015, 1317019 to 1317021, 1317023, 1317029, 1317031, 1317033, 1317043, 1317049, 1317063 | Late. Most were at load averages of over 100, and no control ran beside them |
+| 71 runs of cases and scripts: `other_promises`, rows 42, 46, 48, 64, 108, 125, 128 and 130, and some or all of the cases of H40, H41, O82, O96, O99, O117, O122, O123, O130 to O133, O137 to O139, R29, R65 and R83 | | 63 kept their demand, 3 failed as they are marked to, and 5 were advisory. Two more, of O96 and O122, were cut off by a limit on the whole batch, and decide nothing |
+| The later cases of O135, O141, O143, O144, O145 and R94 | | **Six failed,** which shows all but O145 in this commit. Those five bugs have been fixed since. The five controls passed, and the case of O145 missed its race |
+| The first 481 cases of CI, on a debug build of this commit | | 440 kept their demand, 22 failed as they are marked to, and 19 were advisory. None failed otherwise. **The others had not ended when this was written** |
+
+A second checker, which shares no code with the audit's, read 13 of the records. It agreed, except that in 1317040 the service had two more effects than the clients had yet seen turns for. That run ended with a backlog. This checker and the scripts for single rows are not kept.
+CI's cases were some or all of those of H1, H3, H7, H9, H10, H11, H12, H13, H14, H15, H17, H18, H19, H21, H22, H23, H24, H25, H26, H27, H28, H29, H30, H31, H32, H33, H34, H36, H37, H40, H41, H42, K7, K8, O1, O2, O3, O4, O5, O6, O7, O8, O9, O10, O11, O12, O13, O14, O15, O16, O17, O18, O19, O20, O22, O27, O28, O29, O30, O31, O32, O33, O34, O35, O37, O38, O39, O40, O41, O43, O44, O45, O46, O48, O49, O50, O51, O52, O53, O55, O56, O57, O58, O59, O63, O64, O65, O68, O69, O71, O72, O73, O74, O75, O76, O77, O78, O79, O80, O81, O82, O83, O84, O85, O86, O87, O88, O89, O90, O91, O94, O95, O96, O97, O99, O102, O103, O104, O105, O106, O107, O110, O112, O113, O114, O115, O116, O117, O118, O119, O121, O122, O123, O126, O127, O130, O131, O132, O133, O137, O138, O139, R1, R2, R3, R4, R5, R6, R9, R10, R11, R12, R15, R16, R17, R20, R21, R22, R23, R24, R25, R26, R27, R28, R29, R30, R31, R32, R33, R34, R36, R41, R45, R50, R51, R52, R53, R54, R55, R56, R57, R58, R59, R60, R62, R63, R65, R66, R67, R68, R69, R70, R71, R72, R73, R74, R75, R76, R77, R78, R79, R80, R81, R82, R83, R84, R87, S1, S2, S3, S5, S6, S7, S10, S11, S12, T2, T3, T5, T6, T7, T8, T9, T10, T11, T12, T14 and T15.
+
+These verdicts rest on what this check did not run:
+
+- rows 13, 25, 31, 120 and 142 to 144, which it did not try, and row 115, which keeps its verdict from `a70bb72`;
+- rows 36, 78, 81, 83, 86, 92, 94, 107, 112, 121, 133 and 138, whose breaks are known only from their bugs' own tests. So is every bug after "Also" or "by";
+- rows 6, 11, 12, 24 and 30, which rest on CI's cases in the lab or in virtual time;
+- rows 7, 26, 28, 29 and 34, whose limits on time could not be judged at this load.
+
+Rows 32, 39, 41, 43, 45, 49, 51, 53, 54, 57 to 60, 66, 75, 76, 82, 84, 88, 91, 95, 96, 117, 124, 126, 127, 129, 134, 135 and 141 were tried only as far as these runs reach them, and otherwise keep their verdicts from `a70bb72`.
+The fixes of H43, O124 to O129 and T17 were not aimed at, and no fix that landed after this commit was run. The open O91 and O100 fit no row, and O148 was filed later and is in none.
+`faults.toml` was not run, nor were fresh seeds of the simulator, and the kernel's own killer of processes has still not been used.
