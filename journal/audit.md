@@ -853,3 +853,9 @@ These verdicts rest on what this check did not run:
 Rows 32, 39, 41, 43, 45, 49, 51, 53, 54, 57 to 60, 66, 75, 76, 82, 84, 88, 91, 95, 96, 117, 124, 126, 127, 129, 134, 135 and 141 were tried only as far as these runs reach them, and otherwise keep their verdicts from `a70bb72`.
 The fixes of H43, O124 to O129 and T17 were not aimed at, and no fix that landed after this commit was run. The open O91 and O100 fit no row, and O148 was filed later and is in none.
 `faults.toml` was not run, nor were fresh seeds of the simulator, and the kernel's own killer of processes has still not been used.
+
+## The review's reproductions, at `35fac96`
+
+Of the independent review's 68 runs of scripts, 65 no longer showed their bug, and one showed [R17](bugs/r17-new-client-after-a-restart.md), which is open.
+Two could not set their case up, and so prove nothing: `expired_host_credential_revived` and `js_inputs_lost_while_loading`. The cases of the same names in `audit/cases` carry their faults and demands.
+Further runs of seed 1317042 are in [R81's file](bugs/r81-second-bad-disk-during-the-wait.md#attacks).

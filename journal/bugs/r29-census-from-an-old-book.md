@@ -22,6 +22,7 @@ in a cluster that never grew. No wait of fixed length outlasts that silence, and
 
 ## Cost
 A recovery after a restart takes up to a second longer, in any cluster whose file is signed. Once that file has been changed, each process sends up to 16 empty datagrams a second, and dials a neighbour that is down without pause.
+So more clients are refused for a moment after a power cut. Five runs of the audit's plan `rot` on a busy machine had 14 to 29 refusals as `recovering`, against 4 to 8 before.
 A recovery takes up to 10 s longer if a host has come back with an empty disk over 5 s after the crew stopped. After a recovery, each new source asks every host near the site once, until an operator has accepted a loss.
 A hello is a byte larger. A client that the log knows can hold a recovery for an operator by claiming a version, as it can by disputing the log.
 

@@ -32,3 +32,5 @@ Expected to fail: `nor_does_one_that_is_replaced_at_a_second_power_cut`.
 ## Attacks
 The cases of R1, R25, R26, R29, R56, R63, R65 and R68 give the same verdicts as before. The seeds of `audit/everything.py` above have not been run again.
 A tester emptied a spare host in a power cut and then the source during the wait, on real hosts, and the session came back whole with no operator.
+Seed 1317042 of the plan `rot` stopped sessions in three runs of three at `35fac96`, and in none of three at `a70bb72`. Its victims differ between runs. In five more of each, side by side on a busy machine, two left inputs unserved at `63f5f40` and all five at `a70bb72`.
+So it does not seem to be new. Its faults fit this bug, but what the sessions waited for was not read.

@@ -63,3 +63,5 @@ The stories above each fail without their fix. `a_source_whose_only_neighbour_in
 ## Attacks
 A tester took the first four fixes out, and their four stories failed. Under load the operator's tests failed no more often than before them. Real hosts whose syncs took 200 ms more kept their source.
 For the fifth, a real successor was emptied, paused or restarted just before its source set, and in the last run the source then died. Every input was served once, with no refusal, but the tester did not show that a learner got its vote against the advice.
+
+Harsh seed 420000535 misses the limit of 2 s after a loss, at `a70bb72` too. By reading, the simulator counts the kill of a host whose voter was already dead as a new loss. It was not traced further.
