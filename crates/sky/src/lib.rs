@@ -26,6 +26,7 @@ mod salt;
 mod site_name;
 mod sites;
 mod sky;
+mod station_id;
 mod written;
 
 pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation};
@@ -41,3 +42,4 @@ pub use routing::{Link, Route};
 pub use site_name::{BadSiteName, SiteName};
 pub use sites::{Location, Place, SiteList};
 pub use sky::{Sky, Window};
+pub use station_id::{BadStationId, StationId};
