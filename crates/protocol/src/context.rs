@@ -9,7 +9,7 @@ use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage};
 use crate::{
     Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, KnownDisks, MemberId, Needs, Notice,
-    Order, Position, SessionId, Settings, SiteName, SiteRoute, SpeedReport, Ticket, Time, Write,
+    Order, Position, SessionId, Settings, SiteName, SiteRoute, SpeedReport, StationList, Ticket, Time, Write,
 };
 
 /// A route through a site closes this long after it was last requested. That keeps it open after a fence for the
@@ -62,6 +62,7 @@ pub(crate) struct Host {
     pub configuration: Layout,
     /// The hosts that it has revoked. They will never answer again.
     pub revoked: BTreeSet<HostId>,
+    pub stations: StationList,
     /// The disks that it has heard of, and its own.
     pub disks: KnownDisks,
     /// How many sessions it is a member of, as of the last poll.
@@ -102,6 +103,7 @@ impl Host {
             is_disk_newer_than_protocol_3: false,
             configuration: Layout::default(),
             revoked: BTreeSet::new(),
+            stations: StationList::default(),
             disks: KnownDisks::default(),
             replicas: 0,
             sync_times: SyncTimes::default(),

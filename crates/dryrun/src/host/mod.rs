@@ -187,7 +187,7 @@ impl Process {
                 self.answer(env, Duration::ZERO, Input::Hosts { session, hosts });
             }
             Action::Plan { session, situation } => self.plan(env, session, situation),
-            Action::AncestorTerm { .. } => {}
+            Action::AncestorTerm { .. } | Action::SendToStation { .. } => {}
             Action::Trial => {
                 let cores = env.setup.scenario.hosts.cores(self.id.host);
                 // The machine is large, and nothing else runs on it.

@@ -1,0 +1,42 @@
+//! A host's dealings with stations. Only hosts in range of a site have connections to its stations, so each of those
+//! relays for any other host.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Node;
+use crate::wire::{FromStation, PeerBody, ToStation};
+use crate::{Action, HostId, SessionId, StationId, StationList, Time};
+
+/// How long a host is passed a station's answers after it last asked.
+const RELAY_LIFE: Duration = Duration::from_secs(2);
+
+/// The hosts that have lately asked a station about a session through this one, and when.
+#[derive(Default)]
+pub(super) struct Relayed(BTreeMap<(SessionId, StationId, HostId), Time>);
+
+impl Node {
+    pub(super) fn on_stations(&mut self, stations: StationList) {
+        self.host.stations = stations;
+        self.replicas.values_mut().for_each(|replica| replica.wake = Time::ZERO);
+    }
+
+    pub(super) fn relay_to_station(&mut self, now: Time, asker: HostId, to: StationId, message: ToStation) {
+        if self.relayed.0.insert((message.session, to, asker), now).is_none() {
+            self.relayed.0.retain(|_, asked_at| now.since(*asked_at) < RELAY_LIFE);
+        }
+        self.host.act(Action::SendToStation { to, message });
+    }
+
+    pub(super) fn on_station(
+        &mut self,
+        now: Time,
+        from: StationId,
+        FromStation { session, record }: FromStation,
+    ) {
+        let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
+        for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
+            self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(record.clone())));
+        }
+    }
+}

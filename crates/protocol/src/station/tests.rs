@@ -1,0 +1,108 @@
+use super::*;
+use crate::fixtures::{at, ms};
+use crate::wire::{HostRequest, Reason, Refusal, Shown};
+use crate::{Holder, Rank, Seq, Term};
+
+const SESSION: SessionId = SessionId([7; 16]);
+
+fn rank(generation: Term, index: u64) -> Rank {
+    Rank { generation, end: at(generation.0 + 1, index) }
+}
+
+fn note(rank: Rank) -> HostRequest {
+    HostRequest::Note { rank, stations: [1].into(), is_relied_on: true }
+}
+
+fn send(station: &mut Station<()>, now: Time, request: HostRequest) -> Vec<StationAction<()>> {
+    station.handle(now, StationInput::Host { from: (), message: ToStation { session: SESSION, request } });
+    poll(station, now)
+}
+
+fn poll(station: &mut Station<()>, now: Time) -> Vec<StationAction<()>> {
+    let mut actions = Vec::new();
+    station.poll(now, &mut actions);
+    actions
+}
+
+fn sync(station: &mut Station<()>) -> Vec<StationAction<()>> {
+    station.handle(ms(0), StationInput::Synced(Ticket(station.ticket.0 - 1)));
+    poll(station, ms(0))
+}
+
+fn marked_at(index: u64) -> Station<()> {
+    let mut station = Station::new([]);
+    send(&mut station, ms(0), note(rank(Term(0), index)));
+    sync(&mut station);
+    station
+}
+
+fn passes(station: &mut Station<()>, now: Time, rank: Rank) -> bool {
+    let refusal = Refusal { reason: Reason::Overloaded, saved_through: Seq(1) };
+    let message = Shown::Refused { term: Term(1), holder: Holder::default(), refusal };
+    station.pass(now, SESSION, HostMessage::ToNote { rank, message }).is_some()
+}
+
+#[test]
+fn a_first_mark_and_a_grant_are_synced_before_the_answer_and_a_later_mark_is_only_written() {
+    let (mut station, first) = (Station::new([]), rank(Term(0), 5));
+    let grant = HostRequest::Grant { generation: Term::FIRST_GENERATION, rank: first, accepts_loss: false };
+    for request in [note(first), grant] {
+        let actions = send(&mut station, ms(0), request);
+        assert!(matches!(actions[..], [StationAction::Write { longest_delay: Duration::ZERO, .. }]));
+        assert!(
+            send(&mut station, ms(0), HostRequest::Read).is_empty() && !passes(&mut station, ms(0), first)
+        );
+        assert!(matches!(sync(&mut station)[..], [StationAction::Send { .. }, StationAction::Send { .. }]));
+    }
+    let actions = send(&mut station, ms(0), note(rank(Term::FIRST_GENERATION, 9)));
+    assert!(matches!(
+        actions[..],
+        [StationAction::Write { longest_delay: SYNC_WITHIN, .. }, StationAction::Send { .. }]
+    ));
+}
+
+#[test]
+fn a_grant_needs_a_new_generation_and_the_mark_unless_its_loss_is_accepted() {
+    let grants = |generation, index, accepts_loss| {
+        let mut station = marked_at(5);
+        send(
+            &mut station,
+            ms(0),
+            HostRequest::Grant { generation, rank: rank(Term(0), index), accepts_loss },
+        );
+        sync(&mut station);
+        !passes(&mut station, ms(0), rank(Term(0), 6))
+    };
+    let first = Term::FIRST_GENERATION;
+    assert!(grants(first, 5, false) && grants(first, 4, true));
+    assert!(!grants(first, 4, false) && !grants(first - 1, 5, false));
+}
+
+#[test]
+fn what_is_passed_is_written_first_and_a_late_message_lowers_no_mark() {
+    let mut station = marked_at(5);
+    assert!(passes(&mut station, ms(0), rank(Term(0), 9)) && passes(&mut station, ms(0), rank(Term(0), 7)));
+    let [StationAction::Write { records, .. }] = &poll(&mut station, ms(0))[..] else { panic!() };
+    assert_eq!(records[0].1.mark, Some(rank(Term(0), 9)));
+}
+
+#[test]
+fn a_station_passes_nothing_until_it_is_relied_on() {
+    let (mut station, rank) = (Station::new([]), rank(Term(0), 5));
+    assert!(!passes(&mut station, ms(0), rank));
+    for is_relied_on in [false, true] {
+        send(&mut station, ms(0), HostRequest::Note { rank, stations: [1, 2].into(), is_relied_on });
+        sync(&mut station);
+        assert_eq!(passes(&mut station, ms(0), rank), is_relied_on);
+    }
+}
+
+#[test]
+fn a_station_whose_sync_is_a_second_late_is_silent_until_it_comes() {
+    let (mut station, rank) = (marked_at(5), rank(Term(0), 6));
+    send(&mut station, ms(0), note(rank));
+    assert!(passes(&mut station, ms(1000), rank));
+    assert!(!passes(&mut station, ms(1001), rank) && send(&mut station, ms(1001), note(rank)).is_empty());
+    sync(&mut station);
+    assert!(passes(&mut station, ms(1002), rank));
+}
