@@ -239,7 +239,7 @@ impl Known {
             None => (&self.signed[0].file, self.signed[0].hash),
         };
         revoked.extend(&newest.revoked);
-        let trust = (&revoked.hosts, &revoked.credentials, &revoked.clients, added);
+        let trust = (&revoked.hosts, &revoked.stations, &revoked.credentials, &revoked.clients, added);
         let mut trust = postcard::to_stdvec(&trust).expect("sets know their lengths");
         let mut file = ClusterFile { revoked, ..newest.with_local_settings_of(local) };
         if let Some(rival) = self.rival_with_layout().filter(|_| self.unsigned.is_none()) {

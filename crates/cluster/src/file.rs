@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use statite_net::{AddressBook, Authority, Config, Credential, Fingerprint, Plane, ProcessId, Trust};
-use statite_sky::{SiteName, SkyConfig};
+use statite_sky::{SiteName, SkyConfig, StationId};
 
 use crate::revoked::Revoked;
 use crate::signature_line::{self, SignedPart};
@@ -102,6 +102,7 @@ impl ClusterFile {
         Trust {
             authorities,
             revoked_hosts: self.revoked.hosts.clone(),
+            revoked_stations: self.revoked.stations.clone(),
             revoked_keys: self.revoked.credentials.clone(),
             retired: self.revoked.authorities.clone(),
         }
@@ -115,6 +116,15 @@ impl ClusterFile {
     /// Whether sessions can be placed on a process.
     pub fn is_usable(&self, process: ProcessId) -> bool {
         !self.revoked.hosts.contains(&process.host) && self.book.address(process, Plane::Live).is_some()
+    }
+
+    /// The stations that are listed and not revoked, in order.
+    pub fn stations(&self) -> impl Iterator<Item = StationId> {
+        self.book.stations.difference(&self.revoked.stations).copied()
+    }
+
+    pub fn stations_at(&self, site: SiteName) -> impl Iterator<Item = StationId> {
+        self.stations().filter(move |station| station.site == site)
     }
 
     /// The settings of an endpoint in this cluster.

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use statite_net::{Fingerprint, Grant, HostId};
+use statite_net::{Fingerprint, Grant, HostId, StationId};
 
 /// These lists only grow, so versions of them can be merged in any order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Revoked {
     pub hosts: BTreeSet<HostId>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub stations: BTreeSet<StationId>,
     /// Of hosts, operators or clients, by their keys.
     pub credentials: BTreeSet<Fingerprint>,
     /// These clients are refused whichever token they hold.
@@ -38,6 +40,7 @@ impl Revoked {
     pub fn extend(&mut self, other: &Self) -> bool {
         let before = self.len();
         self.hosts.extend(&other.hosts);
+        self.stations.extend(&other.stations);
         self.credentials.extend(&other.credentials);
         self.clients.extend(&other.clients);
         self.authorities.extend(&other.authorities);
@@ -45,7 +48,11 @@ impl Revoked {
     }
 
     fn len(&self) -> usize {
-        self.hosts.len() + self.credentials.len() + self.clients.len() + self.authorities.len()
+        self.hosts.len()
+            + self.stations.len()
+            + self.credentials.len()
+            + self.clients.len()
+            + self.authorities.len()
     }
 }
 

@@ -1,9 +1,10 @@
 //! Where hosts are dialled.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use statite_sky::{CellId, HostId, ProcessId};
+use statite_sky::{CellId, HostId, ProcessId, StationId};
 
 /// Every host has two UDP ports, so that a base never queues in front of an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +19,9 @@ pub enum Plane {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AddressBook {
+    /// They have no addresses, because they dial the hosts and nobody dials them.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub stations: BTreeSet<StationId>,
     /// Hosts listed one by one. An entry here overrides the rule.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<HostAddress>,
@@ -58,11 +62,11 @@ fn is_one(cells: &u16) -> bool {
 
 impl AddressBook {
     pub fn listing(hosts: impl IntoIterator<Item = HostAddress>) -> Self {
-        Self { hosts: hosts.into_iter().collect(), rule: None }
+        Self { hosts: hosts.into_iter().collect(), ..Self::default() }
     }
 
     pub fn following(rule: AddressRule) -> Self {
-        Self { hosts: Vec::new(), rule: Some(rule) }
+        Self { rule: Some(rule), ..Self::default() }
     }
 
     pub fn address(&self, process: impl Into<ProcessId>, plane: Plane) -> Option<SocketAddr> {

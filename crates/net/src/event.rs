@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use statite_sky::{HostId, ProcessId, SiteName};
+use statite_sky::{HostId, ProcessId, SiteName, StationId};
 
 use crate::identity::Grant;
 use crate::lanes::Lane;
@@ -22,6 +22,8 @@ pub enum Peer {
     Operator(u64),
     /// It carries copies of hosts' messages, which arrive as their senders'. Its latest connection replaces any other.
     Forwarder(SiteName),
+    /// It dials hosts, and forwards as well. Its latest connection replaces any other.
+    Station(StationId),
 }
 
 impl From<HostId> for Peer {

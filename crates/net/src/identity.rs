@@ -4,7 +4,7 @@ use std::fmt;
 
 use data_encoding::HEXLOWER;
 use rustls::pki_types::CertificateDer;
-use statite_sky::{CellId, HostId, ProcessId, SiteName};
+use statite_sky::{CellId, HostId, ProcessId, SiteName, StationId};
 
 /// What a token entitles its holder to: being one client of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,16 +25,18 @@ pub enum Identity {
         site: SiteName,
         cell: CellId,
     },
+    /// It notes and grants for its site's sessions in every cell, and forwards too.
+    Station(StationId),
 }
 
 impl Identity {
-    /// Operators belong to no cell, and may call any.
+    /// Operators and stations belong to no cell, and may call any.
     pub fn cell(self) -> Option<CellId> {
         match self {
             Self::Host(ProcessId { cell, .. })
             | Self::Client(Grant { cell, .. })
             | Self::Forwarder { cell, .. } => Some(cell),
-            Self::Operator => None,
+            Self::Operator | Self::Station(_) => None,
         }
     }
 
@@ -48,6 +50,9 @@ impl Identity {
             Self::Client(Grant { session, client, site, .. }) => {
                 let site = HEXLOWER.encode(site.as_bytes());
                 format!("{cell}c{client}.n{site}.x{:032x}.client.statite", u128::from_be_bytes(session))
+            }
+            Self::Station(StationId { site, number }) => {
+                format!("s{number}.n{}.station.statite", HEXLOWER.encode(site.as_bytes()))
             }
             Self::Forwarder { site, .. } => {
                 format!("{cell}n{}.forwarder.statite", HEXLOWER.encode(site.as_bytes()))
@@ -77,6 +82,9 @@ impl Identity {
                 cell,
             })),
             [site, "forwarder", "statite"] => Some(Self::Forwarder { site: site_in(site)?, cell }),
+            [station, site, "station", "statite"] => {
+                Some(Self::Station(StationId { site: site_in(site)?, number: number(station, 's')? }))
+            }
             _ => None,
         }
     }
@@ -86,6 +94,7 @@ impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Host(process) => write!(f, "host {}", process.number()),
+            Self::Station(station) => write!(f, "station {station}"),
             Self::Operator => write!(f, "an operator"),
             Self::Forwarder { site, cell } => write!(f, "the forwarder of cell {cell} at site {site}"),
             Self::Client(Grant { session, client, site, .. }) => {

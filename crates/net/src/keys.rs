@@ -15,7 +15,7 @@ use rcgen::{
     KeyPair, KeyUsagePurpose, SigningKey,
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
-use statite_sky::{CellId, ProcessId, SiteName};
+use statite_sky::{CellId, ProcessId, SiteName, StationId};
 
 use crate::certificate::{self, Certificate, FIRST_KEY_SUFFIX, Fingerprint, ISSUER_SUFFIX};
 use crate::identity::{Grant, Identity};
@@ -110,6 +110,10 @@ impl ClusterKey {
 
     pub fn forwarder(&self, site: SiteName, cell: CellId) -> Credential {
         self.issue(Identity::Forwarder { site, cell }, None)
+    }
+
+    pub fn station(&self, station: StationId) -> Credential {
+        self.issue(Identity::Station(station), None)
     }
 
     pub fn issue(&self, identity: Identity, expires: Option<SystemTime>) -> Credential {
@@ -360,6 +364,7 @@ mod tests {
             [key.host(HostId(1599)), key.operator(), key.token(grant), key.forwarder(site, CellId(2))]
                 .into_iter()
                 .chain(in_cell)
+                .chain([key.station(StationId { site, number: u32::MAX })])
         {
             assert_eq!(credential.to_string().parse::<Credential>().unwrap(), credential);
         }

@@ -60,7 +60,7 @@ pub use lanes::{Lane, MAX_MESSAGE};
 pub use link::PathStats;
 pub use rejection::Rejection;
 pub use shared::Shared;
-pub use statite_sky::{CellId, HostId, ProcessId, SiteId, SiteName};
+pub use statite_sky::{CellId, HostId, ProcessId, SiteId, SiteName, StationId};
 pub use trust::{Invalid, Trust};
 pub use version::Versions;
 pub use waker::Waker;

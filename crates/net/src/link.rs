@@ -64,6 +64,10 @@ pub(crate) struct PeerInfo {
     pub version: u16,
     pub has_told_time: bool,
     pub renewal_checked_at: Option<Instant>,
+    /// The certificate of the station that holds this client's end of the connection, once it has proved that.
+    pub station: Option<Certificate>,
+    /// Whether such a proof has been checked, by whichever end is the host. A connection gets one try.
+    pub is_station_checked: bool,
 }
 
 pub(crate) struct Link {
@@ -306,6 +310,10 @@ impl Link {
             .into_iter()
             .chain(self.ack_wait.as_ref().map(|ack_wait| ack_wait.until))
             .min()
+    }
+
+    pub fn unanswered_probes(&self) -> u32 {
+        self.ack_wait.as_ref().map_or(0, |it| it.probes)
     }
 
     pub fn is_unanswered(&self) -> bool {

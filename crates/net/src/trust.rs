@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
-use statite_sky::HostId;
+use statite_sky::{HostId, StationId};
 
 use crate::certificate::{Certificate, Fingerprint};
 use crate::identity::Identity;
@@ -16,6 +16,7 @@ pub struct Trust {
     pub authorities: Vec<Authority>,
     /// Every credential of these hosts is refused, in every cell.
     pub revoked_hosts: BTreeSet<HostId>,
+    pub revoked_stations: BTreeSet<StationId>,
     pub revoked_keys: BTreeSet<Fingerprint>,
     /// These grant nothing. They tell a credential that is dead for good from one of a key that is not known yet.
     pub retired: BTreeSet<Fingerprint>,
@@ -36,8 +37,8 @@ pub enum Invalid {
 
 impl From<Authority> for Trust {
     fn from(authority: Authority) -> Self {
-        let (revoked_hosts, revoked_keys, retired) = <_>::default();
-        Self { authorities: vec![authority], revoked_hosts, revoked_keys, retired }
+        let (revoked_hosts, revoked_stations, revoked_keys, retired) = <_>::default();
+        Self { authorities: vec![authority], revoked_hosts, revoked_stations, revoked_keys, retired }
     }
 }
 
@@ -67,5 +68,6 @@ impl Trust {
     pub fn has_revoked(&self, certificate: &Certificate) -> bool {
         self.revoked_keys.contains(&certificate.fingerprint)
             || matches!(certificate.identity, Identity::Host(it) if self.revoked_hosts.contains(&it.host))
+            || matches!(certificate.identity, Identity::Station(it) if self.revoked_stations.contains(&it))
     }
 }

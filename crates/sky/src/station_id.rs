@@ -9,6 +9,7 @@ use crate::site_name::SiteName;
 
 /// One of a site's stations. It is written `farm/1`. A replacement gets a new number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct StationId {
     pub site: SiteName,
     pub number: u32,

@@ -13,7 +13,7 @@ use miette::{Context, IntoDiagnostic, Result, ensure, miette};
 use statite_client::ClusterKey;
 use statite_cluster::{ClusterFile, Signed, write_secret};
 use statite_net::{AddressBook, CellId, HostAddress, HostId, Identity, ProcessId};
-use statite_sky::{SiteName, SkyConfig, Train, WrittenPass};
+use statite_sky::{SiteName, SkyConfig, StationId, Train, WrittenPass};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_credential, read_key, warn_of};
 use crate::lifetime::Lifetime;
@@ -65,6 +65,13 @@ enum Action {
     },
     /// Issue a credential for an operator
     Operator(Issue),
+    /// Issue a credential for a station
+    Station {
+        /// Its site and number, such as farm/3
+        station: StationId,
+        #[command(flatten)]
+        issue: Issue,
+    },
     /// Issue a credential for a site's forwarder
     Forwarder {
         site: SiteName,
@@ -113,6 +120,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             new(&directory, &hosts, cells, sky.as_deref(), expires)?
         }
         Action::Host { number, issue } => issue.write(Identity::Host(number), expires)?,
+        Action::Station { station, issue } => issue.write(Identity::Station(station), expires)?,
         Action::Operator(issue) => issue.write(Identity::Operator, expires)?,
         Action::Forwarder { site, cell, issue } => {
             issue.write(Identity::Forwarder { site, cell: CellId(cell) }, expires)?

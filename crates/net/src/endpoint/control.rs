@@ -1,10 +1,10 @@
-//! Control messages between endpoints, for comparing clocks and renewing credentials. They are datagrams, so a
-//! request is repeated until it is answered.
+//! Control messages between endpoints, for comparing clocks, renewing credentials, and showing that a client runs in a
+//! station. They are datagrams, so a request is repeated until it is answered.
 
 use std::cmp::Reverse;
 use std::time::{Duration, Instant, SystemTime};
 
-use quinn_proto::ConnectionHandle;
+use quinn_proto::{Connection, ConnectionHandle};
 use serde::{Deserialize, Serialize};
 
 use super::Endpoint;
@@ -12,8 +12,10 @@ use super::timing::{LEAST_RENEWAL_INTERVAL, LONGEST_ROUND_TRIP, RECHECK_TIME_EVE
 use crate::certificate::Certificate;
 use crate::clocks::{Reading, Report};
 use crate::identity::Identity;
+use crate::keys::Credential;
 use crate::link::PeerInfo;
 use crate::tls;
+use crate::trust::Trust;
 
 const CLOCKS_RECHECKED: usize = 4;
 
@@ -36,6 +38,12 @@ enum Control {
     },
     /// With the hash of the certificate that was accepted.
     Renewed([u8; 32]),
+    /// The certificate of the station that the sender runs in, and its key's signature of this connection's challenge.
+    Station {
+        certificate: Vec<u8>,
+        signature: Vec<u8>,
+    },
+    StationChecked,
 }
 
 impl Endpoint {
@@ -62,11 +70,16 @@ impl Endpoint {
     }
 
     pub(super) fn present_renewal(&mut self, handle: ConnectionHandle) {
+        if let Some((certificate, signature)) = prove(&self.config.credential, &self.links.get(handle).quic) {
+            self.send_control(handle, &Control::Renew { certificate, signature });
+        }
+    }
+
+    pub(super) fn prove_station(&mut self, handle: ConnectionHandle) {
         let quic = &self.links.get(handle).quic;
-        let Some(challenge) = tls::renewal_challenge(quic, quic.side()) else { return };
-        let own = &self.config.credential;
-        let (certificate, signature) = (own.certificate.bytes().to_vec(), own.seed.sign(&challenge));
-        self.send_control(handle, &Control::Renew { certificate, signature });
+        if let Some((certificate, signature)) = self.config.station.as_ref().and_then(|it| prove(it, quic)) {
+            self.send_control(handle, &Control::Station { certificate, signature });
+        }
     }
 
     pub(super) fn handle_control(&mut self, handle: ConnectionHandle, now: Instant) {
@@ -95,6 +108,15 @@ impl Endpoint {
                 {
                     self.links.get_mut(handle).renewal_pending = false;
                 }
+                Ok(Control::Station { certificate, signature }) => {
+                    self.on_station(handle, &certificate, &signature)
+                }
+                Ok(Control::StationChecked) => self
+                    .links
+                    .get_mut(handle)
+                    .peer_info
+                    .iter_mut()
+                    .for_each(|it| it.is_station_checked = true),
                 Ok(Control::Renewed(_)) | Err(_) => {}
             }
         }
@@ -138,17 +160,22 @@ impl Endpoint {
             return;
         }
         peer_info.renewal_checked_at = Some(now);
-        let is_proved = |new: &Certificate| {
-            new.identity == peer_info.certificate.identity
-                && trust.has_issued(new)
-                && tls::renewal_challenge(&link.quic, !link.quic.side())
-                    .is_some_and(|it| new.has_signed(&it, signature))
-        };
-        if let Some(new) = Certificate::parse(certificate).filter(is_proved) {
+        let proved = check_proof(certificate, signature, &link.quic, trust);
+        if let Some(new) = proved.filter(|new| new.identity == peer_info.certificate.identity) {
             peer_info.certificate = new;
             self.review_by(now);
             self.send_control(handle, &Control::Renewed(blake3::hash(certificate).into()));
         }
+    }
+
+    fn on_station(&mut self, handle: ConnectionHandle, certificate: &[u8], signature: &[u8]) {
+        let link = self.links.get_mut(handle);
+        let Some(peer_info) = &mut link.peer_info else { return };
+        if !std::mem::replace(&mut peer_info.is_station_checked, true) {
+            let proved = check_proof(certificate, signature, &link.quic, &self.config.trust);
+            peer_info.station = proved.filter(|it| !it.has_expired(self.config.shared.time()));
+        }
+        self.send_control(handle, &Control::StationChecked);
     }
 
     /// Sends any bytes to a host as a control message, if it is connected. Only the fuzzer has a use for this.
@@ -165,6 +192,22 @@ impl Endpoint {
             self.links.touch(handle).send_control(&bytes);
         }
     }
+}
+
+/// A certificate and a signature which show that this end of this connection has the credential.
+fn prove(credential: &Credential, quic: &Connection) -> Option<(Vec<u8>, Vec<u8>)> {
+    let challenge = tls::renewal_challenge(quic, quic.side())?;
+    Some((credential.certificate.bytes().to_vec(), credential.seed.sign(&challenge)))
+}
+
+fn check_proof(
+    certificate: &[u8],
+    signature: &[u8],
+    quic: &Connection,
+    trust: &Trust,
+) -> Option<Certificate> {
+    let challenge = tls::renewal_challenge(quic, !quic.side())?;
+    Certificate::parse(certificate).filter(|it| trust.has_issued(it) && it.has_signed(&challenge, signature))
 }
 
 #[cfg(test)]

@@ -8,13 +8,14 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use statite_sky::{HostId, SiteName};
+use statite_sky::{HostId, SiteName, StationId};
 
 use super::{Endpoint, SendError};
 use crate::envelope::Header;
 use crate::event::{Event, Peer};
 use crate::identity::Identity;
 use crate::lanes::Lane;
+use crate::link::Link;
 
 /// How a message's copy travels.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,7 +29,7 @@ pub struct Forwarding {
 }
 
 impl Endpoint {
-    /// As [`send`](Self::send), with a copy through the site's forwarder if that is connected. Returns whether a
+    /// As [`send`](Self::send), with a copy through a station or forwarder of the site, if one is connected. Returns whether a
     /// copy left. A flow's first message has none, so that those after it cannot overtake any before it.
     pub fn send_forwarded(
         &mut self,
@@ -38,10 +39,18 @@ impl Endpoint {
         way: Forwarding,
     ) -> Result<bool, SendError> {
         self.send(to, lane, bytes.clone())?;
-        let forwarder = Peer::Forwarder(way.site);
         // The flow advances without a forwarder too, or the first copy after its return would overtake these messages.
         let envelope = self.seal_last(to, lane, &bytes, way);
-        Ok(envelope.is_some_and(|envelope| self.send(forwarder, lane, envelope).is_ok()))
+        let copy = self.forwarder_at(way.site).zip(envelope);
+        Ok(copy.is_some_and(|(forwarder, envelope)| self.send(forwarder, lane, envelope).is_ok()))
+    }
+
+    /// One that has died stays connected for a while, so the one with the fewest unanswered probes is taken.
+    fn forwarder_at(&self, site: SiteName) -> Option<Peer> {
+        let is_at_site = |peer: &Peer| matches!(*peer, Peer::Forwarder(at) | Peer::Station(StationId { site: at, .. }) if at == site);
+        self.peers()
+            .filter(is_at_site)
+            .min_by_key(|&peer| (self.current(peer).map(Link::unanswered_probes), peer))
     }
 
     fn seal_last(&mut self, to: HostId, lane: Lane, message: &[u8], way: Forwarding) -> Option<Bytes> {
@@ -68,7 +77,7 @@ impl Endpoint {
                 event,
                 Event::Message { from: Peer::Forwarder(_), .. }
                     | Event::Message { from: Peer::Host(_), lane: Lane::RELAY, .. }
-            )
+            ) || matches!(event, Event::Message { from: Peer::Station(_), lane, .. } if *lane < Lane::RELAY)
         };
         if !self.events[first..].iter().any(is_envelope) {
             return;
@@ -88,7 +97,7 @@ impl Endpoint {
             return;
         };
         if header.to != own.host {
-            if matches!(carrier, Peer::Forwarder(_)) && self.is_connected(header.to) {
+            if matches!(carrier, Peer::Forwarder(_) | Peer::Station(_)) && self.is_connected(header.to) {
                 let _ = self.send(header.to, Lane::RELAY, envelope);
             }
             return;

@@ -166,6 +166,7 @@ impl Endpoint {
             Identity::Host(process) => self.peer_for(process),
             Identity::Client(grant) => Peer::Client(grant),
             Identity::Forwarder { site, .. } => Peer::Forwarder(site),
+            Identity::Station(station) => Peer::Station(station),
             Identity::Operator => {
                 self.operators += 1;
                 Peer::Operator(self.operators)
@@ -187,7 +188,7 @@ impl Endpoint {
             Peer::Host(_) | Peer::OtherCell(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
                 replaced.retain(|&old| self.links.get(old).since + SIMULTANEOUS_DIAL_TIME < now);
             }
-            Peer::Host(_) | Peer::OtherCell(_) | Peer::Forwarder(_) => {}
+            Peer::Host(_) | Peer::OtherCell(_) | Peer::Forwarder(_) | Peer::Station(_) => {}
             _ => replaced = replaced.into_iter().skip(MAX_CONNECTIONS_PER_PEER - 1).collect(),
         }
         attempts.into_iter().filter(|&other| other != handle).for_each(|other| self.discard(other, now));
@@ -203,6 +204,7 @@ impl Endpoint {
         let is_live = self.config.plane == Plane::Live;
         match (self.config.credential.identity(), identity) {
             (Identity::Operator, _) | (_, Identity::Operator) => true,
+            (Identity::Station(_), _) | (_, Identity::Station(_)) => is_live,
             // A client whose cluster file lacks its cell gets a newer one from the first cell.
             (Identity::Host(host), Identity::Client(_)) | (Identity::Client(_), Identity::Host(host))
                 if host.cell.is_first() =>

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ConnectionHandle, ServerConfig};
 use rustc_hash::FxHashMap;
-use statite_sky::{CellId, HostId, ProcessId};
+use statite_sky::{CellId, HostId, ProcessId, StationId};
 
 use self::acceptor::Acceptor;
 pub use self::forwarding::Forwarding;
@@ -170,12 +170,12 @@ impl Endpoint {
         match peer {
             Peer::Host(host) => Some(host.in_cell(self.cell())),
             Peer::OtherCell(process) => Some(process),
-            Peer::Client(_) | Peer::Operator(_) | Peer::Forwarder(_) => None,
+            Peer::Client(_) | Peer::Operator(_) | Peer::Forwarder(_) | Peer::Station(_) => None,
         }
     }
 
     fn cell(&self) -> CellId {
-        self.config.credential.identity().cell().unwrap_or_default()
+        self.config.credential.identity().cell().unwrap_or(self.config.cell)
     }
 
     /// Dials `host` ahead of need, unless it is connected. Dialling continues for about a second.
@@ -272,6 +272,16 @@ impl Endpoint {
     /// The version of the protocol that is spoken with a peer that is connected.
     pub fn version(&self, peer: impl Into<Peer>) -> Option<u16> {
         Some(self.current(peer.into())?.peer_info.as_ref()?.version)
+    }
+
+    /// The station that holds the connection on which this client is now answered. It has proved that with its own key,
+    /// for that connection alone, so a token is not enough to claim it.
+    pub fn station_of(&self, client: Peer) -> Option<StationId> {
+        let certificate = self.current(client)?.peer_info.as_ref()?.station.as_ref()?;
+        match certificate.identity {
+            Identity::Station(station) if !self.config.trust.has_revoked(certificate) => Some(station),
+            _ => None,
+        }
     }
 
     /// Everybody who is connected.

@@ -45,8 +45,14 @@ impl Endpoint {
         if link.since <= self.authority_removed_at {
             self.config.trust.check_issuer(&certificate).map_err(invalid)?;
         }
-        link.peer_info =
-            Some(PeerInfo { certificate, version, has_told_time: false, renewal_checked_at: None });
+        link.peer_info = Some(PeerInfo {
+            certificate,
+            version,
+            has_told_time: false,
+            renewal_checked_at: None,
+            station: None,
+            is_station_checked: false,
+        });
         self.review_link(handle, now)
     }
 
@@ -73,12 +79,13 @@ impl Endpoint {
         let Some(peer_info) = &link.peer_info else { return Ok(()) };
         let (verdict, asks_time) = (self.judge(link, peer_info, now)?, self.wants_time_from(peer_info));
         let (is_open, renews) = (matches!(link.stage, Stage::Open(_)), link.renewal_pending);
+        let proves_station = self.config.station.is_some() && !peer_info.is_station_checked;
         let left =
             peer_info.certificate.expires.and_then(|end| end.duration_since(self.config.shared.time()).ok());
         if let Some(end) = left.and_then(|left| now.checked_add(left)) {
             self.review_by(end);
         }
-        if asks_time || renews || verdict == Verdict::Wait {
+        if asks_time || renews || proves_station || verdict == Verdict::Wait {
             self.review_by(now + ASK_AGAIN_AFTER);
         }
         if asks_time {
@@ -86,6 +93,9 @@ impl Endpoint {
         }
         if renews {
             self.present_renewal(handle);
+        }
+        if proves_station {
+            self.prove_station(handle);
         }
         if verdict == Verdict::Admit && !is_open { self.open(handle, now) } else { Ok(()) }
     }

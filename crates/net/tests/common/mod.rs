@@ -182,6 +182,7 @@ impl Pair {
             Identity::Operator => key.operator(),
             Identity::Client(grant) => key.token(grant),
             Identity::Forwarder { site, cell } => key.forwarder(site, cell),
+            Identity::Station(station) => key.station(station),
         };
         let mut caller = config(&key, credential, any_port(), &[(B, path.address)]);
         let mut host_config = config(&key, key.host(B), address, &[]);

@@ -154,7 +154,7 @@ fn chosen_file(change: &Change, choice: Option<OtherChanges>) -> Result<ClusterF
     }
 }
 
-/// Describes each host, connected client and forwarder that might be rejected if only `trust` were accepted.
+/// Describes each host and connected client, station or forwarder that might be rejected if only `trust` were accepted.
 fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String> {
     let mut hosts = file.book.processes();
     hosts.retain(|&host| file.is_usable(host));
@@ -169,7 +169,7 @@ fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String
     let connected = change.operator.certificates_at(&hosts).into_iter();
     let is_needed = |it: &Certificate| match it.identity {
         Identity::Client(grant) => !file.revoked.has_client(grant),
-        other => matches!(other, Identity::Forwarder { .. }),
+        other => matches!(other, Identity::Forwarder { .. } | Identity::Station(_)),
     };
     let old = connected.filter(|it| is_needed(it) && !trust.has_issued(it));
     reasons.extend(old.map(|it| format!("{} has a credential of the old key", it.identity)));

@@ -71,7 +71,7 @@ enum Action {
         #[arg(long)]
         without_majority: bool,
     },
-    /// Permanently revoke a client, a host or a credential
+    /// Permanently revoke a client, a host, a station or a credential
     #[command(subcommand)]
     Revoke(revoke::Target),
     /// Replace the cluster's key

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
 use statite_admin::{Call, Operator, Reply};
 use statite_cluster::{Revoked, RevokedClient};
-use statite_net::Fingerprint;
+use statite_net::{Fingerprint, StationId};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{ClientId, HostId, SessionId};
 
@@ -32,6 +32,11 @@ pub enum Target {
         #[arg(value_parser = host_id)]
         host: HostId,
     },
+    /// A station that is gone for good. Recoveries no longer wait for it, and its number cannot be used again
+    Station {
+        /// Its site and number, such as farm/2
+        station: StationId,
+    },
     /// One credential or token, and its renewals
     Credential {
         /// Its file, or the fingerprint that `statite cluster show` prints
@@ -50,6 +55,14 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
             barred = Some((session, ClientId(number)));
         }
         Target::Host { host } => _ = revoked.hosts.insert(host),
+        Target::Station { station } => {
+            let file = change.current();
+            ensure!(
+                file.book.stations.contains(&station) || file.revoked.stations.contains(&station),
+                "the cluster has no station {station}; `statite status` lists its stations"
+            );
+            revoked.stations.insert(station);
+        }
         Target::Credential { file_or_fingerprint: it } => _ = revoked.credentials.insert(fingerprint(&it)?),
     }
     // While a key is being replaced, only what the operator's own file has is sure to outlast it.
