@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Source;
+use super::life_cycle::LifeCycle;
 use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Hello, Resume, Role, State};
@@ -50,8 +51,8 @@ impl Source {
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
         let pipeline =
             self.pipeline.as_mut().ok_or("the source is still loading the session's state; try again")?;
-        let accepts_loss = resume.accept_loss && pipeline.is_confirmed();
-        pipeline.resume(resume)?;
+        let accepts_loss = resume.accept_loss && pipeline.life_cycle.is_confirmed();
+        pipeline.life_cycle.resume(resume)?;
         self.accepts_loss |= accepts_loss;
         Ok(())
     }
@@ -62,11 +63,13 @@ impl Source {
         if self.ended_at.is_some() {
             self.lingers = false;
         }
-        self.pipeline.as_mut().map_or(Ok(()), |pipeline| pipeline.log_owner(owner, owner.session == session))
+        self.pipeline
+            .as_mut()
+            .map_or(Ok(()), |pipeline| pipeline.life_cycle.log_owner(owner, owner.session == session))
     }
 
     pub fn give_way_to(&mut self, owner: Owner) {
-        self.pipeline.iter_mut().for_each(|pipeline| pipeline.give_way_to(owner));
+        self.pipeline.iter_mut().for_each(|pipeline| pipeline.life_cycle.give_way_to(owner));
     }
 
     /// Does nothing while the pipeline is not open, since the operator asks until the outcome is committed.
@@ -79,18 +82,19 @@ impl Source {
     ) -> Result<(), String> {
         let Some(pipeline) = &self.pipeline else { return Ok(()) };
         // An upgrade that has been run is only waiting for its commit, and must not be reported as refused.
-        if upgrade.number <= pipeline.upgrades() {
+        if upgrade.number <= pipeline.life_cycle.upgrades() {
             return Ok(());
         }
         // An upgrade that cannot be run yet is not kept pending, since a pending one stops former members from
         // being released.
-        let may_run = pipeline.may_upgrade()? && upgrade.number == pipeline.upgrades() + 1;
+        let may_run =
+            pipeline.life_cycle.may_upgrade()? && upgrade.number == pipeline.life_cycle.upgrades() + 1;
         if may_run { self.upgrader.request(now, member, upgrade, may_fail_inputs) } else { Ok(()) }
     }
 
     /// How many upgrades the whole log has, committed or not. `None` until the source has replayed it.
     pub fn upgrades(&self) -> Option<u64> {
-        self.pipeline.as_ref().map(Pipeline::upgrades)
+        self.life_cycle().map(LifeCycle::upgrades)
     }
 
     /// Without the lease, another source may have taken a request.
@@ -103,7 +107,7 @@ impl Source {
     /// Returns whether it is committed. Does nothing while the pipeline is not open, since the operator asks until then.
     pub fn log_saving(&mut self, member: &Member, saving: Saving) -> bool {
         let open = self.pipeline.as_mut().zip(member.ledger());
-        open.is_some_and(|(pipeline, committed)| pipeline.log_saving(saving, committed))
+        open.is_some_and(|(pipeline, committed)| pipeline.life_cycle.log_saving(saving, committed))
     }
 
     /// The same for a save of which nothing is known. An operator who is closing the session may have let go of all saves.
@@ -131,16 +135,16 @@ impl Source {
     }
 
     pub fn collectors(&self, now: Time) -> impl Iterator<Item = ClientId> {
-        self.pipeline.iter().flat_map(move |pipeline| pipeline.collectors(now))
+        self.pipeline.iter().flat_map(move |pipeline| pipeline.life_cycle.collectors(now))
     }
 
     pub fn awaits_service(&self) -> bool {
-        self.pipeline.as_ref().is_some_and(Pipeline::awaits_service)
+        self.life_cycle().is_some_and(LifeCycle::awaits_service)
     }
 
     /// The session's state, if other hosts keep its recovered log from being confirmed.
     pub fn awaits_hosts(&self) -> Option<State> {
-        let rivals = self.pipeline.as_ref()?.awaited_rivals()?;
+        let rivals = self.life_cycle()?.awaited_rivals()?;
         if rivals.silent.is_empty() && rivals.ahead.is_empty() {
             return Some(if rivals.lacks_configuration {
                 State::OldConfiguration
@@ -153,7 +157,7 @@ impl Source {
 
     /// The same, if some clients have confirmed it and others have yet to.
     pub fn awaits_clients(&self) -> Option<State> {
-        self.pipeline.as_ref()?.missing_clients().map(State::AwaitsClients)
+        self.life_cycle()?.missing_clients().map(State::AwaitsClients)
     }
 
     pub fn role(&self, now: Time) -> Role {

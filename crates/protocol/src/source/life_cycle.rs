@@ -1,0 +1,294 @@
+//! Where a session is in its life: recovered, suspended, owning its state, upgraded, saved or closing.
+//!
+//! A source decides these things in the order of its log, and so by what they will be once all of that is committed.
+
+use std::collections::BTreeSet;
+
+use super::collectors::Collectors;
+use super::confirmation::Confirmation;
+use super::rivals::Rivals;
+use crate::context::Context;
+use crate::ledger::EVERY_RECOVERY;
+use crate::member::{LocalClients, Member};
+use crate::wire::Resume;
+use crate::{
+    ClientId, Closure, HostId, Index, KnownDisks, Ledger, Note, Owner, Ownership, Saving, Tenure, Term, Time,
+};
+
+pub(super) struct LifeCycle {
+    /// Notes for the next entry. They cause one to be written at once.
+    pub notes: Vec<Note>,
+    pub confirmation: Option<Confirmation>,
+    suspended: bool,
+    closure: Closure,
+    is_final: bool,
+    ownership: Ownership,
+    upgrades: u64,
+    saving: Saving,
+    disks: KnownDisks,
+    /// What the host had heard of when it was last compared with those.
+    compared_disks: KnownDisks,
+    /// Set once the close is committed.
+    collectors: Option<Collectors>,
+    /// The clients that this pipeline has barred, whether or not that is committed yet.
+    barred: BTreeSet<ClientId>,
+}
+
+impl LifeCycle {
+    /// `ledger` is that of the whole log, committed or not.
+    pub fn of(ledger: &Ledger, reformed: Term) -> Self {
+        Self {
+            notes: Vec::new(),
+            confirmation: Confirmation::of(ledger, reformed),
+            suspended: ledger.suspension.is_some(),
+            closure: ledger.closure,
+            is_final: ledger.is_final,
+            ownership: ledger.ownership,
+            upgrades: ledger.upgrades.attempts,
+            saving: ledger.saving,
+            disks: ledger.disks.clone(),
+            compared_disks: KnownDisks::default(),
+            collectors: None,
+            barred: BTreeSet::new(),
+        }
+    }
+
+    pub fn closure(&self) -> Closure {
+        self.closure
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended
+    }
+
+    pub fn suspend(&mut self) {
+        self.suspended = true;
+    }
+
+    pub fn count_upgrade(&mut self) {
+        self.upgrades += 1;
+    }
+
+    /// Whether the clients have done their part in confirming a recovery, so that it waits for the service.
+    pub fn awaits_service(&self) -> bool {
+        self.confirmation.as_ref().is_some_and(|confirmation| !confirmation.awaits_clients())
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmation.is_none()
+    }
+
+    pub fn missing_clients(&self) -> Option<Vec<ClientId>> {
+        self.confirmation.as_ref()?.missing_clients()
+    }
+
+    pub fn awaited_rivals(&self) -> Option<&Rivals> {
+        self.confirmation.as_ref()?.awaited_rivals()
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.confirmation.as_ref().is_some_and(Confirmation::is_in_doubt)
+    }
+
+    pub fn set_rivals(&mut self, rivals: Rivals) {
+        if let Some(confirmation) = &mut self.confirmation {
+            confirmation.set_rivals(rivals);
+        }
+    }
+
+    /// Logs a confirmation that is complete: first in the crew, and then in the ledger, which lets turns run.
+    /// No batch may be running. Returns the clients that an operator has barred with it.
+    pub fn log_confirmation(&mut self, ctx: &mut Context, member: &mut Member) -> Vec<ClientId> {
+        let consensus = &mut member.consensus;
+        let Some(crew) = self.confirmation.as_ref().and_then(|it| it.conclude(consensus.crew())) else {
+            return Vec::new();
+        };
+        if !consensus.can_change_crew(ctx.now) {
+            return Vec::new();
+        }
+        consensus.propose_crew(ctx, crew);
+        member.advance(ctx, true);
+        let mut barred = Vec::new();
+        for note in self.confirmation.take().into_iter().flat_map(Confirmation::into_notes) {
+            if let Note::Barred(client) = note {
+                barred.push(client);
+            }
+            self.notes.push(note);
+        }
+        barred
+    }
+
+    pub fn close(&mut self, closure: Closure) {
+        if closure > self.closure {
+            self.closure = closure;
+            self.notes.push(Note::Closure(closure));
+        }
+    }
+
+    /// Returns whether it is `committed`, or something is that asks for as much. Commands repeat their requests, so two
+    /// that could each replace the other's note would do so until they gave up.
+    pub fn log_saving(&mut self, saving: Saving, committed: &Ledger) -> bool {
+        let is_noted = match (self.saving, saving) {
+            (Saving::Through(noted), Saving::Through(saved)) => noted >= saved,
+            // The save that is awaited comes after the turns have stopped, and is not one that has only begun.
+            (Saving::Awaited, Saving::Through(saved)) => self.closure == Closure::Open || saved == Index(0),
+            (noted, _) => noted == saving,
+        };
+        if !is_noted && self.closure != Closure::Closed {
+            self.saving = saving;
+            self.notes.push(Note::Saving(saving));
+        }
+        is_noted && committed.saving == self.saving
+    }
+
+    /// Only while the session cannot be anywhere else. A source that wakes from a pause, or has a log that is not
+    /// confirmed, may hear of disks that have replaced those of a later crew. But the recovery has allowed for what the
+    /// logs of its own `voters` may lack, so their disks count although they are damaged.
+    pub fn log_disks(&mut self, ctx: &Context, member: &Member, voters: &[HostId]) {
+        let heard = &ctx.host.disks;
+        if self.closure == Closure::Closed
+            || *heard == self.compared_disks
+            || !member.consensus.has_lease(ctx.now)
+        {
+            return;
+        }
+        let new = if self.confirmation.is_some() {
+            heard.damaged_since(&self.disks, voters)
+        } else {
+            self.compared_disks = heard.clone();
+            heard.beyond(&self.disks)
+        };
+        if !new.is_empty() {
+            self.disks.add(&new);
+            self.notes.push(Note::Disks(new));
+        }
+    }
+
+    /// A log that has served and names no disks is taken for an earlier build's, so turns wait for this.
+    pub fn has_logged_disks(&self, ctx: &Context) -> bool {
+        !self.disks.is_empty() || ctx.host.disks.is_empty()
+    }
+
+    /// Waits while a recovered log is unconfirmed: without the client's account, any newcomer could confirm it.
+    pub fn bar(&mut self, clients: &BTreeSet<ClientId>, member: &Member) {
+        if self.confirmation.is_some() || self.closure == Closure::Closed {
+            return;
+        }
+        for &client in clients {
+            let has_departed = || member.ledger().is_some_and(|it| it.clients.departed(client).is_some());
+            if self.barred.insert(client) && !has_departed() {
+                self.notes.push(Note::Barred(client));
+            }
+        }
+    }
+
+    /// Clears one reason why the session is stopped: an unconfirmed recovery if there is one, or else a failed
+    /// turn.
+    pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        if self.closure == Closure::Open && self.ownership.tenure != Tenure::Current {
+            return Err("another session with this state has taken it over".into());
+        }
+        if let Some(confirmation) = &mut self.confirmation {
+            return confirmation.waive(resume);
+        }
+        if self.closure != Closure::Open {
+            return Err("the session is closing, and runs no more turns".into());
+        }
+        if std::mem::take(&mut self.suspended) {
+            self.notes.push(Note::Resumed);
+        }
+        Ok(())
+    }
+
+    /// This and [`resume`](Self::resume) are decided in the order of the log, so only one of two rivals succeeds.
+    pub fn log_owner(&mut self, owner: Owner, is_own: bool) -> Result<(), String> {
+        // Members copy the owner into their tombstones as soon as they see the close.
+        if self.closure == Closure::Closed || self.ownership.recorded == Some(owner) {
+            return Ok(());
+        }
+        owner.check_follows(self.ownership.recorded)?;
+        let awaits_operator =
+            self.suspended || self.confirmation.as_ref().is_some_and(Confirmation::is_disputed);
+        let is_stopped = awaits_operator && self.closure == Closure::Open;
+        if !is_own && self.ownership.tenure == Tenure::Current && !is_stopped {
+            return Err("the session is neither suspended nor closed, and can still emit".into());
+        }
+        self.ownership.record(owner, is_own);
+        self.notes.push(Note::Owner { owner, is_own });
+        Ok(())
+    }
+
+    /// Stops the session if this other one has had the state since, which a log that was put back has forgotten.
+    pub fn give_way_to(&mut self, owner: Owner) {
+        let is_later = owner.epoch > self.ownership.recorded.map_or(0, |it| it.epoch);
+        let is_owner = self.ownership.tenure == Tenure::Current;
+        if is_later && is_owner && self.confirmation.is_none() && self.closure == Closure::Open {
+            self.ownership.record(owner, false);
+            self.notes.push(Note::Owner { owner, is_own: false });
+        }
+    }
+
+    /// How many upgrades have been tried.
+    pub fn upgrades(&self) -> u64 {
+        self.upgrades
+    }
+
+    /// A suspended session may be upgraded, since that is how its app is fixed. False while a recovered log waits
+    /// to be confirmed, which may need no operator.
+    pub fn may_upgrade(&self) -> Result<bool, &'static str> {
+        match () {
+            () if self.closure != Closure::Open => Err("the session is closing, and runs no more turns"),
+            () if self.ownership.tenure != Tenure::Current => Err("the session does not own its state"),
+            () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => {
+                Err("the session's recovered log has been contradicted; resume it first")
+            }
+            () => Ok(self.confirmation.is_none()),
+        }
+    }
+
+    pub fn is_open_for_turns(&self) -> bool {
+        let is_owner = self.ownership.tenure == Tenure::Current;
+        is_owner && self.confirmation.is_none() && !self.suspended && self.closure == Closure::Open
+    }
+
+    pub fn has_delivered_outputs(
+        &mut self,
+        now: Time,
+        committed: &Ledger,
+        local_clients: &LocalClients,
+        can_serve: bool,
+    ) -> bool {
+        let collectors = self.collectors.get_or_insert_with(|| Collectors::new(now, &committed.clients));
+        if !can_serve {
+            collectors.restart_waits(now);
+        }
+        collectors.are_done(now, &committed.clients, local_clients)
+    }
+
+    /// The clients that a close waits for.
+    pub fn collectors(&self, now: Time) -> impl Iterator<Item = ClientId> {
+        self.collectors.iter().flat_map(move |collectors| collectors.awaited(now))
+    }
+
+    /// A closing session is closed when the service's last answer is in, every connected client has its outputs, and
+    /// no save is awaited.
+    pub fn wind_down(
+        &mut self,
+        now: Time,
+        committed: &Ledger,
+        local_clients: &LocalClients,
+        can_serve: bool,
+    ) {
+        if committed.closure != Closure::Closing || self.confirmation.is_some() {
+            return;
+        }
+        let has_delivered =
+            self.has_delivered_outputs(now, committed, local_clients, can_serve) && !committed.owes_effects();
+        if has_delivered && committed.saving == self.saving && !committed.awaits_save() {
+            self.close(Closure::Closed);
+            self.notes.push(Note::Vouched(EVERY_RECOVERY));
+        } else if !std::mem::replace(&mut self.is_final, true) {
+            self.notes.push(Note::Final);
+        }
+    }
+}
