@@ -4,12 +4,17 @@
 //! current, old and empty disks, and whole-crew recovery, and asks whether anything that clients saw
 //! can be lost. [`lease`] has no log. It asks whether two hosts can emit at the same time.
 //! [`recovery`] has former crews and clients. It asks which recovered logs may be served, and what may be deleted.
+//! [`ground`] asks the same with stations. [`marks`] has the elections and leases that it leaves out, and [`endings`]
+//! the forced closes, owners and saves.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
 
 pub mod crew;
+pub mod endings;
+pub mod ground;
 pub mod lease;
+pub mod marks;
 pub mod recovery;
 
 use std::fmt::{self, Debug};
@@ -59,6 +64,13 @@ where
     verdict
 }
 
+impl Verdict {
+    /// Every property holds, and the bounds allowed all that they were meant to.
+    pub fn holds(&self) -> bool {
+        self.counterexample.is_none() && self.unreached.is_empty()
+    }
+}
+
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} states: ", self.states)?;
@@ -71,4 +83,14 @@ impl fmt::Display for Verdict {
             None => write!(f, "nothing fails, but never reached: {}", self.unreached.join(", ")),
         }
     }
+}
+
+/// Ends a step that is not enabled.
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// Uses one of the times that the bounds allow something, or ends the step.
+fn spend(allowance: &mut u8) -> Option<()> {
+    allowance.checked_sub(1).map(|left| *allowance = left)
 }

@@ -11,6 +11,7 @@ use stateright::{Model, Property};
 pub use self::shortcut::Shortcut;
 pub use self::state::Bounds;
 use self::state::{Content, Crew, Entry, HostId, Members, Role, Term, World, crews, in_force};
+use crate::{require, spend};
 
 /// A rule to break.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,15 +97,6 @@ pub enum Step {
 
 /// A step that is not enabled yields `None`.
 type Enabled = Option<()>;
-
-fn require(condition: bool) -> Enabled {
-    condition.then_some(())
-}
-
-fn spend(allowance: &mut u8) -> Enabled {
-    *allowance = allowance.checked_sub(1)?;
-    Some(())
-}
 
 impl CrewModel {
     fn has(&self, flaw: Flaw) -> bool {
