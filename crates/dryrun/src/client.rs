@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use statite_protocol::wire::{ClientMessage, HostMessage, Reason};
 use statite_protocol::{Client, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time};
-use statite_sim::Alarm;
+use statite_simhost::Alarm;
 
 use crate::costs::zeros;
 use crate::environment::Environment;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::{Position, SessionId, Time};
-use statite_sim::Agenda;
+use statite_simhost::Agenda;
 use statite_sky::{HostId, SiteId};
 use statite_transfer::donating::TransferId;
 

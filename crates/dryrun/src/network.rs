@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::time::Duration;
 
-use statite_sim::Agenda;
+use statite_simhost::Agenda;
 use statite_sky::{HostId, ProcessId};
 
 use crate::event::Event;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use statite_protocol::ClientEvent;
 use statite_protocol::wire::Request;
-use statite_sim::Agenda;
+use statite_simhost::Agenda;
 use statite_sky::ProcessId;
 
 use crate::client::Terminal;

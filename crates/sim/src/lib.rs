@@ -6,7 +6,6 @@
 //! operator do (a [`Plan`]), and then every delay. A run injects its faults while an oracle that sees everything
 //! checks each promise, then heals and demands progress. Nothing here opens a socket or reads a clock.
 
-mod agenda;
 mod app;
 mod event;
 mod faults;
@@ -29,7 +28,6 @@ mod trace;
 mod upgrades;
 mod world;
 
-pub use agenda::{Agenda, Alarm};
 pub use forger::Channel;
 pub use incidents::Incidents;
 pub use intensity::Intensity;

@@ -12,7 +12,7 @@ use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
 use statite_protocol::{Action, Call, Cores, Driver, Input, ServiceAnswer, SessionId, Time};
-use statite_sim::Alarm;
+use statite_simhost::Alarm;
 use statite_sky::{HostId, ProcessId, Situation};
 use statite_transfer::donating::TransferId;
 

@@ -17,8 +17,8 @@ use statite_protocol::wire::{ClientMessage, HostMessage, Reason, Refusal};
 use statite_protocol::{
     Client, ClientEvent, ClientId, ClientSettings, Digest, Ending, Holder, HostId, Input, Seq, Start, Term,
 };
+use statite_simhost::Alarm;
 
-use crate::agenda::Alarm;
 use crate::app;
 use crate::event::{Event, HostEvent, TerminalEvent};
 use crate::host::Clock;

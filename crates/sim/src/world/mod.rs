@@ -10,11 +10,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use statite_protocol::wire::Request;
 use statite_protocol::{Action, ClientId, Digest, SessionId};
+use statite_simhost::Agenda;
 use statite_sky::Sky;
 
 use self::session::Session;
 use self::stages::Stage;
-use crate::agenda::Agenda;
 use crate::event::Event;
 use crate::faults::{self, Faults};
 use crate::forger::{Channel, Forger};

@@ -1,0 +1,101 @@
+//! The production [`Station`] on a disk that loses unsynced writes with its power.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use statite_protocol::wire::HostMessage;
+use statite_protocol::{SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time};
+
+pub type StationDisk = BTreeMap<SessionId, StationRecord>;
+
+struct Unsynced {
+    ticket: Ticket,
+    records: Vec<(SessionId, StationRecord)>,
+    /// When its own sync ends. That of a later write may end sooner, and covers this one too.
+    due: Time,
+}
+
+/// Call [`poll`](Self::poll) after every input, and at [`next_sync`](Self::next_sync).
+pub struct SimulatedStation<P> {
+    process: Option<Station<P>>,
+    /// What has been synced. Replace it while the station is down to give that an old or an empty disk.
+    pub disk: StationDisk,
+    /// How long a sync takes, for the writes that are made from now on.
+    pub sync_time: Duration,
+    unsynced: VecDeque<Unsynced>,
+}
+
+impl<P> SimulatedStation<P> {
+    /// One that is running on an empty disk.
+    pub fn new(sync_time: Duration) -> Self {
+        Self {
+            process: Some(Station::new([])),
+            disk: StationDisk::new(),
+            sync_time,
+            unsynced: VecDeque::new(),
+        }
+    }
+
+    pub fn start(&mut self) {
+        self.kill();
+        self.process = Some(Station::new(self.disk.clone()));
+    }
+
+    /// Ends the process. The operating system still stores all that it wrote.
+    pub fn kill(&mut self) {
+        self.process = None;
+        self.sync(self.unsynced.len());
+    }
+
+    /// Ends the process, and loses every write that is not synced.
+    pub fn cut_power(&mut self) {
+        self.unsynced.clear();
+        self.kill();
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn handle(&mut self, now: Time, input: StationInput<P>) {
+        if let Some(station) = &mut self.process {
+            station.handle(now, input);
+        }
+    }
+
+    /// See [`Station::pass`]. A station that is down passes nothing.
+    pub fn pass(&mut self, now: Time, session: SessionId, message: HostMessage) -> Option<HostMessage> {
+        self.process.as_mut()?.pass(now, session, message)
+    }
+
+    /// Ends the syncs that are due, carries out the station's writes, and returns its other actions.
+    pub fn poll(&mut self, now: Time) -> Vec<StationAction<P>> {
+        if let Some(last) = self.unsynced.iter().rposition(|write| write.due <= now) {
+            self.handle(now, StationInput::Synced(self.unsynced[last].ticket));
+            self.sync(last + 1);
+        }
+        let mut actions = Vec::new();
+        self.process.iter_mut().for_each(|station| station.poll(now, &mut actions));
+        actions.retain_mut(|action| {
+            let StationAction::Write { ticket, records, longest_delay } = action else { return true };
+            let due = now + *longest_delay + self.sync_time;
+            self.unsynced.push_back(Unsynced { ticket: *ticket, records: std::mem::take(records), due });
+            false
+        });
+        actions
+    }
+
+    pub fn next_sync(&self) -> Option<Time> {
+        self.unsynced.iter().map(|write| write.due).min()
+    }
+
+    /// The session's last record that was written, synced or not.
+    pub fn written(&self, session: SessionId) -> Option<&StationRecord> {
+        let mut records = self.unsynced.iter().flat_map(|write| &write.records);
+        records.rfind(|(of, _)| *of == session).map(|(_, record)| record).or(self.disk.get(&session))
+    }
+
+    fn sync(&mut self, writes: usize) {
+        self.disk.extend(self.unsynced.drain(..writes).flat_map(|write| write.records));
+    }
+}
