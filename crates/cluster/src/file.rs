@@ -34,7 +34,7 @@ pub struct ClusterFile {
     /// When the sky's schedule begins, such as `"2027-01-04T09:00:00Z"`.
     #[serde(with = "humantime_serde")]
     pub epoch: SystemTime,
-    /// The largest IP packet that every path carries.
+    /// The largest IP packet to send. Smaller ones are used on a path that does not carry it.
     #[serde(default = "default_mtu")]
     pub mtu: u16,
     /// The local address from which clients and operators send, if it matters which.

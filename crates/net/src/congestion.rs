@@ -13,6 +13,8 @@ use std::time::Instant;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
+use crate::config::LEAST_PACKET_SIZE;
+
 /// A round that loses more than one byte in this many is congested.
 const HEAVY_LOSS: u64 = 8;
 /// Fewer bytes than this say nothing about a loss rate. It is also the least window.
@@ -37,6 +39,7 @@ pub(crate) struct AckState {
     acks: AtomicU64,
     unanswered: AtomicBool,
     unlimited: AtomicBool,
+    doubts_mtu: AtomicBool,
     /// The bits of an `f64`.
     loss: AtomicU64,
 }
@@ -50,6 +53,11 @@ impl AckState {
     /// The share of bytes that were lost, in the last round that sent enough to tell.
     pub fn loss(&self) -> f64 {
         f64::from_bits(self.loss.load(Relaxed))
+    }
+
+    /// Whether a packet has been lost since a large one was last acknowledged.
+    pub fn doubts_mtu(&self) -> bool {
+        self.doubts_mtu.load(Relaxed)
     }
 
     pub fn is_unanswered(&self) -> bool {
@@ -129,6 +137,9 @@ impl Controller for LossTolerant {
             self.round_began = now;
         }
         self.window.delivered += bytes;
+        if bytes > LEAST_PACKET_SIZE.into() {
+            self.ack_state.doubts_mtu.store(false, Relaxed);
+        }
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
@@ -138,6 +149,7 @@ impl Controller for LossTolerant {
 
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
         self.window.lost += lost_bytes;
+        self.ack_state.doubts_mtu.store(true, Relaxed);
     }
 
     fn on_mtu_update(&mut self, _: u16) {}

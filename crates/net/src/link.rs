@@ -34,6 +34,8 @@ pub struct PathStats {
     pub rtt: Duration,
     pub min_rtt: Duration,
     pub window: u64,
+    /// The largest UDP payload that is being sent.
+    pub packet_size: u16,
     pub sent_packets: u64,
     pub sent_bytes: u64,
     pub lost_packets: u64,
@@ -252,11 +254,15 @@ impl Link {
     /// address. The packets that carry such leftovers are built later and thrown away.
     pub fn transmit(&mut self, socket: &mut Socket, now: Instant) {
         loop {
-            let segments = if self.stale { 1 } else { socket.max_segments() };
+            let segments = if self.stale { 1 } else { socket.max_segments(self.quic.current_mtu()) };
             self.ack_state.set_unlimited(self.urgent || self.stale);
             let transmit = self.quic.poll_transmit(now, segments, &mut socket.outgoing);
             let holds_datagrams = self.quic.datagrams().send_buffer_space() < self.empty_datagram_space;
             match transmit {
+                // QUIC concludes that the MTU has dropped only if no small packet is lost with the large ones.
+                Some(transmit) if !self.stale && self.ack_state.doubts_mtu() => {
+                    socket.send_short_packet_apart(&transmit)
+                }
                 Some(transmit) if !self.stale => socket.send(&transmit),
                 Some(_) => socket.outgoing.clear(),
                 None => {
@@ -326,6 +332,7 @@ impl Link {
             rtt: stats.path.rtt,
             min_rtt: stats.path.min_rtt,
             window: stats.path.cwnd,
+            packet_size: stats.path.current_mtu,
             sent_packets: stats.udp_tx.datagrams,
             sent_bytes: stats.udp_tx.bytes,
             lost_packets: stats.path.lost_packets,

@@ -21,14 +21,13 @@ pub(crate) struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
     address: SocketAddr,
-    packet_size: usize,
     slots: Vec<u8>,
     /// Where `quinn` writes what `send` then sends.
     pub outgoing: Vec<u8>,
 }
 
 impl Socket {
-    pub fn bind(address: SocketAddr, packet_size: u16) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let udp = UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&udp).into())?;
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
@@ -37,7 +36,6 @@ impl Socket {
             address: udp.local_addr()?,
             udp,
             state,
-            packet_size: packet_size.into(),
             slots: vec![0; SLOTS * SLOT_BYTES],
             outgoing: Vec::new(),
         })
@@ -47,21 +45,34 @@ impl Socket {
         self.address
     }
 
-    pub fn max_segments(&self) -> usize {
-        self.state.max_gso_segments().min(MAX_UDP_PAYLOAD / self.packet_size).max(1)
+    pub fn max_segments(&self, packet_size: u16) -> usize {
+        self.state.max_gso_segments().min(MAX_UDP_PAYLOAD / usize::from(packet_size)).max(1)
     }
 
     /// A packet that the kernel will not take is lost like any other: holding it would let it go stale.
     pub fn send(&mut self, transmit: &quinn_proto::Transmit) {
-        let packets = quinn_udp::Transmit {
-            destination: transmit.destination,
-            ecn: None,
-            contents: &self.outgoing[..transmit.size],
-            segment_size: transmit.segment_size,
-            src_ip: transmit.src_ip.filter(|_| self.address.ip().is_unspecified()),
-        };
-        if let Err(error) = self.state.try_send((&self.udp).into(), &packets) {
-            tracing::debug!(%error, to = %transmit.destination, "packet not sent");
+        self.send_split_at(transmit, transmit.size);
+    }
+
+    /// A batch is dropped whole where its packets are too large. This sends a shorter last packet by itself.
+    pub fn send_short_packet_apart(&mut self, transmit: &quinn_proto::Transmit) {
+        let short = transmit.segment_size.map_or(0, |size| transmit.size % size);
+        self.send_split_at(transmit, transmit.size - short);
+    }
+
+    fn send_split_at(&mut self, transmit: &quinn_proto::Transmit, at: usize) {
+        let (full, short) = self.outgoing[..transmit.size].split_at(at);
+        for contents in [full, short].into_iter().filter(|it| !it.is_empty()) {
+            let packets = quinn_udp::Transmit {
+                destination: transmit.destination,
+                ecn: None,
+                contents,
+                segment_size: transmit.segment_size,
+                src_ip: transmit.src_ip.filter(|_| self.address.ip().is_unspecified()),
+            };
+            if let Err(error) = self.state.try_send((&self.udp).into(), &packets) {
+                tracing::debug!(%error, to = %transmit.destination, "packet not sent");
+            }
         }
         self.outgoing.clear();
     }

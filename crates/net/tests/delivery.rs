@@ -205,3 +205,62 @@ fn a_waker_ends_the_current_wait_or_the_next() {
         acknowledge.send(()).unwrap();
     }
 }
+
+fn await_packet_size(pair: &mut Pair, size: u16) {
+    run(pair.both(), |parties| {
+        let has_size = |party: &mut &mut Party| {
+            let peer = party.endpoint.peers().next().unwrap();
+            party.endpoint.send_datagram(peer, &[]).unwrap();
+            party.endpoint.path(peer).unwrap().packet_size == size
+        };
+        parties.each_mut().map(has_size) == [true; 2]
+    });
+}
+
+/// Calls `deliver` on a path that is narrow from the start, and again after it has been wide and has narrowed.
+fn on_narrow_paths(caller: Identity, plane: Plane, deliver: impl Fn(&mut Pair)) {
+    for (configured, narrow) in [(1500, 1492), (1500, 1280), (9000, 1500)] {
+        let adjust = |config: &mut Config| (config.mtu, config.plane) = (configured, plane);
+        let mut pair = Pair::new(caller, Duration::from_millis(1), adjust);
+        pair.path.set_mtu(narrow);
+        pair.connect();
+        deliver(&mut pair);
+        pair.path.set_mtu(configured.into());
+        await_packet_size(&mut pair, configured - 28);
+        pair.settle();
+        pair.path.set_mtu(narrow);
+        pair.both().into_iter().for_each(|party| party.events.clear());
+        deliver(&mut pair);
+        assert!(!pair.caller.was_disconnected() && !pair.host.was_disconnected());
+    }
+}
+
+#[test]
+fn messages_cross_a_path_whose_mtu_is_small_or_drops() {
+    for (caller, plane) in [
+        (Identity::Host(A.into()), Plane::Live),
+        (Identity::Host(A.into()), Plane::Bulk),
+        (Identity::Operator, Plane::Live),
+    ] {
+        on_narrow_paths(caller, plane, |pair| {
+            let message = numbered(1, 1 << 20);
+            pair.caller.endpoint.send(B, Lane(0), message.clone()).unwrap();
+            run(pair.both(), |[_, host]| host.messages(Lane(0)).contains(&message));
+        });
+    }
+}
+
+/// The last fragment is small enough for the path, but is dropped with the others if it is in their batch.
+#[test]
+fn repeated_datagrams_cross_a_path_whose_mtu_is_small_or_drops() {
+    on_narrow_paths(Identity::Client(grant()), Plane::Live, |pair| {
+        let message = numbered(1, 9200);
+        let has_crossed = (0..20).any(|_| {
+            pair.caller.endpoint.send_datagram(B, &message).unwrap();
+            pair.host.endpoint.send_datagram(Peer::Client(grant()), &message).unwrap();
+            pair.settle();
+            pair.both().iter().all(|party| party.datagrams().contains(&message))
+        });
+        assert!(has_crossed);
+    });
+}

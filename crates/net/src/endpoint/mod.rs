@@ -30,7 +30,7 @@ use self::route::Route;
 use self::table::Table;
 pub use self::wait::wait_any;
 use crate::certificate::Certificate;
-use crate::config::Config;
+use crate::config::{Config, LEAST_PACKET_SIZE};
 use crate::event::{Event, Peer};
 use crate::fragments::MAX_DATAGRAM;
 use crate::identity::Identity;
@@ -110,12 +110,12 @@ impl Endpoint {
         let (waker, bound_at) = (Waker::new().map_err(unbound)?, Instant::now());
         config.shared.follow(waker.clone());
         Ok(Self {
-            socket: Socket::bind(*address, config.packet_size()).map_err(unbound)?,
+            socket: Socket::bind(*address).map_err(unbound)?,
             waker,
             quic: quinn_proto::Endpoint::new(
                 quic_config,
                 acceptor.as_ref().map(Acceptor::config),
-                false,
+                true,
                 None,
             ),
             dialling: config.dialling_tls().map_err(unusable)?,
@@ -143,8 +143,7 @@ impl Endpoint {
 
     /// Moves to a new socket. The connections that this endpoint dialled follow it.
     pub fn rebind(&mut self, address: SocketAddr) -> Result<(), BindError> {
-        self.socket = Socket::bind(address, self.config.packet_size())
-            .map_err(|source| BindError::Socket { address, source })?;
+        self.socket = Socket::bind(address).map_err(|source| BindError::Socket { address, source })?;
         for handle in self.links.handles() {
             self.links.touch(handle).quic.local_address_changed();
         }
@@ -225,7 +224,7 @@ impl Endpoint {
     pub fn unfragmented_size(&self) -> usize {
         /// Short header, packet number, authentication tag, frame header and fragment count.
         const OVERHEAD: usize = 9 + 4 + 16 + 9 + 1;
-        usize::from(self.config.packet_size()) - OVERHEAD
+        usize::from(LEAST_PACKET_SIZE) - OVERHEAD
     }
 
     /// The bytes in a lane that pacing, flow control or dialling still hold back.

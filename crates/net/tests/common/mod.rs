@@ -102,6 +102,8 @@ pub struct Path {
 struct Loss {
     loss_percent: AtomicU32,
     dropped: AtomicUsize,
+    /// Zero for no limit.
+    mtu: AtomicUsize,
 }
 
 impl Path {
@@ -115,6 +117,11 @@ impl Path {
 
     pub fn lose(&self, percent: u32) {
         self.losses.loss_percent.store(percent, SeqCst);
+    }
+
+    /// A batch of larger packets is dropped whole, as Linux does when it routes one.
+    pub fn set_mtu(&self, mtu: usize) {
+        self.losses.mtu.store(mtu, SeqCst);
     }
 
     pub fn dropped(&self) -> usize {
@@ -139,8 +146,9 @@ fn forward(socket: &UdpSocket, target: SocketAddr, delay: Duration, losses: &Arc
                 caller = meta.addr;
             }
             let (loss, mut kept) = (losses.loss_percent.load(SeqCst), Vec::new());
+            let is_too_large = (1..meta.stride + 28).contains(&losses.mtu.load(SeqCst));
             for packet in buffer[..meta.len].chunks(meta.stride) {
-                if random.random_range(0..100) < loss {
+                if random.random_range(0..100) < loss || is_too_large {
                     losses.dropped.fetch_add(1, SeqCst);
                 } else {
                     kept.extend_from_slice(packet);
