@@ -95,3 +95,15 @@ tests:
           - exp_labels: { instance: h0, severity: ticket }
             exp_annotations:
               summary: The host has an old configuration; its log says if it cannot take the new one
+  - interval: 1m
+    input_series:
+      - { series: 'statite_elements_epoch_timestamp_seconds{instance="h0"}', values: -604500x30 }
+      - { series: 'statite_elements_epoch_timestamp_seconds{instance="h1"}', values: Inf Inf Inf Inf Inf Inf Inf }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: StatiteElementsStale }
+      - eval_time: 6m
+        alertname: StatiteElementsStale
+        exp_alerts:
+          - exp_labels: { instance: h0, severity: ticket }
+            exp_annotations:
+              summary: The sky's element sets are over a week old; apply a newer catalogue

@@ -39,6 +39,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The host's credential expires within 30 days; see `statite keys renew`
+      - alert: StatiteElementsStale
+        expr: time() - statite_elements_epoch_timestamp_seconds > 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The sky's element sets are over a week old; apply a newer catalogue
       - alert: StatiteConfigurationBehind
         expr: statite_configuration_version < scalar(max(statite_configuration_version))
         for: 5m

@@ -1,6 +1,7 @@
 //! Reads a cluster's configuration, key and credential files.
 
 use std::path::Path;
+use std::time::SystemTime;
 
 use miette::{Result, ensure, miette};
 use statite_client::{Cluster, ClusterKey, Credential, read_secret};
@@ -38,6 +39,10 @@ pub fn signing_key(cluster: &Cluster, cluster_path: &Path, path: Option<&Path>) 
 
 pub fn warn_of(sky: &Sky) {
     sky.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+}
+
+pub fn warn_if_stale(sky: &Sky) {
+    sky.stale_elements(SystemTime::now()).inspect(|warning| eprintln!("warning: {warning}"));
 }
 
 pub fn read_credential(path: &Path) -> Result<Credential> {

@@ -32,7 +32,7 @@ pub struct ClusterFile {
     #[serde(skip)]
     pub rival_authorities: Vec<Authority>,
     /// When the sky's schedule begins, such as `"2027-01-04T09:00:00Z"`.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "statite_sky::input::time")]
     pub epoch: SystemTime,
     /// The largest IP packet to send. Smaller ones are used on a path that does not carry it.
     #[serde(default = "default_mtu")]

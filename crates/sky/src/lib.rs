@@ -18,6 +18,7 @@ pub mod forecast;
 mod geometry;
 mod hosts;
 mod ids;
+pub mod input;
 mod orbital;
 mod pin;
 mod placement;

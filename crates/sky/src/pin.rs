@@ -4,7 +4,7 @@
 //! cluster file an unrelated edit would then change which satellite a host is, or when a site sees
 //! it. So they are written out once, and an edit either keeps them or is refused.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use crate::config::SkyConfig;
 use crate::error::ConfigError;
@@ -36,10 +36,5 @@ impl SkyConfig {
         let zero = sets.zero().map_err(|error| error.under("elements"))?.min(now);
         (sets.time_zero, self.start_s) = (Some(zero), 0.0);
         Ok(Some(zero))
-    }
-
-    /// How long before `now` the newest element set is dated, if there are any.
-    pub fn age_of_elements(&self, now: SystemTime) -> Option<Duration> {
-        now.duration_since(self.elements.as_ref()?.newest().ok()?).ok()
     }
 }

@@ -1,7 +1,12 @@
 //! The names of sites and, under a real sky, where they are.
 
+use std::path::{Path, PathBuf};
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+
+use crate::error::ConfigError;
+use crate::input::{Row, Table, read_text};
 
 const WIND_FARMS: &str = include_str!("../data/wind-farms.csv");
 
@@ -21,27 +26,47 @@ pub struct Location {
     pub longitude: f64,
 }
 
-/// A built-in list of places.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+/// A list of places.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum SiteList {
     /// Forty offshore wind farms, 28 of them in northern Europe.
     WindFarms,
+    /// A CSV file with the columns `name`, `latitude` and `longitude`.
+    #[serde(untagged)]
+    File(PathBuf),
 }
 
 impl SiteList {
-    pub fn places(self) -> Vec<Place> {
-        let Self::WindFarms = self;
-        let place = |line: &str| {
-            let mut fields = line.split(',');
-            let name = fields.next()?.to_owned();
-            Some(Place {
-                name,
-                latitude: fields.next()?.parse().ok()?,
-                longitude: fields.next()?.parse().ok()?,
-            })
+    /// Reads a relative file from `directory`.
+    pub fn places(&self, directory: &Path) -> Result<Vec<Place>, ConfigError> {
+        let places = match self {
+            Self::WindFarms => parse(WIND_FARMS),
+            Self::File(file) => read_text(&directory.join(file))
+                .map_err(|problem| format!("{problem}; name a CSV file, or \"wind-farms\""))
+                .and_then(|text| parse(&text).map_err(|problem| format!("{}: {problem}", file.display()))),
         };
-        let rows = WIND_FARMS.lines().filter(|line| !line.starts_with('#')).skip(1);
-        rows.map(|line| place(line).expect("the built-in list is well formed")).collect()
+        places.map_err(|problem| ConfigError::new("site_list", problem))
     }
+}
+
+fn parse(text: &str) -> Result<Vec<Place>, String> {
+    let mut table = Table::parse(text)?;
+    let (header, [name, latitude, longitude]) = table.take_header([
+        &["name", "site", "site_name"],
+        &["latitude", "lat"],
+        &["longitude", "lon", "long", "lng"],
+    ])?;
+    let place = |row: &Row| match row.cell(name) {
+        _ if row.filled().any(|column| column >= header.cells.len()) => {
+            Err(format!("line {} has more columns than the header", row.line))
+        }
+        name if name.is_empty() || name.starts_with('#') => Err(format!("line {} has no name", row.line)),
+        name => Ok(Place {
+            name: name.to_owned(),
+            latitude: table.number(row, latitude)?,
+            longitude: table.number(row, longitude)?,
+        }),
+    };
+    table.rows.iter().map(place).collect()
 }

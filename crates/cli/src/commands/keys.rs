@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::str::FromStr;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use miette::{Context, IntoDiagnostic, Result, ensure, miette};
 use statite_client::ClusterKey;
@@ -15,11 +15,10 @@ use statite_cluster::{ClusterFile, Signed, write_secret};
 use statite_net::{AddressBook, CellId, HostAddress, HostId, Identity, ProcessId};
 use statite_sky::{SiteName, SkyConfig, StationId, Train, WrittenPass};
 
-use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_credential, read_key, warn_of};
+use crate::cluster_files::{
+    CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_credential, read_key, warn_if_stale, warn_of,
+};
 use crate::lifetime::Lifetime;
-
-/// Drag and manoeuvres take a low satellite seconds away from an element set that is this old.
-const STALE_AFTER: Duration = Duration::from_secs(7 * 86_400);
 
 /// Make a cluster's key and cluster file, and credentials for its hosts and operators
 #[derive(clap::Args)]
@@ -156,7 +155,7 @@ fn new(
     let mut sky = sky.map_or_else(|| Ok(taking_turns(hosts.len() as u32)), read_sky)?;
     sky.pin().into_diagnostic().context("the sky is wrong")?;
     let epoch = choose_epoch(&mut sky)?;
-    let in_sky = sky.build().inspect(warn_of).into_diagnostic()?.host_count() as usize;
+    let in_sky = sky.build().inspect(warn_of).inspect(warn_if_stale).into_diagnostic()?.host_count() as usize;
     ensure!(in_sky == hosts.len(), "the sky has {in_sky} hosts, and --hosts names {}", hosts.len());
 
     let key = ClusterKey::generate();
@@ -194,11 +193,6 @@ fn choose_epoch(sky: &mut SkyConfig) -> Result<SystemTime> {
     let real = sky.align_with_real_time(now).into_diagnostic()?;
     if real.is_none() && sky.elements.is_some() {
         eprintln!("warning: with a speedup, the hosts are not where the real satellites are");
-    } else if let Some(age) = sky.age_of_elements(now).filter(|&age| age > STALE_AFTER) {
-        let days = age.as_secs() / 86_400;
-        eprintln!(
-            "warning: the newest element set is {days} days old, so windows will be wrong; get newer ones"
-        );
     }
     Ok(real.unwrap_or(now))
 }
@@ -251,7 +245,8 @@ fn read_sky(path: &Path) -> Result<SkyConfig> {
     }
     let read = || {
         let WithSky { mut sky } =
-            toml::from_str(&fs::read_to_string(path).into_diagnostic()?).into_diagnostic()?;
+            toml::from_str(&statite_sky::input::read_text(path).map_err(miette::Report::msg)?)
+                .into_diagnostic()?;
         sky.embed_files(path.parent().unwrap_or(path)).into_diagnostic()?;
         Ok(sky)
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
@@ -91,6 +91,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             row.host.in_cell(row.cell)
         );
     }
+    let stale_elements = sky.stale_elements(SystemTime::now());
+    text.extend(stale_elements.iter().map(|warning| format!("\n{warning}")));
     text += &describe::waiting(&open);
     text = format!("{}\n{}", text.trim_end(), versions.summary());
 
@@ -105,6 +107,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "hosts": rows, "open_sessions": open.len(), "without_source": without_source,
         "version": versions.newest, "behind": behind.map(|row| row.process().to_string()).collect::<Vec<_>>(),
         "not_serving": unserved.iter().map(halt).collect::<Vec<_>>(),
+        "stale_elements": stale_elements,
         "cells_unseen": hiding.keys().collect::<Vec<_>>(),
     });
     args.operator.print(json, &text);

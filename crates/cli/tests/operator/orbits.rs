@@ -1,7 +1,7 @@
 //! Replacing the element sets of a cluster that is serving.
 
 use std::fs;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 
@@ -47,4 +47,21 @@ fn a_newer_catalogue_in_another_order_moves_a_session_off_a_satellite_that_has_g
         fleet.show("job")["source"].as_u64().is_some_and(|host| host != u64::from(source))
     });
     load.finish();
+}
+
+#[test]
+fn status_says_that_a_running_clusters_element_sets_are_old() {
+    let then = humantime::format_rfc3339_seconds(SystemTime::now() - Duration::from_secs(9 * 86_400));
+    let old = |host: u32| {
+        let mut record = geostationary(100 + host, f64::from(host));
+        record["EPOCH"] = json!(then.to_string());
+        record
+    };
+    let catalogue = Value::from_iter((0..HOSTS).map(old));
+    let sky = format!(
+        "places = [{{ name = 'farm', latitude = 0, longitude = 0 }}]
+         elements = {{ text = '{catalogue}', min_elevation = 30 }}"
+    );
+    let status = Fleet::under(&sky, 1, "").text("status");
+    assert!(status.contains("element set is 9 days old"), "{status}");
 }

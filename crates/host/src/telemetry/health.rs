@@ -19,6 +19,7 @@ pub(crate) struct LiveStats {
     /// The version of the cluster's configuration.
     pub version: u64,
     pub credential_expires: Option<SystemTime>,
+    pub elements_epoch: Option<SystemTime>,
     pub credential_problem: Option<Invalid>,
     /// What this host must be given before it can rejoin the others.
     pub configuration_need: Option<&'static str>,

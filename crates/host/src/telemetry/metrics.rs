@@ -175,9 +175,11 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
     let lag = sessions.iter().filter_map(|session| session.lag).max().unwrap_or_default();
     let since_1970 = |end: SystemTime| end.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
     let expiry = live_stats.credential_expires.map_or(f64::INFINITY, since_1970);
+    let elements = live_stats.elements_epoch.map_or(f64::INFINITY, since_1970);
     for (name, help, value) in [
         ("configuration_version", "The version of the cluster's configuration", live_stats.version as f64),
         ("credential_expiry_timestamp_seconds", "When this host's credential expires", expiry),
+        ("elements_epoch_timestamp_seconds", "The median epoch of the sky's element sets", elements),
         ("state_bytes", "Memory in live copies", state_bytes as f64),
         ("unanswered_effects", "Effects that its sessions' services have not answered", effects as f64),
         ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),

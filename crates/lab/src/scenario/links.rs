@@ -6,6 +6,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use statite_emulator as emulator;
+use statite_sky::input::read_text;
 use statite_sky::{HostId, SkyTime};
 
 use super::millis;
@@ -163,17 +164,8 @@ impl Trace {
     /// Replaces the file's name with its contents, so that the scenario means the same on any machine.
     fn embed(&mut self, directory: &Path) -> Result<(), String> {
         let Some(path) = self.file.take().map(|file| directory.join(file)) else { return Ok(()) };
-        let text = std::fs::read_to_string(&path)
-            .map_err(|error| format!("cannot read {}: {error}", path.display()))?;
-        for (line, number) in
-            text.lines().zip(1..).filter(|(it, _)| !it.starts_with('#') && !it.trim().is_empty())
-        {
-            let fields = line.split([',', ' ', '\t']).filter(|field| !field.is_empty());
-            let sample = fields.map(|field| field.parse().ok()).collect::<Option<Vec<f64>>>();
-            let problem =
-                || format!("line {number} of {} is not a time in s and a delay in ms", path.display());
-            self.samples.push(sample.and_then(|it| it.try_into().ok()).ok_or_else(problem)?);
-        }
+        let samples = super::trace_file::parse(&read_text(&path)?);
+        self.samples.extend(samples.map_err(|problem| format!("{}: {problem}", path.display()))?);
         Ok(())
     }
 

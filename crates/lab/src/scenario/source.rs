@@ -44,11 +44,8 @@ impl ScenarioError {
 
 impl Source {
     pub fn read(path: &Path) -> Result<Self, ScenarioError> {
-        let name = path.display().to_string();
-        match std::fs::read_to_string(path) {
-            Ok(text) => Ok(Self { name, text }),
-            Err(error) => Err(ScenarioError::plain(format!("cannot read the scenario {name}: {error}"))),
-        }
+        let text = statite_sky::input::read_text(path).map_err(ScenarioError::plain)?;
+        Ok(Self { name: path.display().to_string(), text })
     }
 
     pub fn parse(&self, overrides: &[Override]) -> Result<Scenario, ScenarioError> {

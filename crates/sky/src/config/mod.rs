@@ -25,7 +25,7 @@ pub struct SkyConfig {
     pub speedup: f64,
     /// The orbit time at which the schedule begins.
     pub start_s: f64,
-    /// A built-in list of sites. Sites are listed in this order: these, then `sites`, then `places`.
+    /// `"wind-farms"`, or a CSV file of places. Sites are listed in this order: these, then `sites`, then `places`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub site_list: Option<SiteList>,
     /// Sites by name. Under orbits each is one of `places` or a built-in wind farm.
@@ -108,19 +108,24 @@ impl Default for SkyConfig {
 }
 
 impl SkyConfig {
-    /// Replaces the name of a file of element sets, relative to `directory`, with its contents. The
+    /// Replaces the names of files of element sets and sites, relative to `directory`, with their contents. The
     /// configuration then means the same in any directory and on any machine.
     pub fn embed_files(&mut self, directory: &Path) -> Result<(), ConfigError> {
         if let Some(sets) = &mut self.elements {
             sets.text = Some(sets.read(directory).map_err(|error| error.under("elements"))?);
             sets.file = None;
         }
+        if let Some(list) = self.site_list.take_if(|list| matches!(list, SiteList::File(_))) {
+            let places = list.places(directory)?;
+            self.sites.splice(..0, places.iter().map(|place| place.name.clone()));
+            self.places.extend(places);
+        }
         Ok(())
     }
 
     /// The sites in the order of their numbers: `site_list`, then `sites`, then the rest of `places`.
     pub(crate) fn site_names(&self) -> Result<Vec<String>, ConfigError> {
-        let listed = self.site_list.into_iter().flat_map(SiteList::places).map(|place| place.name);
+        let listed = self.listed_places()?.into_iter().map(|place| place.name);
         let mut names: Vec<String> = listed.chain(self.sites.iter().cloned()).collect();
         let twice = |key, name| ConfigError::new(key, format!("\"{name}\" is named twice; remove one"));
         if let Some(i) = (1..names.len()).find(|&i| names[..i].contains(&names[i])) {
@@ -145,11 +150,15 @@ impl SkyConfig {
         Ok(names)
     }
 
-    /// Looks each name up in `places`, and then among the built-in wind farms.
+    fn listed_places(&self) -> Result<Vec<Place>, ConfigError> {
+        self.site_list.as_ref().map_or(Ok(Vec::new()), |list| list.places(Path::new("")))
+    }
+
+    /// Looks each name up in `places` and `site_list`, and then among the built-in wind farms.
     pub(crate) fn locate(&self, names: &[String]) -> Result<Vec<Place>, ConfigError> {
-        let built_in = SiteList::WindFarms.places();
+        let listed = [self.listed_places()?, SiteList::WindFarms.places(Path::new(""))?].concat();
         let find = |name: &String| {
-            self.places.iter().chain(&built_in).find(|place| place.name == *name).cloned().ok_or_else(|| {
+            self.places.iter().chain(&listed).find(|place| place.name == *name).cloned().ok_or_else(|| {
                 let problem =
                     format!("\"{name}\" is not a built-in wind farm; give its position in `places`");
                 ConfigError::new("sites", problem)

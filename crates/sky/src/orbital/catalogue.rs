@@ -1,20 +1,22 @@
-//! Reading published element sets (TLE or OMM), and which host each one is.
+//! Which host each published element set is.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use sgp4::Elements;
 
+use super::formats::{ElementSet, FORMATS, parse};
 use crate::error::ConfigError;
+use crate::input::read_text;
 
 /// Hosts given by element sets. Their numbers follow those of any shells.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ElementSets {
-    /// Two-line or three-line element sets, or a JSON array of OMM records.
+    /// Two-line or three-line element sets, or OMM records as JSON or CSV.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<PathBuf>,
     /// The same, written in place.
@@ -24,7 +26,7 @@ pub struct ElementSets {
     pub min_elevation: f64,
     /// The instant that orbit time counts from, such as `"2027-01-04T09:00:00Z"`; the newest element
     /// set's epoch if left out.
-    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[serde(default, with = "crate::input::time", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub time_zero: Option<SystemTime>,
     /// Which satellite each host is. If left out, every element set is a host, in the order of the file.
@@ -46,12 +48,7 @@ impl ElementSets {
     pub(crate) fn read(&self, directory: &Path) -> Result<String, ConfigError> {
         match (&self.file, &self.text) {
             (None, Some(text)) => Ok(text.clone()),
-            (Some(file), None) => {
-                let path = directory.join(file);
-                let unreadable =
-                    |error| ConfigError::new("file", format!("cannot read {}: {error}", path.display()));
-                std::fs::read_to_string(&path).map_err(unreadable)
-            }
+            (Some(file), None) => read_text(&directory.join(file)).map_err(|problem| self.wrong(problem)),
             _ => Err(ConfigError::new("file", "give exactly one of `file` and `text`")),
         }
     }
@@ -60,24 +57,57 @@ impl ElementSets {
         ConfigError::new(if self.file.is_some() { "file" } else { "text" }, problem)
     }
 
-    /// In the order of the file, and never empty.
-    fn all(&self) -> Result<Vec<Elements>, ConfigError> {
-        let sets = parse(&self.read(Path::new(""))?).map_err(|problem| self.wrong(problem))?;
+    /// Each object's newest set that SGP4 can use, if it has one, in the order of first mention. Never empty.
+    fn by_object(&self, warnings: &mut Vec<String>) -> Result<Vec<ElementSet>, ConfigError> {
+        let all = parse(&self.read(Path::new(""))?).map_err(|problem| self.wrong(problem))?;
+        let (mut sets, mut places, mut repeated) =
+            (Vec::<ElementSet>::new(), BTreeMap::new(), BTreeSet::new());
+        let rank = |set: &ElementSet| (set.not_sgp4.is_none(), set.elements.datetime);
+        let position = |set: &ElementSet| (set.elements.right_ascension, set.elements.mean_anomaly);
+        for set in all {
+            let object = set.elements.norad_id;
+            let kept = match places.entry(object) {
+                Entry::Occupied(place) => &mut sets[*place.get()],
+                Entry::Vacant(place) => {
+                    place.insert(sets.len());
+                    sets.push(set);
+                    continue;
+                }
+            };
+            // Made-up constellations often give every satellite one number, and the file then decides how many there are.
+            if self.hosts.is_empty() && rank(&set) == rank(kept) && position(&set) != position(kept) {
+                return Err(self.wrong(format!(
+                    "object {object} is in two places at one epoch; remove one set, or give each satellite its own number"
+                )));
+            }
+            if rank(&set) >= rank(kept) {
+                *kept = set;
+            }
+            repeated.insert(object);
+        }
+        if let Some(first) = repeated.first() {
+            warnings.push(format!(
+                "each object's newest element set is used; listed more than once: {}, such as object {first}",
+                repeated.len()
+            ));
+        }
         if sets.is_empty() {
-            return Err(self.wrong("it holds no element set; give TLE lines or a JSON array of OMM records"));
+            return Err(self.wrong(format!("it holds no element set; give {FORMATS}")));
         }
         Ok(sets)
     }
 
     /// The element set of each host from `first` on.
-    pub(super) fn by_host(&self, first: u32) -> Result<Vec<Option<Elements>>, ConfigError> {
-        let mut sets = self.all()?;
+    pub(super) fn by_host(
+        &self,
+        first: u32,
+        warnings: &mut Vec<String>,
+    ) -> Result<Vec<Option<ElementSet>>, ConfigError> {
+        let sets = self.by_object(warnings)?;
         if self.hosts.is_empty() {
             return Ok(sets.into_iter().map(Some).collect());
         }
-        // Of several sets for one object, the newest is inserted last.
-        sets.sort_by_key(|set| set.datetime);
-        let by_object: BTreeMap<_, _> = sets.into_iter().map(|set| (set.norad_id, set)).collect();
+        let by_object: BTreeMap<_, _> = sets.into_iter().map(|set| (set.elements.norad_id, set)).collect();
         let (mut hosts, mut taken) = (self.hosts.clone(), BTreeSet::new());
         hosts.sort_by_key(|satellite| satellite.host);
         let look_up = |(Satellite { host, object }, expected)| match object {
@@ -97,8 +127,18 @@ impl ElementSets {
         sets.map_err(|problem| ConfigError::new("hosts", problem))
     }
 
-    pub(crate) fn newest(&self) -> Result<SystemTime, ConfigError> {
-        Ok(self.all()?.iter().map(|set| set.datetime).max().expect("there is a set").and_utc().into())
+    /// The median epoch of the hosts' sets, which neither one new set nor one dead satellite moves far.
+    pub(crate) fn median_epoch(&self) -> Option<SystemTime> {
+        let used: BTreeSet<_> = self.hosts.iter().filter_map(|satellite| satellite.object).collect();
+        let mut sets = self.by_object(&mut Vec::new()).ok()?;
+        sets.retain(|set| self.hosts.is_empty() || used.contains(&set.elements.norad_id));
+        sets.sort_by_key(|set| set.elements.datetime);
+        Some(sets.get(sets.len() / 2)?.elements.datetime.and_utc().into())
+    }
+
+    fn newest(&self) -> Result<SystemTime, ConfigError> {
+        let sets = self.by_object(&mut Vec::new())?;
+        Ok(sets.iter().map(|set| set.elements.datetime).max().expect("there is a set").and_utc().into())
     }
 
     pub(crate) fn zero(&self) -> Result<SystemTime, ConfigError> {
@@ -107,26 +147,11 @@ impl ElementSets {
 
     pub(crate) fn pin(&mut self, first: u32) -> Result<(), ConfigError> {
         self.time_zero = Some(self.zero()?);
-        let satellite =
-            |(set, host): (Option<Elements>, _)| Satellite { host, object: set.map(|set| set.norad_id) };
-        self.hosts = self.by_host(first)?.into_iter().zip(first..).map(satellite).collect();
+        let satellite = |(set, host): (Option<ElementSet>, _)| Satellite {
+            host,
+            object: set.map(|set| set.elements.norad_id),
+        };
+        self.hosts = self.by_host(first, &mut Vec::new())?.into_iter().zip(first..).map(satellite).collect();
         Ok(())
     }
-}
-
-fn parse(text: &str) -> Result<Vec<Elements>, String> {
-    if text.trim_start().starts_with('[') {
-        return serde_json::from_str(text)
-            .map_err(|error| format!("it is not an array of OMM records: {error}"));
-    }
-    // Lines of names are skipped, which makes two-line and three-line files alike.
-    let numbered = text.lines().map(str::trim).zip(1..);
-    let lines: Vec<_> =
-        numbered.filter(|(line, _)| line.starts_with("1 ") || line.starts_with("2 ")).collect();
-    let set = |pair: &[(&str, u32)]| match *pair {
-        [(first, at), (second, _)] => Elements::from_tle(None, first.as_bytes(), second.as_bytes())
-            .map_err(|error| format!("the element set at line {at} is malformed: {error}")),
-        _ => Err("the last element set has only one line".to_owned()),
-    };
-    lines.chunks(2).map(set).collect()
 }

@@ -6,9 +6,10 @@
 use std::f64::consts::{PI, TAU};
 
 use sgp4::chrono::{DateTime, NaiveDateTime, Utc};
-use sgp4::{Constants, Elements, MinutesSinceEpoch};
+use sgp4::{Constants, MinutesSinceEpoch};
 
 use super::catalogue::ElementSets;
+use super::formats::ElementSet;
 use super::space::{EARTH_GRAVITY, Point, greatest_sweep};
 use super::{Constellation, Envelope, Group, grid};
 use crate::error::{ConfigError, MAX_HOSTS, within};
@@ -29,12 +30,12 @@ impl ElementSets {
         warnings: &mut Vec<String>,
     ) -> Result<(Group, f64), ConfigError> {
         let min_elevation = within("min_elevation", self.min_elevation, 0.0..=85.0)?.to_radians();
-        let sets = self.by_host(grid.host_count())?;
+        let sets = self.by_host(grid.host_count(), warnings)?;
         if sets.len() > (MAX_HOSTS - grid.host_count()) as usize {
             return Err(self.wrong(format!("a sky holds at most {MAX_HOSTS} hosts; remove some")));
         }
         let zero = DateTime::<Utc>::from(self.zero()?).naive_utc();
-        let newest = sets.iter().flatten().map(|set| set.datetime).max().unwrap_or(zero);
+        let newest = sets.iter().flatten().map(|set| set.elements.datetime).max().unwrap_or(zero);
         let mut skipped = Vec::new();
         let track = |(set, host): (&Option<_>, u32)| {
             let skip = |why| skipped.push(format!("{why}, so host {host} is never in range or linked"));
@@ -66,9 +67,15 @@ struct Tracked {
 }
 
 impl Tracked {
-    fn new(set: &Elements, zero: NaiveDateTime, newest: NaiveDateTime) -> Result<Self, String> {
+    fn new(set: &ElementSet, zero: NaiveDateTime, newest: NaiveDateTime) -> Result<Self, String> {
+        let ElementSet { elements: set, not_sgp4 } = set;
         let unusable =
             |error: &dyn std::fmt::Display| format!("object {} cannot be propagated ({error})", set.norad_id);
+        if let Some(field) = not_sgp4 {
+            return Err(unusable(&format!(
+                "it has {field}, and only plain SGP4 is supported, not SGP4-XP or others"
+            )));
+        }
         // Element sets are fitted with the constants of WGS 72, which only this mode uses.
         let constants =
             Constants::from_elements_afspc_compatibility_mode(set).map_err(|error| unusable(&error))?;

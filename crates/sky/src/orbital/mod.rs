@@ -3,6 +3,7 @@
 mod catalogue;
 mod earth;
 mod elements;
+mod formats;
 mod grid;
 mod space;
 mod walker;

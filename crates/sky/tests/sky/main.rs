@@ -3,6 +3,7 @@
 mod advice;
 mod catalogues;
 mod edits;
+mod files;
 mod forecast;
 mod links;
 mod orbits;

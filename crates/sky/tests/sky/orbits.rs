@@ -29,7 +29,7 @@ fn direct_neighbours(sky: &Sky, host: HostId) -> Vec<u32> {
 
 #[test]
 fn forty_wind_farms_are_built_in_and_most_are_in_northern_europe() {
-    let places = SiteList::WindFarms.places();
+    let places = SiteList::WindFarms.places("".as_ref()).unwrap();
     let northern =
         places.iter().filter(|place| place.latitude > 49.0 && (-11.0..30.0).contains(&place.longitude));
     assert_eq!((places.len(), northern.count()), (40, 28));
