@@ -25,7 +25,7 @@ pub struct SimulatedStation<P> {
     unsynced: VecDeque<Unsynced>,
 }
 
-impl<P> SimulatedStation<P> {
+impl<P: Clone> SimulatedStation<P> {
     /// One that is running on an empty disk.
     pub fn new(sync_time: Duration) -> Self {
         Self {

@@ -28,12 +28,11 @@ impl Node {
         self.host.act(Action::SendToStation { to, message });
     }
 
-    pub(super) fn on_station(
-        &mut self,
-        now: Time,
-        from: StationId,
-        FromStation { session, record }: FromStation,
-    ) {
+    pub(super) fn on_station(&mut self, now: Time, from: StationId, message: FromStation) {
+        let (session, record) = match message {
+            FromStation::Record { session, record } => (session, *record),
+            FromStation::Poll(poll) => return self.on_poll(now, from, *poll),
+        };
         let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
         for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
             self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(record.clone())));

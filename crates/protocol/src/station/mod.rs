@@ -5,16 +5,21 @@
 //! makes sure that nothing is answered before the disk has what the answer promises.
 
 mod list;
+mod operator;
 mod record;
+mod refill;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use statite_sky::ProcessId;
+
 pub use self::list::StationList;
 pub use self::record::StationRecord;
-use crate::wire::{FromStation, HostMessage, ToStation};
+use self::refill::Refill;
+use crate::wire::{FromStation, HostMessage, HostRequest, StationAnswer, StationRequest, ToStation};
 use crate::{SessionId, Ticket, Time};
 
 /// A mark is written before anyone sees what it covers, and synced within this time. A sync for each would be a pause.
@@ -29,6 +34,12 @@ pub enum StationInput<P> {
         from: P,
         message: ToStation,
     },
+    Operator {
+        from: P,
+        request: StationRequest,
+    },
+    /// The hosts' processes to which the station is connected. Give it once a second, and whenever one connects.
+    InReach(Vec<(ProcessId, P)>),
     /// Every write up to this ticket is on disk.
     Synced(Ticket),
 }
@@ -47,6 +58,11 @@ pub enum StationAction<P> {
         to: P,
         message: FromStation,
     },
+    /// For an operator. It can be too long for a datagram.
+    Answer {
+        to: P,
+        answer: StationAnswer,
+    },
 }
 
 /// It has no timers: call [`poll`](Self::poll) after any other call, and at no other time.
@@ -59,19 +75,25 @@ pub struct Station<P> {
     unsynced: VecDeque<(Ticket, Time)>,
     /// For each session with a change that no answer may overtake, the write that has it.
     awaited: BTreeMap<SessionId, Ticket>,
+    /// Likewise for the changes that no client's message may overtake.
+    promised: BTreeMap<SessionId, Ticket>,
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
+    refill: Refill<P>,
 }
 
-impl<P> Station<P> {
+impl<P: Clone> Station<P> {
     /// `records` are those on its disk, which must have been synced. A later one replaces an earlier of its session.
     pub fn new(records: impl IntoIterator<Item = (SessionId, StationRecord)>) -> Self {
+        let records = BTreeMap::from_iter(records);
         Self {
-            records: records.into_iter().collect(),
+            refill: Refill::new(&records),
+            records,
             changed: BTreeSet::new(),
             ticket: Ticket(1),
             unsynced: VecDeque::new(),
             awaited: BTreeMap::new(),
+            promised: BTreeMap::new(),
             answers: Vec::new(),
         }
     }
@@ -81,16 +103,26 @@ impl<P> Station<P> {
             StationInput::Synced(ticket) => {
                 self.unsynced.retain(|&(written, _)| written > ticket);
                 self.awaited.retain(|_, written| *written > ticket);
+                self.promised.retain(|_, written| *written > ticket);
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
             _ if self.is_disk_stalled(now) => {}
+            StationInput::Host {
+                message: ToStation { request: HostRequest::Holdings(holdings), .. },
+                ..
+            } => {
+                self.on_holdings(now, *holdings);
+            }
             StationInput::Host { from, message: ToStation { session, request } } => {
-                let record = self.update(session, |record| record.apply(request));
+                let record = self.update(session, |record| record.apply(session, request)).into();
+                self.refill.hear_of(now, session);
                 self.answer(
                     session,
-                    StationAction::Send { to: from, message: FromStation { session, record } },
+                    StationAction::Send { to: from, message: FromStation::Record { session, record } },
                 );
             }
+            StationInput::Operator { from, request } => self.operate(now, from, request),
+            StationInput::InReach(hosts) => self.on_in_reach(now, hosts),
         }
     }
 
@@ -98,12 +130,12 @@ impl<P> Station<P> {
     /// Carry out the next poll's actions before giving it.
     pub fn pass(&mut self, now: Time, session: SessionId, message: HostMessage) -> Option<HostMessage> {
         let HostMessage::ToNote { rank, message } = message else { return Some(message) };
-        if self.is_disk_stalled(now) || self.awaited.contains_key(&session) {
+        if self.is_disk_stalled(now) || self.promised.contains_key(&session) {
             return None;
         }
         // A first mark comes from a source's own note, which it sends as soon as it hears the client.
         let record = self.records.get_mut(&session).filter(|record| record.mark.is_some())?;
-        if record.mark < Some(rank) && record.note(rank) {
+        if record.mark < Some(rank) && record.note(session, rank) {
             self.changed.insert(session);
         }
         record.covers(rank).then(|| message.into())
@@ -142,8 +174,12 @@ impl<P> Station<P> {
         change(&mut record);
         if record != earlier {
             self.changed.insert(session);
-            if !record.has_only_advanced_from(&earlier) {
+            if record.has_new_promise(&earlier) {
+                self.promised.insert(session, self.ticket);
+            }
+            if record.has_new_promise(&earlier) || record.has_new_facts(&earlier) {
                 self.awaited.insert(session, self.ticket);
+                self.refill.track(session, &record);
             }
             self.records.insert(session, record.clone());
         }

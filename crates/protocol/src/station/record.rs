@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::HostRequest;
-use crate::{Rank, Term};
+use crate::{End, Facts, Rank, SessionId, Term};
 
 /// The default is the record of a session that the station has never heard of, or has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,7 @@ pub struct StationRecord {
     /// Every recovery will ask this station, so what it has noted may be shown. One that was added is relied on once an
     /// earlier station lists it.
     pub is_relied_on: bool,
+    pub facts: Facts,
 }
 
 impl StationRecord {
@@ -28,11 +29,11 @@ impl StationRecord {
         self.is_relied_on && self.generation == rank.generation && self.mark >= Some(rank)
     }
 
-    pub(super) fn apply(&mut self, request: HostRequest) {
+    pub(super) fn apply(&mut self, session: SessionId, request: HostRequest) {
         match request {
-            HostRequest::Read => {}
+            HostRequest::Read | HostRequest::Holdings(_) => {}
             HostRequest::Note { rank, mut stations, is_relied_on } => {
-                if self.note(rank) {
+                if self.note(session, rank) {
                     self.stations.append(&mut stations);
                     self.is_relied_on |= is_relied_on;
                 }
@@ -42,20 +43,35 @@ impl StationRecord {
                     self.generation = self.generation.max(generation);
                 }
             }
+            HostRequest::Facts { generation, mut facts } => {
+                // A close is recorded before it is logged, so this is the last chance to stop one.
+                if generation < self.generation || (self.facts.is_saved && !facts.is_saved) {
+                    facts.end = End::Open;
+                }
+                self.facts.merge(*facts);
+            }
         }
     }
 
     /// Returns whether the note is accepted.
-    pub(super) fn note(&mut self, rank: Rank) -> bool {
-        let is_accepted = rank.generation >= self.generation;
+    pub(super) fn note(&mut self, session: SessionId, rank: Rank) -> bool {
+        let is_accepted = rank.generation >= self.generation && !self.facts.shut_out(session);
         if is_accepted {
             (self.generation, self.mark) = (rank.generation, self.mark.max(Some(rank)));
         }
         is_accepted
     }
 
-    /// Whether the only change is that an existing mark has risen. Any other change is synced before it is answered.
-    pub(super) fn has_only_advanced_from(&self, earlier: &Self) -> bool {
-        earlier.mark.is_some() && *earlier == Self { mark: earlier.mark, ..self.clone() }
+    /// Whether nothing may be shown on this record's word until its change from `earlier` is synced. That leaves out
+    /// facts, and the rise of an existing mark.
+    pub(super) fn has_new_promise(&self, earlier: &Self) -> bool {
+        let promises = |it: &Self| (it.generation, it.mark.is_some(), it.stations.len(), it.is_relied_on);
+        promises(self) != promises(earlier)
+    }
+
+    /// The crew is left out. It changes at every handover, and only says whom to ask about a silent session.
+    pub(super) fn has_new_facts(&self, earlier: &Self) -> bool {
+        self.facts != earlier.facts
+            && self.facts != Facts { crew: self.facts.crew.clone(), ..earlier.facts.clone() }
     }
 }

@@ -1,10 +1,11 @@
-//! Between a host and a station. Any of these may be lost, repeated, delayed or reordered.
+//! Between a station and a host or an operator. Any of these may be lost, repeated, delayed or reordered.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use statite_sky::ProcessId;
 
-use crate::{Rank, SessionId, StationRecord, Term};
+use crate::{Facts, LastCrew, Rank, SessionId, StationRecord, Term};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ToStation {
@@ -27,11 +28,95 @@ pub enum HostRequest {
     },
     /// A crew has been recovered with a log of this rank, and asks to serve.
     Grant { generation: Term, rank: Rank, accepts_loss: bool },
+    /// A source of this generation has facts that the record lacks.
+    Facts { generation: Term, facts: Box<Facts> },
+    /// The answer to a [`Poll`]. It is about no one session, and is not answered.
+    Holdings(Box<Holdings>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FromStation {
-    pub session: SessionId,
-    /// All of it is synced, but for the last moments of the mark.
-    pub record: StationRecord,
+pub enum FromStation {
+    /// All of the record is synced, but for the last moments of the mark and of the crew.
+    Record {
+        session: SessionId,
+        record: Box<StationRecord>,
+    },
+    Poll(Box<Poll>),
+}
+
+/// What a station asks and tells each host in its reach, once a second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Poll {
+    pub to: ProcessId,
+    /// Asks for the host's logs and tombstones from this session on, until it has listed them all.
+    pub list_from: Option<SessionId>,
+    /// Asks for what it has of these sessions. It was in their last crews, from which nothing has come lately.
+    pub unheard: Vec<SessionId>,
+    /// No host of these sessions' last crews has anything of them. Their clients are to be told so.
+    pub missing: Vec<SessionId>,
+    /// Likewise for sessions that were closed by force, and left no tombstone.
+    pub discarded: Vec<SessionId>,
+    /// Any one of the site's sessions. The host names it to later stations, which thus learn that the site has a past.
+    pub sample: Option<SessionId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub from: ProcessId,
+    pub sessions: Vec<(SessionId, Remains)>,
+    /// The poll's `list_from`.
+    pub listed_from: Option<SessionId>,
+    /// Where the list goes on, if it does.
+    pub next: Option<SessionId>,
+    pub sample: Option<SessionId>,
+}
+
+/// What a host has of a session.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Remains {
+    Log(Facts),
+    /// The tombstone of a close by this crew.
+    Closed {
+        facts: Facts,
+        crew: LastCrew,
+        is_committed: bool,
+    },
+    Nothing,
+}
+
+/// From an operator. Every request may be repeated safely.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StationRequest {
+    /// Records a session that is about to be founded. Answered with every record that has its name.
+    Announce(SessionId, Box<Facts>),
+    /// Adds to these sessions' facts. Answered with their records.
+    Record(Vec<(SessionId, Facts)>),
+    Read(Wanted),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// The sessions that hold a name.
+    Open,
+    Sessions(Vec<SessionId>),
+    /// The sessions that have or have had this name.
+    Named(String),
+    /// This session, and all that have been restored from its state.
+    Copies(SessionId),
+}
+
+/// Everything in it is synced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StationAnswer {
+    pub records: Vec<(SessionId, StationRecord)>,
+    pub coverage: Coverage,
+}
+
+/// How far the lack of a record shows that there is no such session. A station cannot tell whether its disk is old.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Coverage {
+    /// It has run since before its site's first session.
+    Whole,
+    /// It knows the sessions of these processes, which have listed theirs since it started.
+    Of(BTreeSet<ProcessId>),
 }

@@ -1,0 +1,88 @@
+//! A host's answers to the polls by which stations are refilled, and the refusals that it passes on for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Node;
+use crate::wire::{Holdings, HostRequest, NO_DATA, Poll, Reason, Remains, ToStation};
+use crate::{Action, End, Ending, Facts, LastCrew, SessionId, SiteName, StationId, Term, Time};
+
+/// A few packets' worth, since the loss of one loses them all.
+const LISTED_AT_ONCE: usize = 64;
+/// A station polls every second.
+const POLL_LIFE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Polls {
+    latest: BTreeMap<StationId, (Time, Poll)>,
+    /// See [`Poll::sample`].
+    samples: BTreeMap<SiteName, SessionId>,
+}
+
+impl Polls {
+    /// What a station has for the clients of a session that has no crew, and the term to tell it in.
+    pub fn refusal(&self, now: Time, session: SessionId, clients_term: Term) -> Option<(Term, Reason)> {
+        let polls =
+            || self.latest.values().filter(|(at, _)| now.since(*at) < POLL_LIFE).map(|(_, poll)| poll);
+        if polls().any(|poll| poll.discarded.contains(&session)) {
+            return Some((clients_term.next(), Reason::Ended(Ending::Discarded)));
+        }
+        polls()
+            .any(|poll| poll.missing.contains(&session))
+            .then(|| (clients_term, Reason::Suspended(NO_DATA.into())))
+    }
+}
+
+impl Node {
+    pub(super) fn on_poll(&mut self, now: Time, station: StationId, poll: Poll) {
+        let mut listed = poll.list_from.map_or_else(Vec::new, |first| self.sessions_from(first));
+        let next = listed.get(LISTED_AT_ONCE).copied();
+        listed.truncate(LISTED_AT_ONCE);
+        let asked = listed.iter().chain(&poll.unheard);
+        let holdings = Holdings {
+            from: poll.to,
+            sessions: asked.filter_map(|&it| Some((it, self.remains(it, station.site)?))).collect(),
+            listed_from: poll.list_from,
+            next,
+            sample: self.polls.samples.get(&station.site).copied().filter(|_| poll.list_from.is_some()),
+        };
+        if poll.list_from.is_some() || !holdings.sessions.is_empty() {
+            let request = HostRequest::Holdings(holdings.into());
+            let message = ToStation { session: SessionId::default(), request };
+            self.host.act(Action::SendToStation { to: station, message });
+        }
+        if let Some(sample) = poll.sample {
+            self.polls.samples.entry(station.site).or_insert(sample);
+        }
+        self.polls.latest.retain(|_, (at, _)| now.since(*at) < POLL_LIFE);
+        self.polls.latest.insert(station, (now, poll));
+    }
+
+    /// In order, the next sessions of which this host has a log or the tombstone of a close. There are more than
+    /// `LISTED_AT_ONCE`, unless these are the last.
+    fn sessions_from(&self, first: SessionId) -> Vec<SessionId> {
+        let closed = self.tombstones.range(first..).filter(|(_, it)| it.ending.is_some());
+        let closed = closed.map(|(session, _)| session).take(LISTED_AT_ONCE + 1);
+        let held = self.replicas.keys().chain(self.recovered_replicas.keys()).filter(|&&it| it >= first);
+        Vec::from_iter(BTreeSet::from_iter(closed.chain(held).copied()))
+    }
+
+    /// `None` if the session is another site's, or has only moved on from here.
+    fn remains(&self, session: SessionId, site: SiteName) -> Option<Remains> {
+        let deleted = self.tombstones.get(&session).filter(|_| self.identity(session).is_none());
+        if let Some(tombstone) = self.recorded_tombstone(session).or(deleted) {
+            let (origin, owner) = (tombstone.origin, tombstone.owner);
+            return tombstone.ending.map(|_| Remains::Closed {
+                facts: Facts { origin, owner, end: End::Closed, has_tombstone: true, ..Facts::default() },
+                crew: LastCrew::of(&tombstone.crew),
+                is_committed: tombstone.progress.is_some(),
+            });
+        }
+        let joined = self.replicas.get(&session).map(|it| (&it.member.consensus.spec, it.member.ledger()));
+        let recovered = || self.recovered_replicas.get(&session).map(|it| (&it.metadata.spec, None));
+        let Some((spec, ledger)) = joined.or_else(recovered) else { return Some(Remains::Nothing) };
+        let mut facts = ledger.map_or_else(|| Facts::of_spec(spec), |ledger| Facts::of_log(spec, ledger));
+        facts.is_saved |= self.has_unlogged_save(session);
+        (spec.site == site).then_some(Remains::Log(facts))
+    }
+}

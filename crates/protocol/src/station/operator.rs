@@ -1,0 +1,42 @@
+//! What an operator can ask of a station. The station only records and answers: the operator sees from the records
+//! whether a rival was there first.
+
+use super::{Station, StationAction, StationRecord};
+use crate::wire::{StationAnswer, StationRequest, Wanted};
+use crate::{SessionId, Time};
+
+impl<P: Clone> Station<P> {
+    pub(super) fn operate(&mut self, now: Time, from: P, request: StationRequest) {
+        let wanted = match request {
+            StationRequest::Announce(session, facts) => {
+                let name = facts.label.as_ref().map(|it| it.name.clone()).unwrap_or_default();
+                self.refill.expect(session);
+                self.update(session, |record| record.facts.merge(*facts));
+                self.refill.hear_of(now, session);
+                self.poll_hosts(now);
+                Wanted::Named(name)
+            }
+            StationRequest::Record(all) => {
+                let sessions = all.iter().map(|&(session, _)| session).collect();
+                for (session, facts) in all {
+                    self.update(session, |record| record.facts.merge(facts));
+                }
+                Wanted::Sessions(sessions)
+            }
+            StationRequest::Read(wanted) => wanted,
+        };
+        let records = self.records.iter().filter(|&(&session, record)| is_wanted(&wanted, session, record));
+        let records = records.map(|(&session, record)| (session, record.clone())).collect();
+        let answer = StationAnswer { records, coverage: self.refill.coverage() };
+        self.answers.push((self.awaited.values().max().copied(), StationAction::Answer { to: from, answer }));
+    }
+}
+
+fn is_wanted(wanted: &Wanted, session: SessionId, StationRecord { facts, .. }: &StationRecord) -> bool {
+    match wanted {
+        Wanted::Open => facts.name_held().is_some(),
+        Wanted::Sessions(sessions) => sessions.contains(&session),
+        Wanted::Named(name) => facts.label.as_ref().is_some_and(|it| it.name == *name),
+        Wanted::Copies(origin) => facts.origin.unwrap_or(session) == *origin,
+    }
+}

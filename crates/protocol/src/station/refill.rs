@@ -1,0 +1,190 @@
+//! How a station learns what it has missed or forgotten, from the hosts in its reach.
+//!
+//! Each host lists its logs and tombstones once after the station starts. From then on it is asked only about sessions
+//! that have fallen silent while it was in their crew: they may have been closed, or have lost every disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use statite_sky::{HostId, ProcessId};
+
+use super::{Station, StationAction, StationRecord};
+use crate::wire::{Coverage, FromStation, Holdings, Poll, Remains};
+use crate::{End, Facts, LastCrew, SessionId, Time};
+
+/// A source notes every second.
+const UNHEARD_AFTER: Duration = Duration::from_secs(2);
+/// By then every cell of each host has had two chances to say that it holds the session.
+const MISSING_AFTER: Duration = Duration::from_secs(4);
+
+pub(super) struct Refill<P> {
+    in_reach: Vec<(ProcessId, P)>,
+    /// Where each process's list goes on. `None` once it has ended.
+    lists: BTreeMap<ProcessId, Option<SessionId>>,
+    /// The sessions that operators have announced. `None` once there is a sign of any other.
+    announced: Option<BTreeSet<SessionId>>,
+    sample: Option<SessionId>,
+    /// The site's sessions whose clients may need the station's word: the open ones, and those without a tombstone.
+    watched: BTreeMap<SessionId, Silence>,
+    /// The hosts that have shown the tombstone of a close that was never committed.
+    forced_closes: BTreeMap<SessionId, BTreeSet<HostId>>,
+}
+
+#[derive(Default)]
+struct Silence {
+    /// `None` until the first poll, since a station is not told the time when it starts.
+    since: Option<Time>,
+    /// The hosts that have said since then that they have nothing of the session.
+    lacking: BTreeSet<HostId>,
+}
+
+impl<P> Refill<P> {
+    pub fn new(records: &BTreeMap<SessionId, StationRecord>) -> Self {
+        let (in_reach, lists, sample, watched, forced_closes) = Default::default();
+        let mut refill =
+            Self { in_reach, lists, announced: Some(BTreeSet::new()), sample, watched, forced_closes };
+        records.iter().for_each(|(&session, record)| refill.track(session, record));
+        refill
+    }
+
+    /// Call it before the session has a record.
+    pub fn expect(&mut self, session: SessionId) {
+        self.announced.iter_mut().for_each(|announced| _ = announced.insert(session));
+    }
+
+    /// Takes a record that is new or has changed.
+    pub fn track(&mut self, session: SessionId, StationRecord { mark, facts, .. }: &StationRecord) {
+        if mark.is_none() && facts.label.is_none() {
+            return;
+        }
+        self.note_sign_of(session);
+        self.sample.get_or_insert(session);
+        if facts.end == End::Open || (facts.end == End::Discarded && !facts.has_tombstone) {
+            self.watched.entry(session).or_default();
+        } else {
+            self.watched.remove(&session);
+        }
+    }
+
+    /// Some host holds the session, or is about to.
+    pub fn hear_of(&mut self, now: Time, session: SessionId) {
+        self.watched.entry(session).and_modify(|it| *it = Silence { since: Some(now), ..Silence::default() });
+    }
+
+    /// An empty disk looks like a new site's, so some host must have had the chance to tell of an earlier session.
+    pub fn coverage(&self) -> Coverage {
+        let listed = self.lists.iter().filter(|(_, next)| next.is_none()).map(|(&process, _)| process);
+        match BTreeSet::from_iter(listed) {
+            listed if self.announced.is_none() || listed.is_empty() => Coverage::Of(listed),
+            _ => Coverage::Whole,
+        }
+    }
+
+    fn note_sign_of(&mut self, session: SessionId) {
+        self.announced.take_if(|announced| !announced.contains(&session));
+    }
+
+    fn list_from(&self, process: ProcessId) -> Option<SessionId> {
+        self.lists.get(&process).copied().unwrap_or(Some(SessionId::default()))
+    }
+}
+
+impl<P: Clone> Station<P> {
+    pub(super) fn on_in_reach(&mut self, now: Time, hosts: Vec<(ProcessId, P)>) {
+        self.refill.in_reach = hosts;
+        self.poll_hosts(now);
+    }
+
+    pub(super) fn poll_hosts(&mut self, now: Time) {
+        self.refill.watched.values_mut().for_each(|silence| _ = silence.since.get_or_insert(now));
+        for (process, _) in self.refill.in_reach.clone() {
+            self.poll_host(now, process);
+        }
+    }
+
+    fn poll_host(&mut self, now: Time, to: ProcessId) {
+        let Some((_, address)) = self.refill.in_reach.iter().find(|(process, _)| *process == to) else {
+            return;
+        };
+        let (unheard, missing, discarded) = Default::default();
+        let (list_from, sample) = (self.refill.list_from(to), self.refill.sample);
+        let mut poll = Box::new(Poll { to, list_from, unheard, missing, discarded, sample });
+        for (&session, silence) in self.refill.watched.iter().filter(|(it, _)| !self.awaited.contains_key(it))
+        {
+            let facts = &self.records[&session].facts;
+            let voters = facts.crew.as_ref().map_or(&[][..], |crew| &crew.voters);
+            let silent_for = now.since(silence.since.unwrap_or(now));
+            if facts.cell.is_some_and(|cell| cell != to.cell) {
+                continue;
+            }
+            if silent_for >= UNHEARD_AFTER && voters.contains(&to.host) {
+                poll.unheard.push(session);
+            }
+            let have_nothing = !voters.is_empty() && voters.iter().all(|it| silence.lacking.contains(it));
+            if facts.end == End::Discarded {
+                poll.discarded.push(session);
+            } else if silent_for >= MISSING_AFTER && have_nothing {
+                poll.missing.push(session);
+            }
+        }
+        self.answers
+            .push((None, StationAction::Send { to: address.clone(), message: FromStation::Poll(poll) }));
+    }
+
+    pub(super) fn on_holdings(
+        &mut self,
+        now: Time,
+        Holdings { from, sessions, listed_from, next, sample }: Holdings,
+    ) {
+        sample.into_iter().for_each(|session| self.refill.note_sign_of(session));
+        for (session, remains) in sessions {
+            let facts = match remains {
+                Remains::Log(facts) => {
+                    self.refill.hear_of(now, session);
+                    facts
+                }
+                Remains::Closed { facts, crew, is_committed } => {
+                    if !self.believes_close(from.host, session, &crew, is_committed) {
+                        continue;
+                    }
+                    facts
+                }
+                Remains::Nothing => {
+                    self.refill.watched.entry(session).and_modify(|it| _ = it.lacking.insert(from.host));
+                    continue;
+                }
+            };
+            self.update(session, |record| record.facts.merge(Facts { cell: Some(from.cell), ..facts }));
+        }
+        if listed_from.is_some() && listed_from == self.refill.list_from(from) {
+            self.refill.lists.insert(from, next);
+            if next.is_some() {
+                self.poll_host(now, from);
+            }
+        }
+    }
+
+    /// A close by force may have reached only a minority, while the others served on. So may a later generation have,
+    /// while the site had no station.
+    fn believes_close(
+        &mut self,
+        host: HostId,
+        session: SessionId,
+        crew: &LastCrew,
+        is_committed: bool,
+    ) -> bool {
+        let record = self.records.get(&session);
+        if record.is_some_and(|it| it.facts.end != End::Open) {
+            self.refill.forced_closes.remove(&session);
+            return true;
+        }
+        if record.and_then(|it| it.mark).is_some_and(|mark| mark.generation > crew.generation) {
+            return false;
+        }
+        is_committed || {
+            let senders = self.refill.forced_closes.entry(session).or_default();
+            senders.insert(host);
+            crew.voters.iter().filter(|voter| senders.contains(voter)).count() > crew.voters.len() / 2
+        }
+    }
+}
