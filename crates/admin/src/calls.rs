@@ -8,11 +8,11 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_cluster::{LayoutOrigin, Signed, Stamp};
-use statite_net::{Lane, Versions};
+use statite_net::{Lane, StationId, Versions};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{Entry, Index, Position, ServicePosition, SessionId, SessionSpec, Term};
 
-use super::{Cursor, Page, Topic};
+use super::{Cursor, Page, StationCall, StationReply, Topic};
 
 pub const LANE: Lane = Lane(0);
 
@@ -79,6 +79,10 @@ pub enum Call {
     },
     /// From now on the host takes versions that the first of its two keys has signed, and does not confirm them.
     AnnounceRetirement,
+    /// Asks which stations have dialled the host.
+    ConnectedStations,
+    /// The host passes it on to one of those, and then the reply, if any comes.
+    Station(StationId, StationCall),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,6 +105,8 @@ pub enum Reply {
     /// `None` if the service keeps none.
     ServicePosition(Option<ServicePosition>),
     Reservation(Reservation),
+    ConnectedStations(Vec<StationId>),
+    Station(StationReply),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

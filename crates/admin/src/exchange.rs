@@ -41,12 +41,21 @@ impl Operator {
     }
 
     fn exchange(&mut self, calls: &[(ProcessId, Bytes)]) -> Vec<Answer> {
+        self.exchange_until(calls, |_, _| false)
+    }
+
+    /// `is_enough` is shown each answer. Once it says so, the hosts that have not answered count as unreachable.
+    pub(super) fn exchange_until(
+        &mut self,
+        calls: &[(ProcessId, Bytes)],
+        mut is_enough: impl FnMut(ProcessId, &Answer) -> bool,
+    ) -> Vec<Answer> {
         let hosts = calls.iter().map(|(host, _)| *host);
         let mut answers: Vec<Answer> =
             hosts.clone().map(|host| Err(OperatorError::Unreachable(host))).collect();
         let mut waiting = hosts.enumerate().peekable();
         let mut outstanding = BTreeMap::<ProcessId, Outstanding>::new();
-        let mut events = Vec::new();
+        let (mut events, mut has_enough) = (Vec::new(), false);
 
         // Whatever happened since the last call must not be taken for an answer to this one.
         self.endpoint.receive(&mut events);
@@ -55,7 +64,8 @@ impl Operator {
         events.clear();
 
         loop {
-            while outstanding.len() < MAX_OUTSTANDING
+            while !has_enough
+                && outstanding.len() < MAX_OUTSTANDING
                 && let Some((at, host)) = waiting.next_if(|(_, host)| !outstanding.contains_key(host))
             {
                 let peer = self.endpoint.peer_for(host);
@@ -83,11 +93,12 @@ impl Operator {
                 {
                     outstanding.insert(host, pending);
                 } else {
+                    has_enough |= is_enough(host, &answer);
                     answers[pending.at] = answer;
                 }
             }
             let now = Instant::now();
-            for (host, _) in outstanding.extract_if(.., |_, call| call.deadline <= now) {
+            for (host, _) in outstanding.extract_if(.., |_, call| has_enough || call.deadline <= now) {
                 // Otherwise a late reply would be mistaken for the reply to the next call.
                 self.endpoint.disconnect(self.endpoint.peer_for(host));
             }

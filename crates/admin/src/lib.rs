@@ -11,16 +11,20 @@ mod history;
 mod owner;
 mod rejections;
 mod restore;
+mod stations;
 mod stranding;
 mod survey;
 mod upgrade;
 mod waiting;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
 use statite_cluster::Cluster;
-use statite_net::{BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection, Shared};
+use statite_net::{
+    BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection, Shared, StationId,
+};
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
 
@@ -33,6 +37,7 @@ pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::owner::{OwnerError, Search};
 pub use self::rejections::{Awaited, CallError, Callers};
 pub use self::restore::{Liveness, WriteBase};
+pub use self::stations::{Relayed, StationCall, StationInfo, StationReply};
 pub use self::stranding::{CREW, forgotten, stranded};
 pub use self::survey::{NameError, SessionSurvey, Survey};
 pub use self::upgrade::Upgraded;
@@ -45,6 +50,8 @@ pub enum OperatorError {
     NotAnOperator(Identity),
     #[error("host {} does not answer; check that it runs, and its address in the cluster file", .0.number())]
     Unreachable(ProcessId),
+    #[error("station {0} does not answer; check that it runs, and that a host in range of its site does")]
+    SilentStation(StationId),
     #[error("no host answers; check that the cluster runs, and that this is its cluster file")]
     NoHostAnswers,
     #[error("host {} {reason}", host.number())]
@@ -74,6 +81,8 @@ pub struct Operator {
     endpoint: Endpoint,
     net: Shared,
     cell: CellId,
+    /// The host through which each station was last reached.
+    relays: BTreeMap<StationId, ProcessId>,
     /// How long a host that is connected may take over one call.
     pub timeout: Duration,
     /// How long a host may take to give its status, if that is less.
@@ -104,6 +113,7 @@ impl Operator {
             endpoint,
             net,
             cell: CellId::FIRST,
+            relays: BTreeMap::new(),
             timeout: Duration::from_secs(30),
             patience: Duration::MAX,
             give_up: None,

@@ -23,11 +23,13 @@
 //! A [`Driver`] is the same client without the thread, for a caller that has a loop already.
 
 mod driver;
+mod local_station;
 mod session;
 mod transport;
 mod updates;
 
 pub use driver::{Driver, wait_any};
+pub use local_station::LocalStation;
 pub use transport::{Arrival, OpenError, Options, OtherGrant};
 
 pub use session::{Refused, Session};

@@ -46,7 +46,7 @@ impl Session {
     ///
     /// Only if `cluster` lacks the token's site or cell does it wait, for up to 1.5 s, to get a newer version from a host.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
-        let (transport, client) = Transport::open(cluster, token, options)?;
+        let (transport, client) = Transport::open(cluster, token, options, None)?;
         let state = Mutex::new(State { client, rejection: None, closing: false });
         let (shared, waker) =
             (Arc::new(Shared { state, changed: Condvar::new() }), transport.endpoint.waker());

@@ -14,6 +14,7 @@ mod secret;
 mod signature_line;
 mod signed;
 mod stamp;
+mod stored;
 mod version;
 mod wall_clock;
 

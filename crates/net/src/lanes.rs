@@ -30,10 +30,8 @@ impl Lane {
     pub const COUNT: u8 = 32;
     /// Reserved between hosts, for the forwarded copies that one passes on to another. It goes before all others.
     pub const RELAY: Self = Self(16);
-    /// Reserved between a host and a station, for what they say to each other. The lanes below `RELAY` carry envelopes.
-    pub const STATION: Self = Self(17);
-    /// The same, for operators' calls to the station and its replies, which the host passes on.
-    pub const STATION_CALLS: Self = Self(18);
+    /// Reserved between a host and a station, for operators' calls and their replies. The lanes below `RELAY` carry envelopes.
+    pub const STATION_CALLS: Self = Self(17);
 }
 
 /// Framed messages that QUIC has not taken yet.

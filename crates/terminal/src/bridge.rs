@@ -3,12 +3,13 @@
 use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use statite_client::{
-    ClientEvent, ClientSettings, Credential, Driver, OfferError, OpenError, Options, Seq, Start,
+    ClientEvent, ClientSettings, Credential, Driver, LocalStation, OfferError, OpenError, Options, Seq, Start,
 };
 use statite_http::Slot;
 use statite_net::Invalid;
@@ -73,6 +74,8 @@ struct Bridge<'a> {
     socket: &'a mut Socket,
     shared: &'a Shared,
     driver: Driver,
+    /// The station that notes this client's messages in passing.
+    station: Option<Arc<dyn LocalStation>>,
     registration: Registration<'a>,
     next_input: Seq,
     /// The last output that has been written to the socket. Each ping carries it, so a pong shows that it has arrived.
@@ -114,8 +117,10 @@ impl<'a> Bridge<'a> {
             ..<_>::default()
         };
         let options = Options { start, settings, bind: shared.settings.bind };
-        let mut driver =
-            Driver::open(&shared.cluster, token.clone(), options).map_err(|error| match error {
+        // While this station's disk is stuck, its headsets are served as a plain terminal's are, on the other's notes.
+        let station = shared.station.clone().filter(|station| station.can_note());
+        let mut driver = Driver::open_at_station(&shared.cluster, token.clone(), options, station.clone())
+            .map_err(|error| match error {
                 OpenError::Bind(statite_client::BindError::Socket { .. }) => Code::Unavailable.because(error),
                 // No host may have answered, or the operator may be about to add it.
                 OpenError::NoSuchCell(_) | OpenError::NoSuchSite(_) => Code::Unavailable.because(error),
@@ -138,6 +143,7 @@ impl<'a> Bridge<'a> {
             socket,
             shared,
             driver,
+            station,
             registration,
             next_input,
             last_output,
@@ -264,6 +270,9 @@ impl<'a> Bridge<'a> {
             return Err(End::Over);
         }
         if now >= self.alive_at {
+            if self.station.as_ref().is_some_and(|station| !station.can_note()) {
+                return Err(Code::Unavailable.because("the station's disk is stuck; connect again").into());
+            }
             self.alive_at = now + ALIVE_INTERVAL;
             blocked(self.socket.write(ToHeadset::Alive.into()))?;
             self.ping()?;

@@ -3,7 +3,7 @@
 //! Each connection gets a thread and a client of its own. The terminal stores nothing and confirms
 //! nothing by itself, so killing it costs only time. `docs/terminal-protocol.md` has the protocol.
 //!
-//! A [`Forwarder`] may run beside it.
+//! A [`Forwarder`] may run beside it. A station includes both.
 
 mod bridge;
 mod forwarder;
@@ -11,18 +11,21 @@ mod http;
 mod messages;
 mod origin;
 mod registry;
+mod uplink;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use statite_client::Cluster;
+use statite_client::{Cluster, LocalStation};
 use statite_http::Server;
 use statite_protocol::SiteName;
 
 pub use crate::forwarder::{Forwarder, ForwarderError};
 pub use crate::origin::{BadOrigin, Origin};
 use crate::registry::Registry;
+pub use crate::uplink::Uplink;
 
 /// Connections that have not shown a good token yet. Beyond this, each new one closes an earlier one.
 const MAX_WITHOUT_TOKEN: usize = 256;
@@ -55,6 +58,7 @@ struct Shared {
     cluster: Cluster,
     settings: Settings,
     registry: Registry,
+    station: Option<Arc<dyn LocalStation>>,
     catching_up: parking_lot::Mutex<()>,
 }
 
@@ -65,8 +69,20 @@ impl Terminal {
         let server = server.map_err(|cause| ListenError { address, cause })?;
         Ok(Self {
             server,
-            shared: Shared { cluster, settings, registry: Registry::default(), catching_up: <_>::default() },
+            shared: Shared {
+                cluster,
+                settings,
+                registry: Registry::default(),
+                station: None,
+                catching_up: <_>::default(),
+            },
         })
+    }
+
+    /// Its headsets' messages are then noted in passing.
+    pub fn at_station(mut self, station: Arc<dyn LocalStation>) -> Self {
+        self.shared.station = Some(station);
+        self
     }
 
     pub fn address(&self) -> SocketAddr {

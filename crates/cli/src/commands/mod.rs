@@ -19,6 +19,7 @@ mod run;
 mod scenario;
 pub mod session;
 mod sim;
+mod station;
 mod status;
 mod terminal;
 mod token;
@@ -37,6 +38,7 @@ pub enum Command {
     Scenario(scenario::Args),
     Keys(keys::Args),
     Token(token::Args),
+    Station(station::Args),
     Terminal(terminal::Args),
     Forwarder(forwarder::Args),
     Sim(sim::Args),
@@ -65,6 +67,7 @@ impl Command {
             Self::Scenario(args) => scenario::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),
+            Self::Station(args) => station::run(args),
             Self::Terminal(args) => terminal::run(args),
             Self::Forwarder(args) => forwarder::run(args),
             Self::Sim(args) => sim::run(args),

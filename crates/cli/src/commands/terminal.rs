@@ -9,6 +9,7 @@ use miette::{IntoDiagnostic, Result};
 use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
 use statite_cluster::{Cluster, Configuration};
+use statite_sky::SiteName;
 use statite_terminal::{Origin, Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
@@ -24,15 +25,22 @@ use crate::server;
 The terminal holds no credential and stores nothing. Each headset brings its own token.
 SIGHUP makes it read the cluster file again.")]
 pub struct Args {
-    /// The cluster file
-    #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
-    cluster: PathBuf,
-    /// Where headsets connect. Tokens cross it unencrypted, so beyond loopback put a TLS proxy in front
-    #[arg(long, default_value = "127.0.0.1:7300", value_name = "IP:PORT")]
-    listen: SocketAddr,
     /// Accept only tokens for this site
     #[arg(long, value_name = "NAME")]
     site: Option<String>,
+    #[command(flatten)]
+    ground: GroundArgs,
+}
+
+// What a terminal and a station have in common.
+#[derive(clap::Args)]
+pub struct GroundArgs {
+    /// The cluster file
+    #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
+    pub cluster: PathBuf,
+    /// Where headsets connect. Tokens cross it unencrypted, so beyond loopback put a TLS proxy in front
+    #[arg(long, default_value = "127.0.0.1:7300", value_name = "IP:PORT")]
+    listen: SocketAddr,
     /// The local address from which hosts are called [default: the cluster file's, or any]
     #[arg(long, value_name = "IP")]
     bind: Option<std::net::IpAddr>,
@@ -41,43 +49,59 @@ pub struct Args {
     allow_origin: Vec<Origin>,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
-    let cluster = load_cluster(&args.cluster)?;
-    let site =
-        args.site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
-    let settings = Settings {
-        listen: args.listen,
-        site,
-        bind: args.bind.map(|ip| (ip, 0).into()),
-        origins: args.allow_origin,
-    };
-    let terminal = Terminal::bind(cluster.clone(), settings).into_diagnostic()?;
+pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
+    let cluster = load_cluster(&ground.cluster)?;
+    let site = site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
+    let terminal = ground.terminal(cluster.clone(), site)?;
     server::run_with_default_log(|| {
-        reload_on_sighup(cluster, args.cluster)?;
-        let address = terminal.address();
-        println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
+        ground.reload_on_sighup(cluster, || Ok(()))?;
+        announce(&terminal);
         terminal.serve()
     })
 }
 
-/// A terminal learns of a new configuration only over its headsets' connections to hosts, so an idle one must be told
-/// to reload.
-fn reload_on_sighup(cluster: Cluster, path: PathBuf) -> Result<()> {
-    let mut signals = Signals::new([SIGHUP]).into_diagnostic()?;
-    let reload = move || -> Result<u64> {
-        let file = Configuration::load(&path).into_diagnostic()?;
-        let reload =
-            |known: &Configuration| Ok(known.reload(&file)?.with_installed(file.file.newest_authority()));
-        cluster.update(reload).into_diagnostic()?;
-        Ok(cluster.newest().file.version)
-    };
-    thread::spawn(move || {
-        for _ in signals.forever() {
-            match reload() {
-                Ok(version) => tracing::info!(version, "reloaded the cluster file"),
-                Err(problem) => tracing::error!(%problem, "cannot reload; the previous version stays in use"),
+pub fn announce(terminal: &Terminal) {
+    let address = terminal.address();
+    println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
+}
+
+impl GroundArgs {
+    pub fn bind(&self) -> Option<SocketAddr> {
+        self.bind.map(|ip| (ip, 0).into())
+    }
+
+    pub fn terminal(&self, cluster: Cluster, site: Option<SiteName>) -> Result<Terminal> {
+        let settings =
+            Settings { listen: self.listen, site, bind: self.bind(), origins: self.allow_origin.clone() };
+        Terminal::bind(cluster, settings).into_diagnostic()
+    }
+
+    /// A terminal learns of a new configuration only over its headsets' connections to hosts, so an idle one must be told
+    /// to reload. `then` is called once the file has been read.
+    pub fn reload_on_sighup(
+        &self,
+        cluster: Cluster,
+        then: impl Fn() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (mut signals, path) = (Signals::new([SIGHUP]).into_diagnostic()?, self.cluster.clone());
+        let reload = move || -> Result<u64> {
+            let file = Configuration::load(&path).into_diagnostic()?;
+            let reload =
+                |known: &Configuration| Ok(known.reload(&file)?.with_installed(file.file.newest_authority()));
+            cluster.update(reload).into_diagnostic()?;
+            then()?;
+            Ok(cluster.newest().file.version)
+        };
+        thread::spawn(move || {
+            for _ in signals.forever() {
+                match reload() {
+                    Ok(version) => tracing::info!(version, "reloaded the cluster file"),
+                    Err(problem) => {
+                        tracing::error!(%problem, "cannot reload; the previous version stays in use")
+                    }
+                }
             }
-        }
-    });
-    Ok(())
+        });
+        Ok(())
+    }
 }

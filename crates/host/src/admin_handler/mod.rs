@@ -2,6 +2,7 @@
 //! which sends its reply back as `Mail`.
 
 mod download;
+pub(crate) mod stations;
 mod upload;
 
 use std::sync::Arc;
@@ -73,7 +74,7 @@ impl AdminHandler {
         &mut self,
         operator: Peer,
         bytes: &Bytes,
-        endpoint: &Endpoint,
+        endpoint: &mut Endpoint,
         operate: impl FnOnce(Request) -> Response,
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
@@ -94,6 +95,10 @@ impl AdminHandler {
             Some(Call::HostInfo) => Reply::HostInfo(self.admin_worker.configurator.info()),
             Some(Call::Certificates) => {
                 Reply::Certificates(endpoint.certificates().map(|it| it.bytes().to_vec()).collect())
+            }
+            Some(Call::ConnectedStations) => stations::connected(endpoint),
+            Some(Call::Station(station, call)) => {
+                return stations::pass_call(endpoint, operator, station, call);
             }
             Some(Call::Node(request)) => Reply::Node(operate(request)),
             _ if worker.backlog() >= MOST_WAITING => Reply::Refused("the host is busy; try again".into()),
@@ -144,7 +149,11 @@ impl AdminWorker {
     fn execute(&self, call: Call) -> Result<Reply, String> {
         let Self { log, bundles, .. } = self;
         Ok(match call {
-            Call::Node(_) | Call::HostInfo | Call::Certificates => {
+            Call::Node(_)
+            | Call::HostInfo
+            | Call::Certificates
+            | Call::ConnectedStations
+            | Call::Station(..) => {
                 return Err(format!("a request may have {LARGEST_QUICK_CALL} bytes"));
             }
             Call::GetConfiguration => {

@@ -17,6 +17,7 @@ use statite_admin::{HostInfo, Reservation};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Signed, Unusable, read_secret};
 use statite_net::{Authority, Credential, Identity, Invalid, Shared, Trust, Versions};
 use statite_protocol::wire::Layout;
+use statite_protocol::{Input, StationList};
 
 pub(crate) use self::gossip::{Gossip, neighbours};
 pub(crate) use self::stored::Stored;
@@ -310,6 +311,10 @@ pub(crate) fn read_credential(config: &HostConfig) -> Result<Credential, HostErr
         holder if holder != Identity::Host(id) => Err(HostError::NotThisHost { id, holder }),
         _ => Ok(credential),
     }
+}
+
+pub(crate) fn stations_of(Cluster { file, .. }: &Cluster) -> Input {
+    Input::Stations(StationList { listed: file.stations().collect(), revoked: file.revoked.stations.clone() })
 }
 
 pub(crate) fn layout_of(cluster: &Cluster) -> Layout {

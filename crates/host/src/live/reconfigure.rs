@@ -64,6 +64,7 @@ impl Live {
         self.planner.reconfigure(&cluster);
         self.driver.set_configuration(crate::configuration::layout_of(&cluster));
         self.driver.set_revoked_hosts(cluster.file.revoked.hosts.clone());
+        self.driver.handle(now, crate::configuration::stations_of(&cluster));
         self.siblings.set_cells(cluster.file.book.cells());
         let revoked = self.clients.values().copied().filter(|&grant| cluster.file.revoked.has_client(grant));
         Vec::from_iter(revoked).into_iter().for_each(|grant| self.drop_client(now, grant));

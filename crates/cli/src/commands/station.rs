@@ -1,0 +1,49 @@
+//! `statite station`: a site's witness, terminal and forwarder in one process.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+
+use miette::{IntoDiagnostic, Result};
+use statite_cluster::read_secret;
+use statite_station::{Settings, Station};
+
+use super::terminal::{GroundArgs, announce};
+use crate::cluster_files::load_cluster;
+use crate::server;
+
+/// Run one of a site's ground stations, which notes how far each session has got, grants recoveries, and serves headsets
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  statite station fleet/station-farm-1.credential --cluster fleet/cluster.toml
+  statite station station-farm-2.credential --directory /var/lib/statite --listen 192.168.4.2:7300
+
+Run every station that the cluster file lists, each on a machine of its own. A site is served while one runs,
+and a session is recovered from its hosts' disks only when all do.
+SIGHUP makes it read its credential and the cluster file again.")]
+pub struct Args {
+    /// The station's credential, which names its site and its number
+    credential: PathBuf,
+    /// Where it keeps its records [default: the credential's path, ending in .data]
+    #[arg(long, value_name = "DIR")]
+    directory: Option<PathBuf>,
+    #[command(flatten)]
+    ground: GroundArgs,
+}
+
+pub fn run(Args { credential: path, directory, ground }: Args) -> Result<ExitCode> {
+    let (cluster, credential) = (load_cluster(&ground.cluster)?, read_secret(&path).into_diagnostic()?);
+    let settings =
+        Settings { directory: directory.unwrap_or_else(|| path.with_extension("data")), bind: ground.bind() };
+    server::run_with_default_log(|| {
+        let station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
+        let witness = station.witness();
+        ground.reload_on_sighup(cluster.clone(), move || {
+            witness.renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
+        })?;
+        let terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());
+        announce(&terminal);
+        thread::spawn(move || terminal.serve());
+        Err(station.wait_for_failure()).into_diagnostic()
+    })
+}

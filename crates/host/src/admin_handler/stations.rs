@@ -1,0 +1,28 @@
+//! Passes operators' calls on to the stations that have dialled this host, and their replies back. It remembers nothing.
+
+use statite_admin::{LANE, Relayed, Reply, StationCall, StationReply};
+use statite_net::{Endpoint, Lane, Peer, StationId};
+use statite_protocol::wire;
+
+pub(super) fn connected(endpoint: &Endpoint) -> Reply {
+    let station = |peer| if let Peer::Station(station) = peer { Some(station) } else { None };
+    Reply::ConnectedStations(endpoint.peers().filter_map(station).collect())
+}
+
+/// Returns a refusal if the call cannot be sent.
+pub(super) fn pass_call(
+    endpoint: &mut Endpoint,
+    from: Peer,
+    to: StationId,
+    message: StationCall,
+) -> Option<Reply> {
+    let Peer::Operator(operator) = from else { return None };
+    let sent =
+        endpoint.send(Peer::Station(to), Lane::STATION_CALLS, wire::encode(&Relayed { operator, message }));
+    sent.err().map(|error| Reply::Refused(format!("cannot call station {to}: {error}")))
+}
+
+pub(crate) fn pass_reply(endpoint: &mut Endpoint, Relayed { operator, message }: Relayed<StationReply>) {
+    // It fails only if the operator has given up.
+    let _ = endpoint.send(Peer::Operator(operator), LANE, wire::encode(&Reply::Station(message)));
+}

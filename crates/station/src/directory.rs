@@ -1,0 +1,84 @@
+//! Locks a station's directory, and ties it permanently to that station and its cluster.
+
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use data_encoding::HEXLOWER;
+use statite_cluster::ClusterFile;
+use statite_net::{Fingerprint, StationId};
+use statite_store::{Disk, RealDisk};
+
+use crate::error::{StationError, at};
+
+const OWNER: &str = "owner";
+/// The extension of a file of records in which damage was found. It stays until an operator deletes it.
+pub(crate) const DAMAGED: &str = "damaged";
+
+pub(crate) struct Directory {
+    pub path: PathBuf,
+    /// Whether a station has run here before, so that there must be records.
+    pub was_used: bool,
+    /// As for a host, the name of an empty file says whose the directory is.
+    owner: PathBuf,
+    /// It holds the lock, which ends with the process.
+    handle: File,
+}
+
+impl Directory {
+    /// Puts nothing in it.
+    pub fn claim(path: &Path, own: StationId, cluster: &ClusterFile) -> Result<Self, StationError> {
+        RealDisk.create_directory(path).map_err(at(path))?;
+        let handle = File::open(path).map_err(at(path))?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StationError::InUse(path.to_owned()),
+            TryLockError::Error(cause) => at(path)(cause),
+        })?;
+        let (site, authority) = (HEXLOWER.encode(own.site.as_bytes()), cluster.authority.fingerprint());
+        let owner = path.join(format!("station-{site}-{}-{authority}.{OWNER}", own.number));
+        let mut directory = Self { path: path.to_owned(), was_used: false, owner, handle };
+        for file in directory.files(OWNER)? {
+            match parse_owner(&file) {
+                None => return Err(StationError::OtherUse(file)),
+                Some((_, authority)) if !cluster.every_authority().contains(&authority) => {
+                    return Err(StationError::OtherCluster(file));
+                }
+                Some((found, _)) if found != own => {
+                    return Err(StationError::OtherStation { path: directory.path, found, own });
+                }
+                Some(_) => directory.was_used = true,
+            }
+        }
+        Ok(directory)
+    }
+
+    /// Call it once a file of records is durable, so that a directory with an owner and no records has lost them.
+    pub fn mark(&self) -> Result<(), StationError> {
+        if !self.was_used {
+            RealDisk.create(&self.owner).map_err(at(&self.owner))?;
+        }
+        self.sync()
+    }
+
+    /// In the order of their names.
+    pub fn files(&self, extension: &str) -> Result<Vec<PathBuf>, StationError> {
+        let mut files = RealDisk.list(&self.path).map_err(at(&self.path))?;
+        files.retain(|file| file.extension().is_some_and(|it| it == extension));
+        files.sort();
+        Ok(files)
+    }
+
+    pub fn has_kept_damage(&self) -> bool {
+        self.files(DAMAGED).is_ok_and(|files| !files.is_empty())
+    }
+
+    pub fn sync(&self) -> Result<(), StationError> {
+        self.handle.sync_all().map_err(at(&self.path))
+    }
+}
+
+fn parse_owner(file: &Path) -> Option<(StationId, Fingerprint)> {
+    let fields: Vec<_> = file.file_stem()?.to_str()?.split('-').collect();
+    let ["station", site, number, authority] = fields[..] else { return None };
+    let site = str::from_utf8(&HEXLOWER.decode(site.as_bytes()).ok()?).ok()?.parse().ok()?;
+    Some((StationId { site, number: number.parse().ok()? }, authority.parse().ok()?))
+}

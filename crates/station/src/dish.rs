@@ -1,0 +1,169 @@
+//! The thread that talks to the hosts in range, in every cell.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
+use statite_client::LocalStation;
+use statite_cluster::Cluster;
+use statite_net::{CellId, Credential, Event, Lane, Peer, StationId, Waker, wait_any};
+use statite_protocol::{StationAction, StationInput, wire};
+use statite_sys::{Slices, prefer};
+use statite_terminal::Uplink;
+
+use crate::error::StationError;
+use crate::witness::{Sender, Witness};
+
+const REPORT_REACH_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Dish {
+    id: StationId,
+    cluster: Cluster,
+    credential: Credential,
+    bind: Option<SocketAddr>,
+    /// By cell. That of a cell which has been removed stays, and has nobody to dial.
+    uplinks: Vec<Uplink>,
+    /// When the state machine is next told which hosts are connected.
+    report_reach_at: Instant,
+}
+
+impl Dish {
+    pub fn bind(
+        id: StationId,
+        cluster: &Cluster,
+        credential: &Credential,
+        bind: Option<SocketAddr>,
+    ) -> Result<Self, StationError> {
+        let mut dish = Self {
+            id,
+            cluster: cluster.clone(),
+            credential: credential.clone(),
+            bind,
+            uplinks: Vec::new(),
+            report_reach_at: Instant::now(),
+        };
+        dish.take_configuration().map(|()| dish)
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.uplinks[0].endpoint.waker()
+    }
+
+    pub fn run(mut self, witness: &Witness) {
+        prefer(Slices::Short);
+        witness.stop(self.serve(witness).err());
+    }
+
+    fn serve(&mut self, witness: &Witness) -> Result<(), StationError> {
+        let (mut events, mut inputs) = (Vec::new(), Vec::new());
+        while let Some(actions) = witness.exchange(inputs.drain(..)) {
+            actions.into_iter().for_each(|action| self.send(action));
+            self.follow_changes(witness)?;
+            let until = self.uplinks.iter_mut().map(Uplink::flush).chain([self.report_reach_at]).min();
+            wait_any(&mut Vec::from_iter(self.uplinks.iter_mut().map(|it| &mut it.endpoint)), until);
+            for cell in CellId::all(self.uplinks.len() as u16) {
+                self.uplink(cell).receive(&mut events);
+                inputs.extend(events.drain(..).filter_map(|event| self.on_event(cell, event, witness)));
+            }
+            inputs.extend(self.reach_if_due());
+        }
+        Ok(())
+    }
+
+    fn reach_if_due(&mut self) -> Option<StationInput<Sender>> {
+        let now = Instant::now();
+        if now < self.report_reach_at {
+            return None;
+        }
+        self.report_reach_at = now + REPORT_REACH_EVERY;
+        let connected = self
+            .uplinks
+            .iter()
+            .flat_map(|it| it.endpoint.peers().filter_map(|peer| it.endpoint.process_of(peer)));
+        Some(StationInput::InReach(
+            connected.map(|process| (process, Sender { process, operator: None })).collect(),
+        ))
+    }
+
+    fn on_event(&mut self, cell: CellId, event: Event, witness: &Witness) -> Option<StationInput<Sender>> {
+        match event {
+            Event::Datagram { from: Peer::Host(host), bytes, .. } => {
+                let from = Sender { process: host.in_cell(cell), operator: None };
+                Some(StationInput::Host { from, message: wire::decode(&bytes).ok()? })
+            }
+            Event::Message { from: Peer::Host(host), lane: Lane::STATION_CALLS, bytes } => {
+                let Relayed { operator, message } = wire::decode(&bytes).ok()?;
+                let from = Sender { process: host.in_cell(cell), operator: Some(operator) };
+                match message {
+                    StationCall::Request(request) => Some(StationInput::Operator { from, request }),
+                    StationCall::Info => {
+                        self.reply(from, StationReply::Info(self.info(witness)));
+                        None
+                    }
+                }
+            }
+            Event::Connected(_) => {
+                self.report_reach_at = Instant::now();
+                None
+            }
+            _ => None,
+        }
+    }
+
+    /// Whoever gets no answer asks again, so errors are ignored.
+    fn send(&mut self, action: StationAction<Sender>) {
+        match action {
+            StationAction::Send { to: Sender { process, .. }, message } => {
+                let _ =
+                    self.uplink(process.cell).endpoint.send_datagram(process.host, &wire::encode(&message));
+            }
+            StationAction::Answer { to, answer } => self.reply(to, StationReply::Answer(answer)),
+            StationAction::Write { .. } => unreachable!("the witness makes every write itself"),
+        }
+    }
+
+    fn reply(&mut self, Sender { process, operator }: Sender, message: StationReply) {
+        if let Some(operator) = operator {
+            let bytes = wire::encode(&Relayed { operator, message });
+            let _ = self.uplink(process.cell).endpoint.send(process.host, Lane::STATION_CALLS, bytes);
+        }
+    }
+
+    fn info(&self, witness: &Witness) -> StationInfo {
+        StationInfo {
+            stamp: self.cluster.configuration.stamp,
+            certificate: self.credential.certificate().bytes().to_vec(),
+            sessions: witness.sessions() as u64,
+            is_disk_stalled: !witness.can_note(),
+            has_kept_damage: witness.has_kept_damage(),
+        }
+    }
+
+    fn follow_changes(&mut self, witness: &Witness) -> Result<(), StationError> {
+        let (credential, newest) = (witness.credential(), self.cluster.newest());
+        if credential != self.credential {
+            self.uplinks.iter().for_each(|uplink| uplink.renew(credential.clone()));
+            self.credential = credential;
+        }
+        if newest.configuration.stamp != self.cluster.configuration.stamp {
+            self.cluster = newest;
+            self.take_configuration()?;
+        }
+        Ok(())
+    }
+
+    fn take_configuration(&mut self) -> Result<(), StationError> {
+        let Self { id, cluster, credential, bind, uplinks, .. } = self;
+        if !cluster.file.stations().any(|listed| listed == *id) {
+            tracing::warn!("the configuration does not list station {id}, so no session uses it");
+        }
+        for cell in CellId::all(cluster.file.book.cells()).skip(uplinks.len()) {
+            uplinks.push(Uplink::bind(cluster.clone(), credential.clone(), id.site, cell, *bind)?);
+        }
+        Ok(())
+    }
+
+    fn uplink(&mut self, cell: CellId) -> &mut Uplink {
+        &mut self.uplinks[usize::from(cell.0)]
+    }
+}

@@ -1,0 +1,72 @@
+//! The station's records on disk: numbered files of whole records, in which a later one replaces an earlier.
+
+mod file;
+mod format;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use statite_protocol::{SessionId, StationRecord};
+
+pub(crate) use self::file::RecordFile;
+use crate::directory::{DAMAGED, Directory};
+use crate::error::{StationError, at};
+
+const EXTENSION: &str = "records";
+
+pub(crate) type Records = BTreeMap<SessionId, StationRecord>;
+
+/// Reads every file, and replaces them with one new one. What was read may not have been synced, so it is written again.
+pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), StationError> {
+    let (files, mut records, mut damaged) = (numbered_files(directory)?, Records::new(), Vec::new());
+    for (_, path) in &files {
+        let bytes = fs::read(path).map_err(at(path))?;
+        let contents = format::parse(&bytes).map_err(|_| StationError::OtherFormat(path.clone()))?;
+        let mut found = contents.records.into_iter();
+        if let Some(count) = contents.before_damage {
+            // What is lost may have been a later record of any of these. Their marks still refuse a shorter log, but
+            // nothing may rely on them until a running source has noted again.
+            records.extend(found.by_ref().take(count));
+            records.values_mut().for_each(|record| record.is_relied_on = false);
+            damaged.push((path.clone(), bytes));
+        }
+        records.extend(found);
+    }
+    if directory.was_used && files.is_empty() {
+        damaged.push((directory.path.join("missing"), Vec::new()));
+    }
+    for (path, bytes) in damaged {
+        let kept = path.with_extension(DAMAGED);
+        tracing::error!(
+            "records that had been synced are damaged or missing. Running sessions will fill them in again. Check the \
+             disk, and then delete {}",
+            kept.display()
+        );
+        statite_cluster::replace_file(&kept, &bytes, 0o600)?;
+    }
+
+    let mut file = RecordFile::create(directory, files.last().map_or(1, |(number, _)| number + 1))?;
+    file.append(&records)?;
+    file.sync()?;
+    remove_before(directory, &file)?;
+    Ok((records, file))
+}
+
+/// `file` must have every session's record, and be synced.
+pub(crate) fn remove_before(directory: &Directory, file: &RecordFile) -> Result<(), StationError> {
+    for (_, path) in numbered_files(directory)?.iter().filter(|(number, _)| *number < file.number) {
+        fs::remove_file(path).map_err(at(path))?;
+    }
+    Ok(())
+}
+
+fn numbered_files(directory: &Directory) -> Result<Vec<(u64, PathBuf)>, StationError> {
+    let number = |path: &Path| {
+        let stem = path.file_stem()?.to_str().filter(|stem| stem.len() == 16)?;
+        u64::from_str_radix(stem, 16).ok()
+    };
+    Ok(directory.files(EXTENSION)?.into_iter().filter_map(|path| Some((number(&path)?, path))).collect())
+}

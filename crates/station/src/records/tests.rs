@@ -1,0 +1,139 @@
+use std::time::SystemTime;
+
+use statite_cluster::ClusterFile;
+use statite_net::ClusterKey;
+use statite_protocol::Term;
+use tempfile::TempDir;
+
+use super::format::HEADER_BYTES;
+use super::*;
+
+struct Disk {
+    root: TempDir,
+    cluster: ClusterFile,
+}
+
+impl Disk {
+    fn new() -> Self {
+        let authority = ClusterKey::generate().authority();
+        let cluster = ClusterFile::new(authority, SystemTime::now(), <_>::default(), <_>::default());
+        Self { root: tempfile::tempdir().unwrap(), cluster }
+    }
+
+    fn claim(&self, station: &str) -> Result<Directory, StationError> {
+        Directory::claim(self.root.path(), station.parse().unwrap(), &self.cluster)
+    }
+
+    /// Also returns whether damage is reported.
+    fn start(&self) -> Result<(Records, RecordFile, bool), StationError> {
+        let directory = self.claim("farm/1")?;
+        let (records, file) = open(&directory)?;
+        directory.mark()?;
+        Ok((records, file, directory.has_kept_damage()))
+    }
+
+    fn only_file(&self) -> PathBuf {
+        let [file] = self.claim("farm/1").unwrap().files(EXTENSION).unwrap().try_into().unwrap();
+        file
+    }
+}
+
+fn record(session: u8, generation: u64) -> (SessionId, StationRecord) {
+    (
+        SessionId([session; 16]),
+        StationRecord { generation: Term(generation), is_relied_on: true, ..<_>::default() },
+    )
+}
+
+/// A file of three records, of which two are synced, and the offset at which each ends.
+fn two_of_three_synced() -> (Vec<u8>, [usize; 3]) {
+    let mut bytes = vec![0; HEADER_BYTES];
+    let ends = [1, 2, 3].map(|session| {
+        let (session, record) = record(session, 7);
+        format::append_frame(&mut bytes, &session, &record);
+        bytes.len()
+    });
+    let header = format::header(ends[1] as u64);
+    bytes[..header.len()].copy_from_slice(&header);
+    (bytes, ends)
+}
+
+#[test]
+fn a_flipped_bit_costs_one_record_and_is_damage_only_if_that_was_synced() {
+    let (whole, ends) = two_of_three_synced();
+    for offset in (0..format::header(0).len()).chain(HEADER_BYTES..whole.len()) {
+        for bit in 0..8 {
+            let mut bytes = whole.clone();
+            bytes[offset] ^= 1 << bit;
+            let contents = format::parse(&bytes).ok().unwrap();
+            assert_eq!(contents.records.len(), if offset < HEADER_BYTES { 3 } else { 2 });
+            assert_eq!(contents.before_damage.is_some(), offset < ends[1], "at {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_short_file_is_damaged_only_if_it_lacks_what_was_synced() {
+    let (whole, ends) = two_of_three_synced();
+    for length in 0..=whole.len() {
+        let contents = format::parse(&whole[..length]).ok().unwrap();
+        assert_eq!(contents.records.len(), ends.iter().filter(|&&end| end <= length).count());
+        assert_eq!(contents.before_damage.is_some(), length < ends[1], "at {length}");
+    }
+}
+
+#[test]
+fn damage_is_kept_and_reported_and_only_later_records_are_relied_on() {
+    let (disk, (mut bytes, ends)) = (Disk::new(), two_of_three_synced());
+    disk.start().unwrap();
+    bytes[ends[1] - 1] ^= 1;
+    let path = disk.only_file();
+    fs::write(&path, &bytes).unwrap();
+    for _restart in 0..2 {
+        let (records, _, is_reported) = disk.start().unwrap();
+        assert_eq!(
+            Vec::from_iter(records.iter().map(|(id, it)| (id.0[0], it.is_relied_on))),
+            [(1, false), (3, true)]
+        );
+        assert!(is_reported && fs::read(path.with_extension(DAMAGED)).unwrap() == bytes);
+    }
+}
+
+#[test]
+fn the_latest_record_outlasts_restarts_and_a_deleted_file_is_not_a_new_disk() {
+    let disk = Disk::new();
+    let (_, mut file, is_reported) = disk.start().unwrap();
+    assert!(!is_reported);
+    for generation in [4, 5] {
+        file.append(&Records::from([record(1, generation)])).unwrap();
+    }
+    for _restart in 0..2 {
+        let (records, _, is_reported) = disk.start().unwrap();
+        assert_eq!((records, is_reported), ([record(1, 5)].into(), false));
+    }
+    fs::remove_file(disk.only_file()).unwrap();
+    assert!(disk.start().unwrap().2);
+}
+
+#[test]
+fn a_later_format_is_refused_and_left_as_it_is() {
+    let disk = Disk::new();
+    disk.start().unwrap();
+    fs::write(disk.only_file(), format::header_of(2, 0)).unwrap();
+    assert!(matches!(disk.start(), Err(StationError::OtherFormat(_))));
+    assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(2, 0));
+}
+
+#[test]
+fn a_directory_serves_one_station_of_one_cluster_in_one_process() {
+    let mut disk = Disk::new();
+    disk.start().unwrap();
+    for other in ["farm/2", "north/1"] {
+        assert!(matches!(disk.claim(other), Err(StationError::OtherStation { .. })));
+    }
+    let running = disk.claim("farm/1").unwrap();
+    assert!(matches!(disk.claim("farm/1"), Err(StationError::InUse(_))));
+    drop(running);
+    disk.cluster = Disk::new().cluster;
+    assert!(matches!(disk.claim("farm/1"), Err(StationError::OtherCluster(_))));
+}

@@ -1,0 +1,230 @@
+//! The station's state machine and its file, behind one lock.
+//!
+//! Whichever thread changes a record also writes it, before it lets go of the lock. So no thread can see a mark that is
+//! not with the operating system yet, and a client's message never has to wait for another thread.
+
+use std::ops::Bound;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use statite_client::LocalStation;
+use statite_cluster::Cluster;
+use statite_net::{Credential, ProcessId, Waker};
+use statite_protocol::wire::HostMessage;
+use statite_protocol::{SessionId, Station, StationAction, StationInput, Ticket, Time};
+
+use crate::error::StationError;
+use crate::records::{RecordFile, Records};
+
+/// How many records are copied to a new file at a time. Clients wait meanwhile.
+const COPIED_AT_ONCE: usize = 1024;
+
+/// Who is to have an answer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sender {
+    pub process: ProcessId,
+    /// The host's number for the connection of the operator whose call it has passed on.
+    pub operator: Option<u64>,
+}
+
+/// The part of a station that its threads and its clients share.
+pub struct Witness {
+    state: Mutex<State>,
+    sync_wanted: Condvar,
+    stopped: Condvar,
+    dish: Waker,
+    credential: Mutex<Credential>,
+    cluster: Cluster,
+    origin: Instant,
+}
+
+struct State {
+    station: Station<Sender>,
+    file: RecordFile,
+    written: Ticket,
+    sync_at: Option<Instant>,
+    /// For the thread that talks to hosts.
+    to_send: Vec<StationAction<Sender>>,
+    is_running: bool,
+    failure: Option<StationError>,
+    has_kept_damage: bool,
+}
+
+impl Witness {
+    pub(crate) fn new(
+        credential: Credential,
+        cluster: Cluster,
+        records: Records,
+        file: RecordFile,
+        dish: Waker,
+    ) -> Self {
+        let state = State {
+            station: Station::new(records),
+            file,
+            written: Ticket(0),
+            sync_at: None,
+            to_send: Vec::new(),
+            is_running: true,
+            failure: None,
+            has_kept_damage: false,
+        };
+        Self {
+            state: state.into(),
+            sync_wanted: Condvar::new(),
+            stopped: Condvar::new(),
+            dish,
+            credential: credential.into(),
+            cluster,
+            origin: Instant::now(),
+        }
+    }
+
+    /// Switches to another credential of the same station, on the connections that are open.
+    pub fn renew(&self, credential: Credential) -> Result<(), StationError> {
+        if credential.identity() != self.credential.lock().identity() {
+            return Err(StationError::OtherIdentity(credential.identity()));
+        }
+        self.cluster.newest().file.trust().check(&credential)?;
+        *self.credential.lock() = credential;
+        self.dish.wake();
+        Ok(())
+    }
+
+    /// Returns what is to be sent, or `None` once the station has stopped.
+    pub(crate) fn exchange(
+        &self,
+        inputs: impl Iterator<Item = StationInput<Sender>>,
+    ) -> Option<Vec<StationAction<Sender>>> {
+        let (mut state, now) = (self.state.lock(), self.now());
+        inputs.for_each(|input| state.station.handle(now, input));
+        self.act(&mut state).then(|| std::mem::take(&mut state.to_send))
+    }
+
+    /// Returns whether the station is still running, and so has written everything.
+    fn act(&self, state: &mut State) -> bool {
+        let mut actions = Vec::new();
+        state.station.poll(self.now(), &mut actions);
+        for action in actions {
+            match action {
+                _ if !state.is_running => {}
+                StationAction::Write { ticket, records, longest_delay } => {
+                    match state.file.append(records.iter().map(|(session, record)| (session, record))) {
+                        Ok(()) => self.sync_within(state, ticket, longest_delay),
+                        Err(failure) => self.end(state, Some(failure)),
+                    }
+                }
+                action => state.to_send.push(action),
+            }
+        }
+        state.is_running
+    }
+
+    /// Half of the time is left for the sync itself.
+    fn sync_within(&self, state: &mut State, ticket: Ticket, time: Duration) {
+        state.written = ticket;
+        let at = Instant::now() + time / 2;
+        if state.sync_at.is_none_or(|planned| at < planned) {
+            state.sync_at = Some(at);
+            self.sync_wanted.notify_one();
+        }
+    }
+
+    /// Returns false once the station has stopped.
+    pub(crate) fn wait_until_sync_is_due(&self) -> bool {
+        let mut state = self.state.lock();
+        while state.is_running && state.sync_at.take_if(|at| *at <= Instant::now()).is_none() {
+            match state.sync_at {
+                Some(at) => _ = self.sync_wanted.wait_until(&mut state, at),
+                None => self.sync_wanted.wait(&mut state),
+            }
+        }
+        state.is_running
+    }
+
+    /// The file as it is now, and the last write that it has.
+    pub(crate) fn written(&self) -> (RecordFile, Ticket) {
+        let state = self.state.lock();
+        (state.file.clone(), state.written)
+    }
+
+    pub(crate) fn on_synced(&self, ticket: Ticket) {
+        let mut state = self.state.lock();
+        state.station.handle(self.now(), StationInput::Synced(ticket));
+        if self.act(&mut state) && !state.to_send.is_empty() {
+            self.dish.wake();
+        }
+    }
+
+    pub(crate) fn replace_file(&self, new: RecordFile) -> RecordFile {
+        std::mem::replace(&mut self.state.lock().file, new)
+    }
+
+    /// Writes the next few sessions' records again. Returns the last of those sessions, if there may be more.
+    pub(crate) fn copy_records_after(
+        &self,
+        copied: Option<SessionId>,
+    ) -> Result<Option<SessionId>, StationError> {
+        let State { station, file, .. } = &mut *self.state.lock();
+        let mut left =
+            station.records().range((copied.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        file.append(left.clone().take(COPIED_AT_ONCE))?;
+        Ok(left.nth(COPIED_AT_ONCE - 1).map(|(&session, _)| session))
+    }
+
+    pub(crate) fn sessions(&self) -> usize {
+        self.state.lock().station.records().len()
+    }
+
+    pub(crate) fn has_kept_damage(&self) -> bool {
+        self.state.lock().has_kept_damage
+    }
+
+    pub(crate) fn set_kept_damage(&self, has_any: bool) {
+        self.state.lock().has_kept_damage = has_any;
+    }
+
+    pub(crate) fn stop(&self, failure: Option<StationError>) {
+        self.end(&mut self.state.lock(), failure);
+    }
+
+    fn end(&self, state: &mut State, failure: Option<StationError>) {
+        if std::mem::take(&mut state.is_running) {
+            state.failure = failure;
+        }
+        self.sync_wanted.notify_all();
+        self.stopped.notify_all();
+        self.dish.wake();
+    }
+
+    /// Sleeps for `time`, or until the station stops.
+    pub(crate) fn is_running_after(&self, time: Duration) -> bool {
+        self.stopped.wait_while_for(&mut self.state.lock(), |state| state.is_running, time).timed_out()
+    }
+
+    pub(crate) fn wait_for_failure(&self) -> StationError {
+        let mut state = self.state.lock();
+        self.stopped.wait_while(&mut state, |state| state.failure.is_none());
+        state.failure.take().expect("the wait ends only when there is one")
+    }
+
+    fn now(&self) -> Time {
+        Time::at(self.origin.elapsed())
+    }
+}
+
+impl LocalStation for Witness {
+    fn credential(&self) -> Credential {
+        self.credential.lock().clone()
+    }
+
+    fn pass(&self, session: SessionId, message: HostMessage) -> Option<HostMessage> {
+        let mut state = self.state.lock();
+        let message = state.station.pass(self.now(), session, message);
+        self.act(&mut state).then_some(message)?
+    }
+
+    fn can_note(&self) -> bool {
+        let state = self.state.lock();
+        state.is_running && !state.station.is_disk_stalled(self.now())
+    }
+}

@@ -1,0 +1,105 @@
+//! Connections from the ground to one cell's hosts, for as long as each is in range of a site.
+//!
+//! It dials them as a client would, so it needs no address of its own. It keeps the configuration as new as theirs, and
+//! passes on the envelopes that they send each other.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use statite_client::{Cluster, Updates};
+use statite_cluster::gossip;
+use statite_net::{BindError, CellId, Credential, Endpoint, Event, HostId, Lane, Peer, Shared, SiteName};
+
+/// Also how soon a host that has risen or restarted is called.
+const REFRESH_EVERY: Duration = Duration::from_millis(250);
+/// A copy that has waited behind this much would come no sooner than by the mesh.
+const QUEUE_BYTES: usize = 1 << 20;
+
+pub struct Uplink {
+    pub endpoint: Endpoint,
+    cluster: Cluster,
+    updates: Updates,
+    site: SiteName,
+    net: Shared,
+    in_range: Vec<HostId>,
+    refresh_at: Instant,
+}
+
+impl Uplink {
+    /// `bind` is the local address from which hosts are called, if not the cluster file's.
+    pub fn bind(
+        cluster: Cluster,
+        credential: Credential,
+        site: SiteName,
+        cell: CellId,
+        bind: Option<SocketAddr>,
+    ) -> Result<Self, BindError> {
+        let mut config = cluster.caller(bind.or(cluster.file.site_binds.get(&site).copied()), credential);
+        (config.queue_bytes, config.cell) = (QUEUE_BYTES, cell);
+        let (net, refresh_at) = (config.shared.clone(), Instant::now());
+        let (endpoint, updates) = (Endpoint::bind(config)?, Updates::new(refresh_at));
+        Ok(Self { endpoint, net, cluster, updates, site, in_range: Vec::new(), refresh_at })
+    }
+
+    pub fn renew(&self, credential: Credential) {
+        self.net.set_credential(credential);
+    }
+
+    /// Sends what is due, and returns when it must be called again at the latest.
+    pub fn flush(&mut self) -> Instant {
+        if Instant::now() >= self.refresh_at {
+            self.follow_sky();
+            self.follow_configuration();
+            self.refresh_at = Instant::now() + REFRESH_EVERY;
+        }
+        self.endpoint.flush();
+        self.refresh_at
+    }
+
+    /// Replaces `events` with what has arrived, but for envelopes and configurations.
+    pub fn receive(&mut self, events: &mut Vec<Event>) {
+        events.clear();
+        self.endpoint.receive(events);
+        events.retain(|event| match *event {
+            Event::Message { from: Peer::Host(host), lane: gossip::LANE, ref bytes } => {
+                self.updates.on_message(host, bytes, &self.cluster, &mut self.endpoint);
+                false
+            }
+            Event::Message { from: Peer::Host(host), lane, ref bytes } if lane < Lane::RELAY => {
+                self.endpoint.forward(host, bytes.clone());
+                false
+            }
+            Event::Connected(Peer::Host(host)) => {
+                tracing::info!(%host, "connected");
+                true
+            }
+            Event::Rejected { host, ref reason } => {
+                tracing::warn!(%host, %reason, "rejected");
+                true
+            }
+            _ => true,
+        });
+    }
+
+    fn follow_configuration(&mut self) {
+        let newest = self.cluster.newest();
+        if newest.configuration.stamp != self.cluster.configuration.stamp {
+            self.net.set_cluster(newest.file.book.clone(), newest.file.trust());
+            self.cluster = newest;
+        }
+        self.cluster.check_clock(&self.net);
+        self.updates.poll(Instant::now(), self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
+    }
+
+    fn follow_sky(&mut self) {
+        let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
+        let windows = sky.site_named(&self.site).map_or_else(Vec::new, |site| sky.in_range(site, now));
+        let in_range: Vec<_> = windows.iter().map(|window| window.host).collect();
+        for &set in self.in_range.iter().filter(|host| !in_range.contains(host)) {
+            self.endpoint.disconnect(set);
+        }
+        // An empty datagram dials a host that is not connected, and detects one that has restarted.
+        in_range.iter().for_each(|&host| _ = self.endpoint.send_datagram(host, &[]));
+        self.in_range = in_range;
+    }
+}
