@@ -73,8 +73,9 @@ impl Operator {
     pub fn create(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {
         let spec = self.begin_creating(new)?;
         let (session, founders) = (spec.id(), spec.founders.map(|it| it.host().in_cell(self.cell)));
-        let has_committed =
-            |operator: &mut Self| operator.source_of(session).ok().filter(|(_, it)| it.committed > Index(0));
+        let has_committed = |operator: &mut Self| {
+            operator.source_of(session).ok().filter(|(_, it)| it.committed > Index(0) && it.is_noted)
+        };
         // It is not deleted if this fails: it could start, and acknowledge an input, between any look and the deletion.
         let started = self.within(STARTING_TIME, has_committed);
         started.map(|_| spec).ok_or(OperatorError::Unstarted { session, founders })

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::bookings::KnownBookings;
 use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
-use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage};
+use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage, Shown};
 use crate::{
     Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, KnownDisks, MemberId, Needs, Notice,
     Order, Position, SessionId, Settings, SiteName, SiteRoute, SpeedReport, StationList, Ticket, Time, Write,
@@ -123,7 +123,7 @@ impl Host {
     }
 
     pub fn at(&mut self, now: Time, session: SessionId) -> Context<'_> {
-        Context { now, session, host: self, wake: Time::NEVER, lease: Time::NEVER }
+        Context { now, session, host: self, wake: Time::NEVER, lease: Time::NEVER, shown: Vec::new() }
     }
 
     pub fn act(&mut self, action: Action) {
@@ -175,6 +175,8 @@ pub(crate) struct Context<'a> {
     pub wake: Time,
     /// The end of the lease under which replies are being made, if they need one.
     pub lease: Time,
+    /// What a source has for its clients, which none may see before a station has noted the commit.
+    pub shown: Vec<(ClientId, Shown)>,
 }
 
 impl Context<'_> {

@@ -84,6 +84,8 @@ pub struct Position {
 impl Position {
     /// Before the first entry. The state here is a fresh instance of the app.
     pub const GENESIS: Self = Self { term: Term(0), index: Index(0) };
+    /// After every entry.
+    pub(crate) const LAST: Self = Self { term: Term(u64::MAX), index: Index(u64::MAX) };
 }
 
 impl fmt::Display for Position {

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, HostId, Index, MemberId, Position, Term};
+use crate::{Crew, HostId, Index, MemberId, Position, Rank, Term};
 
 /// An earlier build merged the oldest of a crew's gaps, and its list was then longer than this.
 const SURELY_EXACT: usize = 8;
@@ -40,6 +40,13 @@ impl Crew {
     /// Whether it may serve: it was never recovered, or its last recovery has been confirmed.
     pub fn is_confirmed(&self) -> bool {
         self.confirmed >= self.reformed
+    }
+
+    /// The highest rank that its log has, or will reach without another recovery.
+    pub(crate) fn rank(&self) -> Rank {
+        // The crew may only have heard of a confirmation, and carry on from a log that had no part in that recovery.
+        let generation = if self.has_recovery(self.confirmed) { self.confirmed } else { Term(0) };
+        Rank { generation, end: self.gap_after(generation).map_or(Position::LAST, |(end, _)| end) }
     }
 
     /// Whether a recovery made this crew. Its members are told of it before its first entry is committed.

@@ -12,6 +12,31 @@ use crate::{ClientId, Ending, HungDisk, Progress, Saving, SessionId, SessionSpec
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
+        let (Request::LogOwner { session, .. }
+        | Request::LogRejections { session, .. }
+        | Request::LogSaving { session, .. }
+        | Request::Bar { session, .. }
+        | Request::Upgrade { session, .. }
+        | Request::UpgradeFailingInputs { session, .. }) = request
+        else {
+            return self.carry_out(now, request);
+        };
+        match self.carry_out(now, request.clone()) {
+            Response::Done if !self.may_report_commit(now, session, request) => Response::Pending,
+            response => response,
+        }
+    }
+
+    /// An operator is shown a commit only once a station has noted it, which only the source can have done. A crew that is
+    /// not confirmed has nothing noted, and promises nothing of its log.
+    fn may_report_commit(&mut self, now: Time, session: SessionId, request: Request) -> bool {
+        let needs_note = self.replicas.get(&session).map(|it| &it.member.consensus).is_some_and(|it| {
+            it.crew().is_confirmed() && self.host.stations.at(it.spec.site).next().is_some()
+        });
+        !needs_note || self.source(now, session).is_ok_and(|source| source.may_report_commit(now, request))
+    }
+
+    fn carry_out(&mut self, now: Time, request: Request) -> Response {
         let done = match request {
             Request::Reserve(needs) => {
                 match self.shortage(now, needs).or_else(|| self.lacks_time_for(now, needs)) {
@@ -36,6 +61,7 @@ impl Node {
             Request::Resume { session, resume } => {
                 self.source(now, session).and_then(|source| source.resume(resume))
             }
+            Request::SeedMark(session) => self.source(now, session).and_then(Source::seed_mark),
             Request::Drain(draining) => {
                 self.operator_draining = draining;
                 self.set_disk_failing(self.host.disk_failing);

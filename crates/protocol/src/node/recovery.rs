@@ -18,7 +18,7 @@ use crate::census::{self, Census};
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
 use crate::wire::{HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
-use crate::{Crew, Evidence, HostId, Index, MemberId, Position, SiteName, StoredLog, Time};
+use crate::{Crew, Evidence, HostId, Index, MemberId, Position, SiteName, StoredLog, Term, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and probes are sent less often.
@@ -55,6 +55,8 @@ pub(super) struct Recovery {
     stopped_at: SkyTime,
     crew: Crew,
     pub census: Option<Census>,
+    /// A generation that a station is known to have granted.
+    pub shut_out_by: Term,
     /// Rounds are readings of the clock plus this, which no earlier process will have used.
     nonce: u64,
     /// When `crew` became the newest known. Earlier answers may predate their host's joining it.
@@ -82,6 +84,7 @@ impl Recovery {
             site: metadata.spec.site,
             stopped_at: metadata.bounds.served_at,
             census: None,
+            shut_out_by: Term(0),
             crew: metadata.newest_crew.clone(),
             nonce: ctx.host.random(),
             since: ctx.now,
@@ -336,7 +339,9 @@ impl Recovery {
         fresh.insert(me, MemberId::new(me, ctx.host.random()));
         let rename = |half: &[MemberId]| half.iter().map(|member| fresh[&member.host()]).collect();
         let end = own.end;
-        let term = end.term.max(self.crew.since.term).jump(ctx.host.random());
+        let first = ctx.host.stations.at(self.site).next().map_or(Term(0), |_| Term::FIRST_GENERATION);
+        let term =
+            end.term.max(self.crew.since.term).max(self.shut_out_by).max(first).jump(ctx.host.random());
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },
             voters: rename(&self.crew.voters),

@@ -32,6 +32,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             State::Closing { clients, unconfirmed }
         }
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
+        _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_stations) => state,
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_clients) => state,
         // It has never served, so no client could confirm it, and it cannot run unless it is made the owner.
         _ if ledger.ownership.tenure == Tenure::Never && ledger.suspension.is_none() => State::Restoring,
@@ -50,6 +51,8 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
         (Closure::Open, None) if source.is_some() && member.is_paused => State::Overloaded,
         (Closure::Open, None) if source.is_some_and(|it| it.is_stalled(ctx.now)) => State::Stalled,
-        (Closure::Open, None) => State::Serving,
+        (Closure::Open, None) => {
+            source.and_then(|it| it.silent_stations(ctx.now)).map_or(State::Serving, State::Unnoted)
+        }
     })
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
+use super::replica::Replica;
 use crate::wire::{FromStation, PeerBody, ToStation};
-use crate::{Action, HostId, SessionId, StationId, StationList, Time};
+use crate::{Action, HostId, SessionId, StationId, StationList, StationRecord, Time};
 
 /// How long a host is passed a station's answers after it last asked.
 const RELAY_LIFE: Duration = Duration::from_secs(2);
@@ -36,6 +37,22 @@ impl Node {
         let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
         for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
             self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(record.clone())));
+        }
+        self.on_record(now, session, from, record, None);
+    }
+
+    /// Takes a station's answer, which has come directly or through `relay`.
+    pub(super) fn on_record(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        from: StationId,
+        record: StationRecord,
+        relay: Option<HostId>,
+    ) {
+        if let Some(Replica { source: Some(source), wake, .. }) = self.replicas.get_mut(&session) {
+            *wake = now;
+            source.on_record(&self.host.at(now, session), from, record, relay);
         }
     }
 }

@@ -8,16 +8,35 @@ use std::time::Duration;
 use super::effects::Effects;
 use super::rivals::Rivals;
 use super::seal::SealKey;
+use super::stations::{Marks, Stations};
 use crate::context::Context;
 use crate::member::LocalClients;
-use crate::wire::{Hello, Resume};
-use crate::{ClientId, Clients, Crew, Dispute, Ledger, Note, Objection, Removal, Seq, Term, Time};
+use crate::wire::{Hello, Resume, State};
+use crate::{
+    ClientId, Clients, Crew, Dispute, Ledger, Note, Objection, Rank, Removal, Seq, StationId, Term, Time,
+};
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
 const OBJECTION_WINDOW: Duration = Duration::from_millis(300);
+/// How long hosts, clients and the service get to object to a log that holds the stations' marks.
+const OBJECTIONS_WITHIN: Duration = Duration::from_secs(2);
+/// The service is asked last, and gets at least this long.
+const SERVICE_WITHIN: Duration = Duration::from_secs(1);
 
 pub(super) struct Confirmation {
     reformed: Term,
+    /// That of the recovered log.
+    rank: Rank,
+    /// These two are as of the last look.
+    marks: Marks,
+    awaited_grants: Vec<StationId>,
+    /// An operator has said that the crew's disks are current.
+    is_seeded: bool,
+    /// Until when others may object, from the first look on, and whether that time is up.
+    objections_until: Option<Time>,
+    has_waited: bool,
+    /// Likewise for the service, once it has been asked.
+    service_until: Option<Time>,
     is_final: bool,
     vouched_at: Option<Time>,
     /// The clients that were connected when the log ended, and have not confirmed it. Each may have seen more.
@@ -33,10 +52,18 @@ pub(super) struct Confirmation {
 
 impl Confirmation {
     /// `None` if the log needs no confirmation.
-    pub fn of(newest: &Ledger, reformed: Term) -> Option<Self> {
+    pub fn of(newest: &Ledger, crew: &Crew) -> Option<Self> {
+        let reformed = crew.reformed;
         let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
         (newest.vouched < reformed).then(|| Self {
             reformed,
+            rank: crew.rank(),
+            marks: Marks::default(),
+            awaited_grants: Vec::new(),
+            is_seeded: false,
+            objections_until: None,
+            has_waited: false,
+            service_until: None,
             is_final,
             vouched_at: None,
             awaited: newest.clients.connected().collect(),
@@ -48,7 +75,10 @@ impl Confirmation {
     }
 
     pub fn awaits_clients(&self) -> bool {
-        !self.is_final && (self.vouched_at.is_none() || !self.awaited.is_empty()) && self.waiver.is_none()
+        !self.is_final
+            && (self.vouched_at.is_none() || !self.awaited.is_empty())
+            && self.waiver.is_none()
+            && !self.has_waited
     }
 
     /// The clients that are still waited for, once another has confirmed the log.
@@ -63,23 +93,56 @@ impl Confirmation {
 
     /// Whether the other hosts have shown that no crew holds more.
     pub fn is_newest(&self) -> bool {
-        self.rivals.are_ruled_out()
+        self.rivals.are_ruled_out() || (self.has_waited && self.rivals.ahead.is_empty())
+    }
+
+    /// The session's state, if the stations are what it waits for.
+    pub fn awaits_stations(&self) -> Option<State> {
+        match &self.marks {
+            _ if !self.awaited_grants.is_empty() => Some(State::AwaitsStations(self.awaited_grants.clone())),
+            Marks::Unread(stations) => Some(State::AwaitsStations(stations.clone())),
+            _ if self.marks_agree() => None,
+            Marks::Ahead(stations) => Some(State::BehindStations(stations.clone())),
+            marks => Some(State::Unmarked { has_stations: *marks != Marks::Unlisted }),
+        }
+    }
+
+    /// No operator can do without a station that is silent, since that would not shut earlier generations out.
+    fn marks_agree(&self) -> bool {
+        match self.marks {
+            Marks::Unlisted | Marks::Held => true,
+            Marks::Missing => self.is_seeded || self.waiver.is_some(),
+            Marks::Ahead(_) => self.waiver.is_some(),
+            Marks::Unread(_) => false,
+        }
+    }
+
+    pub fn seed_mark(&mut self) -> Result<(), String> {
+        if let Marks::Ahead(stations) = &self.marks {
+            return Err(format!(
+                "its disks are not current: station {} has noted more than they hold",
+                stations[0]
+            ));
+        }
+        self.is_seeded = true;
+        Ok(())
     }
 
     /// The other hosts, if they are what the session waits for.
     pub fn awaited_rivals(&self) -> Option<&Rivals> {
         let Rivals { silent, ahead, emptied, running, lacks_configuration, is_early, .. } = &self.rivals;
-        let is_in_doubt = *lacks_configuration
-            || !ahead.is_empty()
-            || !emptied.is_empty()
-            || (!silent.is_empty() && !is_early);
+        let may_hide_more = *lacks_configuration || !emptied.is_empty() || (!silent.is_empty() && !is_early);
+        let is_in_doubt = !ahead.is_empty() || (may_hide_more && !self.has_waited);
         (running.is_some() || (is_in_doubt && self.waiver.is_none())).then_some(&self.rivals)
     }
 
     /// Whether some disk may have entries that follow on from this log. Anyone with a token can object, so that alone
     /// is no sign of one.
     pub fn is_in_doubt(&self) -> bool {
-        !self.is_newest() || self.dispute.has_seal || self.dispute.service.is_some()
+        !self.is_newest()
+            || matches!(self.marks, Marks::Ahead(_))
+            || self.dispute.has_seal
+            || self.dispute.service.is_some()
     }
 
     /// Whether only an operator can let the session carry on, and none has.
@@ -143,32 +206,48 @@ impl Confirmation {
         (self.dispute != before).then(|| Note::Disputed(Box::new(self.dispute.clone())))
     }
 
-    /// Finds out whether anything more is waited for.
+    /// Finds out whether anything more is waited for. Returns whether the service should now be asked for its position.
+    ///
+    /// A grant shuts earlier generations out of its station, and that question shuts earlier terms out of the service.
+    /// They come last, so that a crew which anyone else would have contradicted cannot cut off the real one.
     pub fn review(
         &mut self,
         ctx: &mut Context,
-        (term, lease): (Term, Time),
         ledger: &Ledger,
         local_clients: &LocalClients,
-        effects: &mut Effects,
-    ) {
+        stations: &mut Stations,
+        awaits_position: bool,
+    ) -> bool {
+        self.marks = stations.marks(self.rank);
+        let until = *self.objections_until.get_or_insert(ctx.now + OBJECTIONS_WITHIN);
+        self.has_waited = self.marks != Marks::Unlisted && ctx.is_due(until);
         let clients_agree = match &self.waiver {
             Some(resume) => self.unbarred_objector(resume).is_none(),
             // Its clients have been told of the close and have gone, and none can have seen more than it holds.
-            None if self.is_final => self.dispute.is_empty(),
+            None if self.is_final || self.has_waited => self.dispute.is_empty(),
             None => self.dispute.is_empty() && self.clients_agree(ctx, &ledger.clients, local_clients),
         };
-        let hosts_agree = !self.rivals.is_early && self.awaited_rivals().is_none();
-        let asks_service =
-            effects.position.is_none() && !self.waiver.as_ref().is_some_and(|resume| resume.without_service);
-        let others_agree =
-            clients_agree && hosts_agree && self.unwaived_service(self.waiver.as_ref()).is_none();
-        if others_agree && asks_service {
-            // Asking for the position also shuts earlier terms out of the service. It comes last, so that a crew
-            // which hosts or clients would have contradicted cannot cut off the real one.
-            effects.ask_position(ctx, term, lease);
+        let hosts_agree = (self.has_waited || !self.rivals.is_early) && self.awaited_rivals().is_none();
+        (self.is_concluded, self.awaited_grants) = (false, Vec::new());
+        if !(clients_agree && hosts_agree && self.marks_agree())
+            || self.unwaived_service(self.waiver.as_ref()).is_some()
+        {
+            return false;
         }
-        self.is_concluded = others_agree && !asks_service;
+        self.awaited_grants = stations.await_grants(ctx, self.reformed, self.rank, self.waiver.is_some());
+        if !self.awaited_grants.is_empty() {
+            return false;
+        }
+        let until = *self.service_until.get_or_insert(until.max(ctx.now + SERVICE_WITHIN));
+        // After a loss the service may have applied effects that the log lacks, so only an operator can do without it.
+        let does_without = match &self.waiver {
+            Some(resume) if resume.without_service => true,
+            _ => {
+                (self.marks == Marks::Held || (self.is_seeded && self.waiver.is_none())) && ctx.is_due(until)
+            }
+        };
+        self.is_concluded = does_without || !awaits_position;
+        !self.is_concluded
     }
 
     /// Once the log is confirmed, returns the crew that says so. An operator who has only done without a client has
@@ -243,7 +322,7 @@ mod tests {
     use crate::{Digest, HostId, ServicePosition, Step};
 
     fn unopposed() -> Confirmation {
-        let mut confirmation = Confirmation::of(&Ledger::default(), Term(9)).unwrap();
+        let mut confirmation = Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9)).unwrap();
         confirmation.set_rivals(Rivals::default());
         confirmation
     }
@@ -260,7 +339,7 @@ mod tests {
     #[test]
     fn a_log_is_in_doubt_before_the_census_and_for_a_silent_host_a_seal_or_the_service() {
         assert!(!unopposed().is_in_doubt());
-        assert!(Confirmation::of(&Ledger::default(), Term(9)).unwrap().is_in_doubt());
+        assert!(Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9)).unwrap().is_in_doubt());
         assert!(with_silent_host().is_in_doubt());
         assert!(with(Dispute { has_seal: true, ..Dispute::default() }).is_in_doubt());
         assert!(with(Dispute { service: Some((Seq(2), Seq(1))), ..Dispute::default() }).is_in_doubt());
@@ -313,7 +392,14 @@ mod tests {
             history.iter().for_each(|step| ledger.then(step.clone()));
             let seal = if is_sealed { seals.seal(client, Term(1)) } else { 0 };
             let hello = Hello { acknowledged: Seq(5), term: Term(1), seal, ..Hello::default() };
-            let local = LocalClient { hello, at: ms(0), answered: false, warned: false, complaint: None };
+            let local = LocalClient {
+                hello,
+                at: ms(0),
+                station: None,
+                answered: false,
+                warned: false,
+                complaint: None,
+            };
             let mut confirmation = unopposed();
             confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
             (confirmation.is_disputed(), confirmation.is_in_doubt())

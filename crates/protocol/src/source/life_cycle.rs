@@ -12,7 +12,7 @@ use crate::ledger::EVERY_RECOVERY;
 use crate::member::{LocalClients, Member};
 use crate::wire::Resume;
 use crate::{
-    ClientId, Closure, HostId, Index, KnownDisks, Ledger, Note, Owner, Ownership, Saving, Tenure, Term, Time,
+    ClientId, Closure, Crew, HostId, Index, KnownDisks, Ledger, Note, Owner, Ownership, Saving, Tenure, Time,
 };
 
 pub(super) struct LifeCycle {
@@ -36,10 +36,10 @@ pub(super) struct LifeCycle {
 
 impl LifeCycle {
     /// `ledger` is that of the whole log, committed or not.
-    pub fn of(ledger: &Ledger, reformed: Term) -> Self {
+    pub fn of(ledger: &Ledger, crew: &Crew) -> Self {
         Self {
             notes: Vec::new(),
-            confirmation: Confirmation::of(ledger, reformed),
+            confirmation: Confirmation::of(ledger, crew),
             suspended: ledger.suspension.is_some(),
             closure: ledger.closure,
             is_final: ledger.is_final,

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use super::Source;
+use super::confirmation::Confirmation;
 use super::life_cycle::LifeCycle;
 use super::pipeline::Pipeline;
 use crate::member::Member;
-use crate::wire::{Hello, Resume, Role, State};
-use crate::{ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, Time, Upgrade};
+use crate::wire::{Hello, Request, Resume, Role, State};
+use crate::{
+    ClientId, Closure, HostId, Index, Owner, Rank, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
+};
 
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(10);
+const STILL_LOADING: &str = "the source is still loading the session's state; try again";
 
 impl Source {
     pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
@@ -49,8 +53,7 @@ impl Source {
 
     /// Accepting a loss after the confirmation lets hosts delete what the recovery left out.
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
-        let pipeline =
-            self.pipeline.as_mut().ok_or("the source is still loading the session's state; try again")?;
+        let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
         let accepts_loss = resume.accept_loss && pipeline.life_cycle.is_confirmed();
         pipeline.life_cycle.resume(resume)?;
         self.accepts_loss |= accepts_loss;
@@ -153,6 +156,31 @@ impl Source {
             });
         }
         Some(State::AwaitsHosts { silent: rivals.silent.clone(), ahead: rivals.ahead.clone() })
+    }
+
+    /// The same, if the stations do.
+    pub fn awaits_stations(&self) -> Option<State> {
+        self.life_cycle()?.confirmation.as_ref()?.awaits_stations()
+    }
+
+    /// The stations, if none of them answers.
+    pub fn silent_stations(&self, now: Time) -> Option<Vec<StationId>> {
+        self.stations.all_silent(now)
+    }
+
+    /// See [`SessionStatus::is_noted`](crate::wire::SessionStatus::is_noted).
+    pub fn is_noted(&self) -> bool {
+        self.stations.is_noted(Rank::default())
+    }
+
+    /// Whether a station has noted the commit that has this request's outcome.
+    pub fn may_report_commit(&mut self, now: Time, request: Request) -> bool {
+        self.unnoted.may_answer(now, &mut self.stations, request)
+    }
+
+    pub fn seed_mark(&mut self) -> Result<(), String> {
+        let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
+        pipeline.life_cycle.confirmation.as_mut().map_or(Ok(()), Confirmation::seed_mark)
     }
 
     /// The same, if some clients have confirmed it and others have yet to.

@@ -53,7 +53,8 @@ impl Rivals {
             let may_serve = it.is_running && it.crew.is_confirmed();
             may_serve && contradicts(host, it) && census.has_answered_lately(ctx.now, host)
         });
-        let is_beyond = |base| crew.may_lack(base, term);
+        let has_stations = ctx.host.stations.at(member.consensus.spec.site).next().is_some();
+        let is_beyond = |base| !has_stations && crew.may_lack(base, term);
         // An original that has given its state away runs no turns, so it need not wait for its copies.
         let owner = member.ledger().map(|it| it.ownership).filter(|it| it.tenure == Tenure::Current);
         let own_epoch = owner.map_or(u64::MAX, |it| it.recorded.map_or(0, |owner| owner.epoch));

@@ -9,7 +9,7 @@ use crate::back_pressure::HOLD_CLIENT_BYTES;
 use crate::context::Host;
 use crate::fixtures::ms;
 use crate::member::{LocalClient, LocalClients};
-use crate::wire::{Emit, Hello, HostMessage, Inputs, Received};
+use crate::wire::{Emit, Hello, Inputs, Received, Shown};
 use crate::*;
 
 const CLIENT: ClientId = ClientId(1);
@@ -47,8 +47,14 @@ impl Harness {
 
     fn beside_one_that_keeps_up() -> Self {
         let (mut this, keeps_up) = (Self::connected(), ClientId(2));
-        let local_client =
-            LocalClient { hello: hello(), at: ms(0), answered: false, warned: false, complaint: None };
+        let local_client = LocalClient {
+            hello: hello(),
+            at: ms(0),
+            station: None,
+            answered: false,
+            warned: false,
+            complaint: None,
+        };
         this.local_clients.insert(keeps_up, local_client);
         this.serve();
         this.ledger.then(Step::Joined(keeps_up));
@@ -73,17 +79,24 @@ impl Harness {
             &mut self.local_clients,
             false,
         );
-        let emit = |action| match action {
-            Action::Reply { message: HostMessage::Emit(emit), .. } => emit,
+        let emit = |(_, shown)| match shown {
+            Shown::Emit(emit) => emit,
             other => panic!("{other:?}"),
         };
-        self.actions().into_iter().map(emit).collect()
+        ctx.shown.drain(..).map(emit).collect()
     }
 
     fn on_hello(&mut self, hello: Hello) -> Vec<Emit> {
         self.local_clients.insert(
             CLIENT,
-            LocalClient { hello, at: ms(self.now), answered: false, warned: false, complaint: None },
+            LocalClient {
+                hello,
+                at: ms(self.now),
+                station: None,
+                answered: false,
+                warned: false,
+                complaint: None,
+            },
         );
         self.serve()
     }

@@ -33,6 +33,7 @@ mod second_recoveries;
 mod slow_hosts;
 mod stage;
 mod stalls;
+mod stations;
 mod status;
 mod tokens;
 mod tombstones;

@@ -2,7 +2,7 @@
 
 use statite_admin::SessionSurvey;
 use statite_protocol::wire::{State, TAKEN_OVER};
-use statite_protocol::{ClientId, Dispute};
+use statite_protocol::{ClientId, Dispute, StationId};
 
 use crate::output::{count, list, printable};
 
@@ -40,6 +40,22 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             "{} to confirm its recovered log, since whoever was connected when that ended may have seen more",
             numbers(clients)
         ),
+        Some(State::AwaitsStations(stations)) => {
+            format!("{} to answer, since a recovery needs the grant of every station of its site", named(stations))
+        }
+        Some(State::BehindStations(stations)) => format!(
+            "an operator, because the session went on beyond its recovered log, as shown by {}",
+            named(stations)
+        ),
+        Some(State::Unmarked { has_stations: true }) => {
+            "an operator, because no station has a record of how far it had got".into()
+        }
+        Some(State::Unmarked { has_stations: false }) => {
+            format!("an operator, because {} has no station to say how far it had got", session.status().site)
+        }
+        Some(State::Unnoted(stations)) => {
+            format!("{} to answer, since nothing is shown until a station has noted it", named(stations))
+        }
         Some(State::OldConfiguration) => {
             "the configuration that a client has, since it may have gone on at hosts which its own do not know of".into()
         }
@@ -121,6 +137,14 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         State::AwaitsClients(_) => {
             "have them connect again; if one is gone for good, `session resume` says what carrying on would risk"
         }
+        State::AwaitsStations(_) => {
+            "start each of them, on an empty disk if need be, or revoke one that is gone for good"
+        }
+        State::Unnoted(_) => "start one of them, on an empty disk if need be",
+        State::BehindStations(_) => {
+            "start its hosts on their newest disks; `session resume` says what carrying on without those would risk"
+        }
+        State::Unmarked { .. } => "`session resume` says what carrying on would risk",
         State::OldConfiguration => {
             "give its hosts the current cluster file and send SIGHUP; `session resume` says what carrying on would risk"
         }
@@ -173,6 +197,10 @@ pub fn objections(dispute: &Dispute) -> Vec<String> {
         )
     });
     clients.chain(service).chain(dispute.is_empty().then(|| TAKEN_OVER.into())).collect()
+}
+
+fn named(stations: &[StationId]) -> String {
+    format!("station{} {}", if stations.len() == 1 { "" } else { "s" }, list(stations))
 }
 
 pub fn numbers(clients: &[ClientId]) -> String {

@@ -56,6 +56,11 @@ impl Stage {
         self.operate(source, Request::Resume { session, resume })
     }
 
+    pub fn seed_mark(&mut self) -> Response {
+        let (source, session) = (self.source().unwrap(), self.spec.id());
+        self.operate(source, Request::SeedMark(session))
+    }
+
     pub fn close(&mut self, force: bool) {
         let (source, session) = (self.source().unwrap(), self.spec.id());
         assert_eq!(self.operate(source, Request::Close { session, force }), Response::Done);

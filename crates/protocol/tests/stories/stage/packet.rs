@@ -1,7 +1,7 @@
-//! What travels between hosts and clients.
+//! What travels between hosts, stations and clients.
 
 use statite_protocol::ClientId;
-use statite_protocol::wire::{ClientMessage, HostMessage, PeerMessage};
+use statite_protocol::wire::{ClientMessage, FromStation, HostMessage, PeerMessage, ToStation};
 
 /// Every link takes this many milliseconds, unless the [`Mesh`](super::Mesh) says otherwise.
 pub const HOP: u64 = 4;
@@ -13,4 +13,7 @@ pub(super) enum Packet {
     /// Between a host and the processes that hold this token.
     From(ClientId, usize, ClientMessage),
     To(ClientId, usize, HostMessage),
+    /// From a host to a station, and back.
+    ToStation(usize, usize, ToStation),
+    FromStation(usize, usize, FromStation),
 }

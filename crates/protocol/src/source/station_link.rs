@@ -1,0 +1,53 @@
+//! A source's way to one station: directly, and through a host in range if that brings no answer.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::wire::{HostRequest, PeerBody, ToStation};
+use crate::{Action, HostId, StationId, StationRecord, Time};
+
+/// After this long without an answer, the next host in range is tried as a relay.
+const RELAY_AFTER: Duration = Duration::from_millis(50);
+
+pub(super) struct StationLink {
+    pub id: StationId,
+    /// As of its last answer.
+    pub record: Option<StationRecord>,
+    /// When it was last sent anything.
+    pub asked_at: Option<Time>,
+    /// When it was first asked since its last answer.
+    unanswered_since: Option<Time>,
+    /// The host that brought the last answer, unless that came directly.
+    relay: Option<HostId>,
+    /// How many relays have been tried, and when the last was.
+    tried: (usize, Time),
+}
+
+impl StationLink {
+    pub fn new(id: StationId) -> Self {
+        Self { id, record: None, asked_at: None, unanswered_since: None, relay: None, tried: (0, Time::ZERO) }
+    }
+
+    pub fn send(&mut self, ctx: &mut Context, request: HostRequest, in_range: &[HostId]) {
+        let waits_since = *self.unanswered_since.get_or_insert(ctx.now);
+        let mut relays = Vec::from_iter(self.relay);
+        if !in_range.is_empty() && ctx.now >= waits_since.max(self.tried.1) + RELAY_AFTER {
+            self.tried = (self.tried.0 + 1, ctx.now);
+            relays.push(in_range[self.tried.0 % in_range.len()]);
+            relays.dedup();
+        }
+        for relay in relays {
+            ctx.send(relay, PeerBody::ToStation(self.id, Box::new(request.clone())));
+        }
+        ctx.act(Action::SendToStation { to: self.id, message: ToStation { session: ctx.session, request } });
+        self.asked_at = Some(ctx.now);
+    }
+
+    pub fn on_answer(&mut self, record: StationRecord, relay: Option<HostId>) {
+        (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
+    }
+
+    pub fn unanswered_for(&self, now: Time) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+}

@@ -1,0 +1,137 @@
+//! The site's stations, on the real state machine.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use statite_protocol::wire::*;
+use statite_protocol::*;
+
+use super::packet::Packet;
+use super::{HOP, Stage};
+
+pub type StationDisk = BTreeMap<SessionId, StationRecord>;
+
+#[derive(Default)]
+pub struct Ground {
+    /// What has been synced.
+    pub disk: StationDisk,
+    pub frozen: bool,
+    pub disk_stalled: bool,
+    /// The hosts that it has no connection to, beside those that are out of range.
+    pub cut_off_from: Vec<usize>,
+    machine: Option<Station<usize>>,
+    inbox: VecDeque<StationInput<usize>>,
+    /// With when each is due on the disk.
+    unsynced: Vec<(Time, Ticket, StationDisk)>,
+}
+
+impl Stage {
+    pub fn station_id(&self, station: usize) -> StationId {
+        StationId { site: self.spec.site, number: station as u32 + 1 }
+    }
+
+    /// Starts one more station, and lists it in every host's configuration.
+    pub fn add_station(&mut self) {
+        let station = self.stations.len();
+        self.stations.push(Ground::default());
+        self.start_station(station);
+        self.station_list.listed.insert(self.station_id(station));
+        self.announce_stations();
+    }
+
+    pub fn revoke_station(&mut self, station: usize) {
+        let id = self.station_id(station);
+        self.kill_station(station);
+        self.station_list.listed.remove(&id);
+        self.station_list.revoked.insert(id);
+        self.announce_stations();
+    }
+
+    fn announce_stations(&mut self) {
+        let now = self.time();
+        for node in self.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
+            node.handle(now, Input::Stations(self.station_list.clone()));
+        }
+    }
+
+    /// Cuts the power: unsynced writes are gone.
+    pub fn kill_station(&mut self, station: usize) {
+        let disk = std::mem::take(&mut self.stations[station].disk);
+        self.stations[station] = Ground { disk, ..Ground::default() };
+    }
+
+    pub fn start_station(&mut self, station: usize) {
+        let ground = &mut self.stations[station];
+        ground.machine = Some(Station::new(ground.disk.clone()));
+    }
+
+    pub fn restart_station_with(&mut self, station: usize, disk: StationDisk) {
+        self.kill_station(station);
+        self.stations[station].disk = disk;
+        self.start_station(station);
+    }
+
+    pub fn station_disks(&self) -> Vec<StationDisk> {
+        self.stations.iter().map(|it| it.disk.clone()).collect()
+    }
+
+    pub fn restart_stations_with(&mut self, disks: Vec<StationDisk>) {
+        disks.into_iter().enumerate().for_each(|(station, disk)| self.restart_station_with(station, disk));
+    }
+
+    /// The mark on a station's disk.
+    pub fn mark(&self, station: usize) -> Option<Rank> {
+        self.stations[station].disk.get(&self.spec.id())?.mark
+    }
+
+    fn reaches(&self, host: usize, station: usize) -> bool {
+        let ground = &self.stations[station];
+        ground.machine.is_some() && !ground.cut_off_from.contains(&host) && !self.out_of_range.contains(&host)
+    }
+
+    pub(super) fn arrive_at_station(&mut self, from: usize, station: usize, message: ToStation) {
+        if self.reaches(from, station) {
+            self.stations[station].inbox.push_back(StationInput::Host { from, message });
+        }
+    }
+
+    pub(super) fn client_input(&self, session: SessionId, client: ClientId, message: ClientMessage) -> Input {
+        match self.clients_at.map(|station| self.station_id(station)) {
+            Some(station) => Input::ClientAtStation { station, session, client, message },
+            None => Input::Client { session, client, message },
+        }
+    }
+
+    /// What a client gets of a host's message.
+    pub(super) fn pass(&mut self, session: SessionId, message: HostMessage) -> Option<HostMessage> {
+        let (now, Some(station)) = (self.time(), self.clients_at) else { return Some(message) };
+        let ground = &mut self.stations[station];
+        ground.machine.as_mut().filter(|_| !ground.frozen)?.pass(now, session, message)
+    }
+
+    pub(super) fn step_stations(&mut self) {
+        let now = self.time();
+        for (station, ground) in self.stations.iter_mut().enumerate().filter(|(_, it)| !it.frozen) {
+            let Some(machine) = &mut ground.machine else { continue };
+            if !ground.disk_stalled && ground.unsynced.iter().any(|&(due, ..)| due <= now) {
+                for (_, ticket, records) in ground.unsynced.drain(..) {
+                    ground.disk.extend(records);
+                    machine.handle(now, StationInput::Synced(ticket));
+                }
+            }
+            ground.inbox.drain(..).for_each(|input| machine.handle(now, input));
+            let mut actions = Vec::new();
+            machine.poll(now, &mut actions);
+            for action in actions {
+                match action {
+                    StationAction::Write { ticket, records, longest_delay } => {
+                        ground.unsynced.push((now + longest_delay, ticket, records.into_iter().collect()))
+                    }
+                    StationAction::Answer { .. } => unreachable!("no operator asks a station"),
+                    StationAction::Send { to, message } => {
+                        self.in_flight.push_back((self.now + HOP, Packet::FromStation(station, to, message)))
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,317 @@
+//! Stations note what is shown, and grant recoveries.
+
+use statite_protocol::wire::{PeerBody, Request, Response, Resume, State};
+use statite_protocol::{ClientId, Notice, Term};
+
+use crate::stage::{Disk, Fate, Stage};
+
+fn serving() -> Stage {
+    Stage::serving_with_stations(2)
+}
+
+/// Returns the crew's disks from before the client's last inputs. The client has gone, so it cannot object.
+fn serve_and_leave(stage: &mut Stage) -> [Disk; 3] {
+    let old = stage.disks();
+    stage.run(100);
+    stage.client_away = true;
+    stage.run(50);
+    old
+}
+
+#[track_caller]
+fn expect_behind(stage: &mut Stage, station: usize) {
+    stage.run(6000);
+    let (state, id) = (stage.state(), stage.station_id(station));
+    assert!(matches!(&state, Some(State::BehindStations(ahead)) if ahead.contains(&id)), "{state:?}");
+}
+
+#[track_caller]
+fn expect_reopening(stage: &mut Stage) {
+    let began = stage.now;
+    stage.await_state(|it| *it == State::Serving);
+    assert!(stage.now - began < 5000, "it took {} ms", stage.now - began);
+}
+
+fn accepting_loss() -> Resume {
+    Resume { accept_loss: true, ..Resume::default() }
+}
+
+#[test]
+fn without_a_note_no_client_service_or_operator_is_shown_anything() {
+    let mut stage = serving();
+    stage.clients_at = None;
+    stage.run(200);
+    (0..2).for_each(|station| stage.kill_station(station));
+    stage.payload = "effect";
+    let bar = Request::Bar { session: stage.spec.id(), client: ClientId(9) };
+    stage.operate(0, bar.clone());
+    stage.expect_no_service_for(400);
+    assert_eq!((stage.applied.len(), stage.operate(0, bar.clone())), (0, Response::Pending));
+    stage.await_state(|it| matches!(it, State::Unnoted(silent) if silent.len() == 2));
+
+    stage.start_station(1);
+    stage.expect_service();
+    stage.run_until("the operator is answered", |stage| {
+        stage.source().is_some_and(|source| stage.operate(source, bar.clone()) == Response::Done)
+    });
+    assert!(!stage.applied.is_empty());
+}
+
+#[test]
+fn a_creation_is_not_reported_until_a_station_has_synced_its_first_mark() {
+    let mut stage = Stage::founded_with_stations(2);
+    stage.stations.iter_mut().for_each(|it| it.disk_stalled = true);
+    stage.run(500);
+    assert!(!stage.status(0).unwrap().is_noted && stage.acknowledged == 0);
+    stage.stations[1].disk_stalled = false;
+    stage.run(100);
+    assert!(stage.status(0).unwrap().is_noted && stage.mark(1).is_some());
+}
+
+#[test]
+fn what_was_held_is_not_sent_once_the_lease_has_ended() {
+    let mut stage = serving();
+    stage.clients_at = None;
+    stage.run(200);
+    stage.stations.iter_mut().for_each(|it| it.frozen = true);
+    stage.run(50);
+    stage.intercept(|_, _, _| Fate::Lose);
+    stage.run(360);
+    let emitted = stage.emissions.len();
+    stage.stations.iter_mut().for_each(|it| it.frozen = false);
+    stage.run(100);
+    assert_eq!(stage.emissions.len(), emitted);
+}
+
+#[test]
+fn only_a_client_that_is_not_at_a_station_waits_for_a_round_trip_to_one() {
+    let wait = |stations, clients_at| {
+        let mut stage = Stage::serving_with_stations(stations);
+        stage.clients_at = clients_at;
+        stage.run(500);
+        stage.worst_wait = 0;
+        stage.run(500);
+        stage.worst_wait
+    };
+    let bare = wait(0, None);
+    assert_eq!([wait(2, Some(0)), wait(2, None)], [bare, bare + 2 * crate::stage::HOP]);
+}
+
+#[test]
+fn a_rollback_is_seen_on_either_path_although_only_one_station_was_up() {
+    for (clients_at, down) in [(Some(0), 1), (Some(1), 0), (None, 0), (None, 1)] {
+        let mut stage = serving();
+        stage.clients_at = clients_at;
+        stage.run(200);
+        stage.kill_station(down);
+        let old = serve_and_leave(&mut stage);
+        stage.restart_with_disks(old);
+        stage.start_station(down);
+        expect_behind(&mut stage, 1 - down);
+        assert_eq!(stage.stations[down].disk[&stage.spec.id()].generation, Term(0), "it was asked to grant");
+        assert!(matches!(stage.seed_mark(), Response::Refused(_)));
+        assert_eq!(stage.resume(accepting_loss()), Response::Done);
+        expect_reopening(&mut stage);
+    }
+}
+
+#[test]
+fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
+    let faults: [fn(&mut Stage, usize); 6] = [
+        |stage, it| stage.kill_station(it),
+        |stage, it| stage.stations[it].frozen = true,
+        |stage, it| stage.stations[it].disk_stalled = true,
+        |stage, it| stage.stations[it].cut_off_from = (0..6).collect(),
+        |stage, it| stage.restart_station_with(it, Default::default()),
+        |stage, it| {
+            let old = stage.stations[it].disk.clone();
+            stage.run(1500);
+            stage.restart_station_with(it, old)
+        },
+    ];
+    for (number, fault) in faults.into_iter().enumerate() {
+        for (victim, clients_at) in [(0, None), (1, None), (0, Some(1)), (1, Some(0))] {
+            let mut stage = serving();
+            stage.clients_at = clients_at;
+            stage.run(300);
+            stage.worst_wait = 0;
+            fault(&mut stage, victim);
+            stage.run(1200);
+            stage.move_to(1);
+            stage.run(1200);
+            assert!(stage.worst_wait < 60, "fault {number} of station {victim}: {} ms", stage.worst_wait);
+            assert!(stage.refusals.is_empty() && stage.backlog() < 30);
+        }
+    }
+}
+
+#[test]
+fn a_station_that_restarts_with_an_empty_disk_is_refilled_even_by_an_idle_session() {
+    let mut stage = serving();
+    let old = serve_and_leave(&mut stage);
+    for station in 0..2 {
+        stage.restart_station_with(station, Default::default());
+        stage.run(1100);
+    }
+    stage.restart_with_disks(old);
+    expect_behind(&mut stage, 0);
+}
+
+#[test]
+fn a_power_cut_of_everything_needs_no_client_bystander_or_service() {
+    for emptied in [None, Some(0), Some(1)] {
+        let mut stage = serving();
+        serve_and_leave(&mut stage);
+        stage.sink_away = true;
+        (3..6).for_each(|host| stage.kill(host));
+        stage.cut_power();
+        stage.restart_with(2, Disk::default());
+        stage.restart_stations_with(stage.station_disks());
+        emptied.into_iter().for_each(|station| stage.restart_station_with(station, Default::default()));
+        expect_reopening(&mut stage);
+        stage.client_away = false;
+        stage.expect_service();
+    }
+}
+
+#[test]
+fn a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_revoked() {
+    for returns in [true, false] {
+        let mut stage = serving();
+        stage.kill_station(1);
+        stage.cut_power();
+        stage.run(3000);
+        assert_eq!(stage.resume(accepting_loss()), Response::Done);
+        stage.expect_no_service_for(3000);
+        assert_eq!(stage.state(), Some(State::AwaitsStations(vec![stage.station_id(1)])));
+        if returns {
+            stage.start_station(1)
+        } else {
+            stage.revoke_station(1)
+        }
+        stage.expect_service();
+    }
+}
+
+#[test]
+fn without_any_mark_a_recovery_needs_an_operator_who_need_accept_no_loss() {
+    let mut stage = Stage::serving_with_stations(0);
+    (0..6).for_each(|host| stage.kill(host));
+    (0..2).for_each(|_| stage.add_station());
+    (0..6).for_each(|host| stage.start(host));
+    stage.expect_no_service_for(6000);
+    assert_eq!(stage.state(), Some(State::Unmarked { has_stations: true }));
+    assert_eq!(stage.seed_mark(), Response::Done);
+    stage.expect_service();
+    let source = stage.source().unwrap();
+    let crew = stage.status(source).unwrap().crew;
+    assert!(crew.confirmed > Term::FIRST_GENERATION && crew.loss_accepted == Term(0));
+    stage.cut_power();
+    expect_reopening(&mut stage);
+}
+
+#[test]
+fn a_client_still_objects_if_the_stations_have_gone_back_too() {
+    let mut stage = serving();
+    let (hosts, stations) = (stage.disks(), stage.station_disks());
+    stage.run(100);
+    stage.restart_with_disks(hosts);
+    stage.run(20);
+    stage.restart_stations_with(stations);
+    stage.expect_no_service_for(6000);
+    assert!(matches!(stage.state(), Some(State::Disputed(_))));
+}
+
+#[test]
+fn hosts_with_an_old_configuration_ask_a_station_that_was_added() {
+    let mut stage = Stage::serving_with_stations(1);
+    let old_list = stage.station_list.clone();
+    stage.add_station();
+    stage.run(1200);
+    stage.kill_station(0);
+    stage.clients_at = Some(1);
+    stage.expect_service();
+    let old = serve_and_leave(&mut stage);
+    stage.station_list = old_list;
+    stage.restart_with_disks(old);
+    stage.run(20);
+    stage.start_station(0);
+    expect_behind(&mut stage, 1);
+}
+
+#[test]
+fn a_station_that_was_added_is_not_relied_on_until_an_earlier_one_lists_it_or_is_revoked() {
+    for (returns, clients_at) in [(true, None), (false, Some(1))] {
+        let mut stage = Stage::serving_with_stations(1);
+        stage.kill_station(0);
+        stage.add_station();
+        stage.clients_at = clients_at;
+        stage.expect_no_service_for(3000);
+        if returns {
+            stage.start_station(0);
+            stage.run(1200);
+            stage.kill_station(0);
+        } else {
+            stage.revoke_station(0);
+        }
+        stage.expect_service();
+    }
+}
+
+#[test]
+fn a_source_that_no_station_hears_has_its_notes_and_grants_relayed() {
+    let mut stage = serving();
+    stage.clients_at = None;
+    stage.stations.iter_mut().for_each(|it| it.cut_off_from = vec![0, 1, 2, 3]);
+    stage.run(100);
+    stage.expect_service();
+    stage.cut_power();
+    expect_reopening(&mut stage);
+    stage.expect_service();
+}
+
+#[test]
+fn a_crew_that_has_set_refills_a_station_through_a_host_in_range() {
+    let mut stage = serving();
+    stage.out_of_range = vec![0, 1, 2];
+    stage.run(1000);
+    stage.restart_station_with(1, Default::default());
+    stage.run(2100);
+    assert!(stage.mark(1).is_some());
+}
+
+/// Each recovery draws its generation, so a later one from older disks often draws a lower one.
+#[test]
+fn a_recovery_from_old_disks_goes_beyond_every_generation_that_was_granted() {
+    let mut stage = serving();
+    let old = serve_and_leave(&mut stage);
+    for _ in 0..4 {
+        stage.cut_power();
+        expect_reopening(&mut stage);
+        stage.run(1100);
+    }
+    let granted = stage.mark(0).unwrap().generation;
+    stage.restart_with_disks(old);
+    expect_behind(&mut stage, 0);
+    assert_eq!(stage.resume(accepting_loss()), Response::Done);
+    expect_reopening(&mut stage);
+    stage.run(1100);
+    assert!(stage.mark(0).unwrap().generation > granted);
+}
+
+#[test]
+fn a_crew_that_one_station_has_shut_out_deletes_nothing_and_recovers_again() {
+    for is_crew_told in [true, false] {
+        let mut stage = serving();
+        stage.intercept(move |_, _, body| match body {
+            PeerBody::ShutOut(_) if !is_crew_told => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        let mut disk = stage.stations[1].disk.clone();
+        disk.values_mut().for_each(|record| record.generation = Term::FIRST_GENERATION + (1 << 40));
+        stage.restart_station_with(1, disk);
+        stage.run_until("the source stops", |stage| stage.noticed(0, |it| *it == Notice::Sealed));
+        stage.run_until("the station notes again", |stage| stage.mark(1).unwrap().generation > Term(0));
+        stage.expect_service();
+    }
+}
