@@ -1,6 +1,6 @@
 #!/bin/sh
 # Builds C sources into the WebAssembly module NAME.wasm.
-# Usage: build.sh NAME SOURCES_AND_FLAGS...
+# Usage: build.sh NAME SOURCES_AND_FLAGS...   or, for the compiler's version: build.sh --version
 # WASM_CC names the compiler, such as wasi-sdk's clang. For a program with a `main`, pass -mexec-model=command.
 set -eu
 name=$1
@@ -12,6 +12,7 @@ if [ -z "$cc" ]; then
     echo "or on Debian install clang-19, lld-19, wasi-libc and libclang-rt-19-dev-wasm32." >&2
     exit 1
 fi
+[ "$name" != --version ] || exec "$cc" --version
 
 # Given a plain -O2, clang also runs any wasm-opt that it finds, which drops the names that backtraces need.
 # With the stack first in memory, overflowing it traps instead of overwriting the app's data.
