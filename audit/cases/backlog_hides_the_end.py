@@ -26,7 +26,7 @@ def a_minute_behind():
     demand(report["inputs"]["served"] == report["inputs"]["offered"], f"the lab left early: {report['inputs']}")
 
 
-@case("K7", seconds=100, cores=2, memory_gib=8)
+@case("K7", seconds=300, cores=2, memory_gib=8)
 @advisory("how far the hosts fall behind depends on the machine")
 def dense_on_two_cores():
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])

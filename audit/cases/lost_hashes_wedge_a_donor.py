@@ -39,7 +39,7 @@ def freeze_a_follower(cluster):
             return
 
 
-@case("H11", seconds=120, cores=6, memory_gib=14)
+@case("H11", seconds=120, cores=6, memory_gib=17)
 @advisory("it is a race, and needs 12 GiB")
 def four_at_once():
     cluster = Cluster(6, sky_of([(-10, SET_S)] * 3 + [(RISE_S, 100_000)] * 3))

@@ -15,7 +15,7 @@ def far_handovers_by_default():
     demand(pauses["p95"] <= 10, f"{pauses['count']} far handovers paused for {pauses['p95']:.0f} ms at p95")
 
 
-@case("T10", seconds=70, cores=4, memory_gib=8)
+@case("T10", seconds=70, cores=4, memory_gib=10)
 @advisory("only a quiet machine can keep the limit")
 def near_handovers():
     report = scenarios.real_run(scenarios.SCENARIOS / "demo.toml", "lab.poll=false")

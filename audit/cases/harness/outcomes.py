@@ -15,9 +15,11 @@ class NotSetUp(Exception):
     """The case never got as far as its demand, and so shows nothing."""
 
 
-def case(bug, *, seconds=15, cores=2, memory_gib=2, online=False):
+def case(bug, *, seconds=15, cores=None, memory_gib=1, online=False):
     """Declares a case. `seconds` only orders a run, `cores` and `memory_gib` say how many fit at once, and a case
     that is `online` can reach a package registry."""
+    # Those are the JavaScript cases, in which every host compiles QuickJS.
+    cores = cores or (2 if online else 0.5)
     return noting(bug=bug, seconds=seconds, cores=cores, memory_gib=memory_gib, online=online)
 
 
