@@ -29,17 +29,36 @@ fn build_one(name: &str) -> Result<()> {
     Ok(())
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Part {
+    /// All but the reference app, and the SDKs
+    Examples,
+    /// The reference app. Its committed module is replaced meanwhile, so run no other tests beside this
+    Reference,
+}
+
+pub fn test(part: Option<Part>) -> Result<()> {
+    match part {
+        Some(Part::Examples) => test_examples(),
+        Some(Part::Reference) => test_reference(),
+        None => test_examples().and_then(|()| test_reference()),
+    }
+}
+
+fn test_examples() -> Result<()> {
+    build(&Vec::from_iter(all()?.into_iter().filter(|name| name != stamp::APP)))?;
+    package::build()?;
+    shell(repository(), "cargo test --locked --no-fail-fast --tests -- --ignored wasm_toolchain")
+}
+
 /// Compilers differ, so a rebuilt reference app need not have the committed one's bytes. It is put through
 /// the same tests instead, and the committed one is then put back.
-pub fn test() -> Result<()> {
+fn test_reference() -> Result<()> {
     stamp::check(repository())?;
     let paths = [stamp::MODULE, stamp::STAMP].map(|path| repository().join(path));
     let committed = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
-    let outcome = build(&[]).and_then(|()| {
-        package::build()?;
-        shell(repository(), "cargo test --locked --test reference")?;
-        shell(repository(), "cargo test --locked --tests -- --ignored wasm_toolchain")
-    });
+    let outcome =
+        build_one(stamp::APP).and_then(|()| shell(repository(), "cargo test --locked --test reference"));
     paths.iter().zip(committed).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
     outcome
 }

@@ -22,7 +22,10 @@ enum Task {
     /// Put the Rust client and the Rust SDK in target/package, as `.crate` files. Nothing is published
     Package,
     /// Build every app from its source, and run the tests that need a WebAssembly toolchain
-    TestApps,
+    TestApps {
+        /// The default is both
+        part: Option<apps::Part>,
+    },
     /// Build for ARM64, and move a session to such hosts, under qemu-user, and back
     Arm64,
     /// Change the protocol's safety code in one place at a time, and see whether its tests notice
@@ -33,7 +36,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Apps { names } => apps::build(&names),
         Task::Package => package::build(),
-        Task::TestApps => apps::test(),
+        Task::TestApps { part } => apps::test(part),
         Task::Arm64 => arm64::test(),
         Task::Mutants(options) => mutants::run(options),
     }
