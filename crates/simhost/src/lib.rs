@@ -4,7 +4,11 @@
 //! nothing of networks, skies, faults or promises, and reads no clock.
 
 mod agenda;
+mod copy;
+mod log;
 mod station;
 
 pub use agenda::{Agenda, Alarm};
+pub use copy::{Await, LiveCopy, Worked};
+pub use log::{BadWrite, Log};
 pub use station::{SimulatedStation, StationDisk};

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId};
+use statite_simhost::Await;
 use statite_transfer::donating::{
     HEARTBEAT_INTERVAL, Message, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
 };
 
 use super::Process;
-use super::copy::LiveCopy;
 use super::donor::send;
 use crate::environment::Environment;
 use crate::event::{HostEvent, Payload, Snapshot};
@@ -183,7 +183,7 @@ impl Process {
         let copy = self.copies.get(&session);
         match purpose {
             Purpose::Base(transfer) => {
-                let waiting = copy.filter(|copy| copy.awaits_fetch).map(|copy| copy.id);
+                let waiting = copy.filter(|copy| copy.awaits() == Some(Await::Fetch)).map(|copy| copy.id);
                 env.recorder.on_fetch_ended(
                     env.now(),
                     env.numbers[&session],
@@ -196,7 +196,8 @@ impl Process {
             }
             // A delta sync that fails part of the way leaves the copy half patched.
             Purpose::DeltaSync(id) => {
-                let state = arrived.or_else(|| copy.filter(|_| received == 0).and_then(LiveCopy::state));
+                let untouched = copy.filter(|_| received == 0).and_then(|copy| copy.runner.machine());
+                let state = arrived.or_else(|| untouched.map(Snapshot::of));
                 self.on_built(env, session, id, state);
             }
         }
@@ -210,7 +211,7 @@ impl Process {
         base: Option<Snapshot>,
     ) {
         let position = base.as_ref().map(|base| base.base_metadata.position);
-        self.disk.bases.extend(base.map(|base| ((session, base.base_metadata.position), base)));
+        self.bases.extend(base.map(|base| ((session, base.base_metadata.position), base)));
         self.answer(env, Duration::ZERO, Input::BaseStored { session, transfer, base: position });
     }
 }

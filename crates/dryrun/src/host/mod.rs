@@ -1,7 +1,6 @@
 //! One process of a host: the production driver, and what carries out its actions.
 
 mod copy;
-mod disk;
 mod donor;
 mod fetch;
 
@@ -11,19 +10,19 @@ use std::time::Duration;
 use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
-use statite_protocol::{Action, Call, Cores, Driver, Input, ServiceAnswer, SessionId, Time};
-use statite_simhost::Alarm;
+use statite_protocol::{Action, Call, Cores, Driver, Input, Position, ServiceAnswer, SessionId, Time};
+use statite_simhost::{Alarm, Log};
 use statite_sky::{HostId, ProcessId, Situation};
 use statite_transfer::donating::TransferId;
 
 use self::copy::LiveCopy;
-use self::disk::Disk;
 use self::donor::Donor;
 use self::fetch::Incoming;
 use crate::costs::{HEADERS, STEP, SYNC, TRIAL};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::event::HostEvent;
+use crate::event::Snapshot;
 use crate::event::StreamId;
 
 /// As on a real host, sessions share this many streams to each peer.
@@ -42,7 +41,9 @@ pub(crate) struct Process {
     next_round: Duration,
     actions: Vec<Action>,
     siblings: Siblings,
-    disk: Disk,
+    /// Its disk never fills, and is lost with it.
+    logs: BTreeMap<SessionId, Log>,
+    bases: BTreeMap<(SessionId, Position), Snapshot>,
     copies: BTreeMap<SessionId, LiveCopy>,
     /// `None` if each copy has a core to itself.
     processor: Option<Processor>,
@@ -67,7 +68,8 @@ impl Process {
             next_round: Duration::ZERO,
             actions: Vec::new(),
             siblings: Siblings::new(id, hosts.cells),
-            disk: Disk::default(),
+            logs: BTreeMap::new(),
+            bases: BTreeMap::new(),
             copies: BTreeMap::new(),
             processor: hosts.cores(id.host).map(Processor::new),
             donor: Donor::new(&env.setup.scenario),
@@ -151,12 +153,18 @@ impl Process {
                 }
             }
             Action::Write { ticket, writes, .. } => {
-                writes.into_iter().for_each(|(session, write)| self.disk.write(session, write));
+                for (session, write) in writes {
+                    self.logs
+                        .entry(session)
+                        .or_default()
+                        .apply(&write)
+                        .expect("the driver keeps to its contract");
+                }
                 // Every write is synced at once, as on a host that some client is always waiting for.
                 self.answer(env, SYNC, Input::Synced(ticket));
             }
             Action::ReadLog { session, from, max_bytes } => {
-                let entries = self.disk.read(session, from, max_bytes);
+                let entries = self.logs.entry(session).or_default().read(from, max_bytes);
                 self.answer(env, SYNC, Input::LogRead { session, from, entries });
             }
             Action::Build(copy_spec) => self.build(env, copy_spec),
@@ -166,11 +174,11 @@ impl Process {
             Action::HurryFetch(fetch) => self.hurry(env, fetch),
             Action::EndFetch { session } => self.end_fetch(env, session),
             Action::SaveBase { session, transfer } => {
-                let base = self.copies.get(&session).and_then(LiveCopy::cut).map(Box::new);
+                let base = self.copies.get(&session).and_then(LiveCopy::cut).map(Snapshot::of).map(Box::new);
                 let takes = env.setup.sessions[env.numbers[&session]].costs.copy_time();
                 self.later(env, takes, HostEvent::Saved { session, transfer, base });
             }
-            Action::DropBase { session, base } => _ = self.disk.bases.remove(&(session, base)),
+            Action::DropBase { session, base } => _ = self.bases.remove(&(session, base)),
             Action::PrepareBundle { .. } => unreachable!("no scenario upgrades an app"),
             Action::Forget { .. } => {}
             Action::Greet(_) => self.tell_siblings(env),

@@ -1,12 +1,12 @@
-//! Live copies: the real [`Runner`] on a thread that takes virtual time.
+//! What live copies are built from, what their jobs cost, and the faults of their turns.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::{
-    BaseMetadata, CopyId, CopyReport, CopySpec, HostId, Input, Job, JobReport, Machine, Note, Order, Origin,
-    Runner, SessionId, Time, Usage, wire,
+    BaseMetadata, CopyReport, CopySpec, HostId, Input, Job, JobReport, Machine, Note, Origin, SessionId,
+    Time, Usage, wire,
 };
+use statite_simhost::Worked;
 
 use super::disk::Base;
 use crate::app::{Environment, SimulatedApp, State};
@@ -17,38 +17,13 @@ use crate::world::World;
 /// How long a second host is given to try a turn that ran out of time.
 const SECOND_HOST_WITHIN: Duration = ms(3_000);
 
-pub struct LiveCopy {
-    pub(super) id: CopyId,
-    pub runner: Runner<SimulatedApp>,
-    /// What the copy waits for before it takes more orders.
-    pub(super) awaits: Option<Await>,
-    /// The job that it is doing or waiting in.
-    job: u64,
-    /// An injected fault: the next report will be overtaken by later ones, as a racing thread pool once allowed.
-    pub swaps_reports: bool,
-    jobs: VecDeque<Job>,
-    busy_until: Duration,
-    /// An injected fault: it neither finishes a job nor can be cut.
-    is_in_long_turn: bool,
-}
+pub type LiveCopy = statite_simhost::LiveCopy<SimulatedApp>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Await {
-    Disk,
-    Fetch,
-    DeltaSync,
-}
-
-impl LiveCopy {
-    fn is_free(&self) -> bool {
-        self.awaits.is_none() && !self.is_in_long_turn
-    }
-
-    /// A copy cannot be cut while it is being patched.
-    pub(super) fn cut(&self) -> Option<Base> {
-        let machine = self.runner.machine().filter(|_| self.is_free())?;
+impl Base {
+    pub(super) fn cut(copy: &LiveCopy) -> Option<Self> {
+        let machine = copy.cut()?;
         let bytes = wire::encode(&(&machine.base_metadata, &machine.app.state));
-        Some(Base { position: machine.base_metadata.position, bytes })
+        Some(Self { position: machine.base_metadata.position, bytes })
     }
 }
 
@@ -57,19 +32,17 @@ impl World {
         self.process(id)?.copies.get_mut(&session)
     }
 
-    pub(super) fn build(&mut self, id: HostId, CopySpec { session, copy, from, .. }: CopySpec) {
-        let awaits = Some(if from == Origin::Fetch { Await::Fetch } else { Await::Disk });
-        let live = LiveCopy {
-            id: copy,
-            runner: Runner::new(session, copy),
-            job: 0,
-            awaits,
-            swaps_reports: false,
-            jobs: VecDeque::new(),
-            busy_until: Duration::ZERO,
-            is_in_long_turn: false,
-        };
-        self.process(id).map(|process| process.copies.insert(session, live));
+    pub(super) fn drop_copy(&mut self, id: HostId, session: SessionId) {
+        if let Some(process) = self.process(id) {
+            process.copies.remove(&session);
+            process.swaps_reports.remove(&session);
+        }
+    }
+
+    pub(super) fn build(&mut self, id: HostId, spec: CopySpec) {
+        let CopySpec { session, copy, from, .. } = spec;
+        self.drop_copy(id, session);
+        self.process(id).map(|process| process.copies.insert(session, LiveCopy::new(&spec)));
         let base = match from {
             Origin::Fetch if self.process(id).is_some_and(|it| it.fetches.contains_key(&session)) => return,
             // The fetch has ended already, so the build fails, as it does on a real host.
@@ -102,9 +75,7 @@ impl World {
 
     fn install(&mut self, id: HostId, session: SessionId, machine: Option<Machine<SimulatedApp>>) {
         let Some(copy) = self.copy(id, session) else { return };
-        copy.awaits = None;
-        let report =
-            copy.runner.install(copy.job, machine.ok_or_else(|| "the base is missing or corrupt".into()));
+        let report = copy.install(machine.ok_or_else(|| "the base is missing or corrupt".into()));
         self.report(id, report);
         self.work(id, session);
     }
@@ -124,8 +95,6 @@ impl World {
         self.work(id, session);
     }
 
-    /// Orders are carried out at once, and reported when the thread would have finished them. So a
-    /// base may be cut ahead of what the node has been told, as it can be on a real host.
     fn work(&mut self, id: HostId, session: SessionId) {
         let turn_cost = self.plan.turn_cost.div_f64(self.host(id).speed);
         let state_bytes = self.plan.state_bytes;
@@ -137,54 +106,32 @@ impl World {
         };
         loop {
             let environment = self.environment(id, session);
-            let Some(copy) = self.copy(id, session).filter(|copy| copy.is_free()) else { return };
-            let (Some(Job { number, order }), Some(machine)) =
-                (copy.jobs.pop_front(), copy.runner.machine_mut())
-            else {
-                return;
-            };
-            (machine.app.environment, machine.app.copies_made, copy.job) = (environment, 0, number);
-            let report = match order {
-                Order::Run(batch) => copy.runner.run(number, batch, || true, usage),
-                Order::Replay { entries, .. } => copy.runner.replay(number, entries.iter(), usage),
-                Order::DeltaSync { donor } => {
-                    copy.awaits = Some(Await::DeltaSync);
-                    let (copy, delay) = (copy.id, self.network.hop() + self.plan.transfer / 8);
-                    return self.later(
-                        id,
-                        delay,
-                        HostEvent::PendingOperation(
-                            session,
-                            PendingOperation::CutForDeltaSync { copy, donor },
-                        ),
-                    );
+            let Some(copy) = self.copy(id, session) else { return };
+            let Some((job, app)) = copy.next_job() else { return };
+            (app.environment, app.copies_made) = (environment, 0);
+            match copy.work(job, usage) {
+                Worked::Done(report) => self.report(id, *report),
+                Worked::AwaitsDonor(donor) => {
+                    let cut = PendingOperation::CutForDeltaSync { copy: copy.id, donor };
+                    let delay = self.network.hop() + self.plan.transfer / 8;
+                    return self.later(id, delay, HostEvent::PendingOperation(session, cut));
                 }
-            };
-            report.into_iter().for_each(|report| self.report(id, report));
+            }
         }
     }
 
     fn report(&mut self, id: HostId, report: JobReport) {
-        let busy = match &report.report {
-            CopyReport::Ran { ran, usage } => {
-                ran.outcome
-                    .unfinished_turn()
-                    .into_iter()
-                    .for_each(|note| self.on_unfinished_turn(report.session, note));
-                usage.busy
-            }
-            CopyReport::Replayed { usage, .. } => usage.busy,
-            CopyReport::Ready { .. }
-            | CopyReport::Diverged(_)
-            | CopyReport::Failed(_)
-            | CopyReport::CorruptBase(_)
-            | CopyReport::LacksMemory { .. } => us(10),
-        };
+        if let CopyReport::Ran { ran, .. } = &report.report
+            && let Some(note) = ran.outcome.unfinished_turn()
+        {
+            self.on_unfinished_turn(report.session, note);
+        }
         let now = self.agenda.now();
+        let is_held_up = self.process(id).is_some_and(|it| it.swaps_reports.remove(&report.session));
         let Some(live) = self.copy(id, report.session) else { return };
-        live.busy_until = live.busy_until.max(now) + us(busy.as_micros() as u64);
-        let held_up = if std::mem::take(&mut live.swaps_reports) { ms(200) } else { Duration::ZERO };
-        let delay = live.busy_until - now + held_up;
+        live.take_time(now, &report.report, us(10));
+        live.busy_until = us(live.busy_until.as_micros() as u64);
+        let delay = live.busy_until - now + if is_held_up { ms(200) } else { Duration::ZERO };
         self.later(id, delay, HostEvent::Input(Input::Copy(report)));
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use statite_protocol::{CopyId, Fetch, HostId, Index, Input, SessionId, TransferId};
+use statite_simhost::Await;
 
-use super::copy::Await;
 use super::disk::Base;
 use crate::event::{HostEvent, PendingOperation};
 use crate::report::Checked;
@@ -49,7 +49,7 @@ impl World {
     }
 
     pub(super) fn save(&mut self, id: HostId, session: SessionId, transfer: TransferId) {
-        let base = self.copy(id, session).and_then(|copy| copy.cut());
+        let base = self.copy(id, session).and_then(|copy| Base::cut(copy));
         let delay = self.disk_delay(id) + self.plan.transfer / 4;
         self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Store(transfer, base)));
     }
@@ -59,7 +59,7 @@ impl World {
     }
 
     fn cut_at(&mut self, id: HostId, donor: HostId, session: SessionId) -> Option<Base> {
-        self.reaches(id, donor).then(|| self.copy(donor, session)?.cut())?
+        self.reaches(id, donor).then(|| Base::cut(self.copy(donor, session)?))?
     }
 
     fn incoming(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<&mut Incoming> {
@@ -138,7 +138,7 @@ impl World {
         let Incoming { donor, cut, .. } = self.process(id)?.fetches.remove(&session)?;
         let whole = |(_, boot): &(Base, u32)| self.reaches(id, donor) && self.host(donor).boot == *boot;
         let base = cut.filter(whole).map(|(base, _)| base);
-        if self.copy(id, session).is_some_and(|copy| copy.awaits == Some(Await::Fetch)) {
+        if self.copy(id, session).is_some_and(|copy| copy.awaits() == Some(Await::Fetch)) {
             self.restore(id, session, base.as_ref());
         }
         // A fetched base is written as it arrives, so it may be stored before the copy reports.
