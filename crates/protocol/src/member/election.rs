@@ -20,7 +20,7 @@ const YIELD_TICKS: usize = 12;
 
 #[derive(Default)]
 pub(super) struct ElectionTimers {
-    /// For a leader: the end of its lease, and for how many ticks no majority has extended that.
+    /// For a leader: the end of its lease, and for how many ticks no majority has extended that into the future.
     unanswered: (Time, usize),
     /// How many ticks ago this member first granted a pre-vote, since it last heard a leader.
     yielded: Option<usize>,
@@ -29,7 +29,7 @@ pub(super) struct ElectionTimers {
 impl Consensus {
     /// `duty` decides who stands first.
     pub fn tick(&mut self, ctx: &mut Context, duty: Duty) {
-        self.step_down_if_unanswered();
+        self.step_down_if_unanswered(ctx.now);
         self.raft.tick();
         self.timers.yielded = self.timers.yielded.filter(|_| !self.hears_leader()).map(|ticks| ticks + 1);
         let yields = self.timers.yielded.is_some_and(|ticks| ticks <= YIELD_TICKS);
@@ -42,10 +42,11 @@ impl Consensus {
     }
 
     /// The heartbeats of a leader that hears nobody keep its followers from standing. Raft looks for that only once in
-    /// each election timeout, and so can take two.
-    fn step_down_if_unanswered(&mut self) {
+    /// each election timeout, and so can take two. Answers that come too late to give a lease count as none.
+    fn step_down_if_unanswered(&mut self, now: Time) {
         let (expiry, (before, ticks)) = (self.lease.expiry(self.me, self.crew()), self.timers.unanswered);
-        self.timers.unanswered = (expiry, if self.is_leader() && expiry == before { ticks + 1 } else { 0 });
+        self.timers.unanswered =
+            (expiry, if self.is_leader() && (expiry == before || expiry <= now) { ticks + 1 } else { 0 });
         if self.timers.unanswered.1 >= ELECTION_TICKS {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
