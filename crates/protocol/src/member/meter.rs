@@ -43,8 +43,10 @@ pub(crate) struct Meter {
     window: Option<Window>,
     busy: Duration,
     turns: u32,
-    /// Seconds per turn and turns per second, both smoothed.
-    turn_cost: Option<f32>,
+    /// A window's busy seconds and its turns. They are smoothed apart, since the mean of their ratios would give
+    /// a window with one long turn the weight of one with a thousand short ones.
+    turn_cost: Option<[f32; 2]>,
+    /// Turns per second, smoothed.
     pub turn_rate: f32,
     pub forecast: Option<Forecast>,
 }
@@ -126,8 +128,9 @@ impl Meter {
         let smooth = |old: f32, new: f32| old + (new - old) / 4.0;
         self.turn_rate = smooth(self.turn_rate, self.turns as f32 / span.as_secs_f32());
         if self.turns > 0 {
-            let cost = self.busy.as_secs_f32() / self.turns as f32;
-            self.turn_cost = Some(self.turn_cost.map_or(cost, |old| smooth(old, cost)));
+            let [busy, turns] = [self.busy.as_secs_f32(), self.turns as f32];
+            let [old_busy, old_turns] = self.turn_cost.unwrap_or([busy, turns]);
+            self.turn_cost = Some([smooth(old_busy, busy), smooth(old_turns, turns)]);
         }
         (self.window, self.busy, self.turns) = (Some(Window { opened: now, done, end }), Duration::ZERO, 0);
     }
@@ -144,6 +147,35 @@ impl Meter {
 
     /// The share of a core that this copy needs at `turn_rate` turns a second.
     pub fn load(&self, turn_rate: f32) -> Option<f32> {
-        self.turn_cost.map(|cost| cost * turn_rate)
+        self.turn_cost.map(|[busy, turns]| busy / turns * turn_rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_comes_in_steps_is_not_taken_for_more_than_it_is() {
+        for (step_ms, period_ms) in [(200, 500), (400, 1000), (160, 400)] {
+            let (mut meter, mut loads) = (Meter::default(), Vec::new());
+            for ms in (1..20_000).filter(|ms| ms % period_ms == 0 || ms % period_ms >= step_ms) {
+                // Four inputs come each millisecond. Those that came during the step are run just after it.
+                match ms % period_ms {
+                    at if at == step_ms => {
+                        (meter.busy, meter.turns) = (Duration::from_millis(at), meter.turns + 1)
+                    }
+                    at if at == step_ms + 1 => meter.turns += 4 * at as u32,
+                    _ => meter.turns += 4,
+                }
+                meter.observe(Time::at(Duration::from_millis(ms)), Index(ms), Index(ms));
+                loads.extend(meter.load(4000.0).filter(|_| ms > 5000));
+            }
+            let mean = loads.iter().sum::<f32>() / loads.len() as f32;
+            assert!(
+                (0.3..0.7).contains(&mean),
+                "0.4 of a core in steps of {step_ms} ms was measured as {mean}"
+            );
+        }
     }
 }
