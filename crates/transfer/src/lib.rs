@@ -23,6 +23,7 @@ mod schedule;
 mod settings;
 mod shipments;
 mod socket;
+mod stored;
 mod stripes;
 mod threads;
 mod throttle;
