@@ -84,6 +84,15 @@ impl PastRejections {
         }
     }
 
+    /// Those of a session of which only the number of its last rejected effect is known.
+    pub fn unknown_through(last: Seq) -> Self {
+        Self { kept: BTreeMap::new(), forgotten: last }
+    }
+
+    pub(super) fn last(&self) -> Seq {
+        self.kept.last_key_value().map_or(self.forgotten, |(&effect, _)| effect)
+    }
+
     /// For use outside `session`, where an effect's number does not say whose it is.
     pub(crate) fn with_makers(mut self, session: SessionId, ancestors: &[Ancestor]) -> Self {
         for (&effect, kept) in self.kept.iter_mut().filter(|_| !ancestors.is_empty()) {

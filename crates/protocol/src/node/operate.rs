@@ -8,7 +8,7 @@ use super::offers::Purpose;
 use super::replica::Replica;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{ClientId, Ending, HungDisk, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
+use crate::{ClientId, HungDisk, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -194,15 +194,7 @@ impl Node {
             let owner = self.logged_owner(session);
             let origin =
                 if let Trace::Held { spec, .. } = self.trace(session) { spec.origin() } else { None };
-            let tombstone = Tombstone {
-                crew,
-                ending: Some(Ending::Closed),
-                progress: None,
-                owner,
-                undelivered: Default::default(),
-                origin,
-            };
-            self.retire(now, session, tombstone);
+            self.retire(now, session, Tombstone::forced(crew, owner, origin));
             self.host.at(now, session).sync_within(Duration::ZERO);
         }
     }

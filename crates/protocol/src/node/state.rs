@@ -16,6 +16,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
     let (ledger, unconfirmed) = (member.ledger()?, !member.is_confirmed());
     Some(match (ledger.closure, &ledger.suspension) {
         (Closure::Closed, _) => State::Closed,
+        _ if source.is_some_and(Source::is_closed_since) => State::ClosedSince,
         // A close waits for this too, and the operator must know whom to bar.
         _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
         (Closure::Closing, _) if ledger.awaits_save() && !unconfirmed => State::Unsaved,

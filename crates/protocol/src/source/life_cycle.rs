@@ -12,7 +12,8 @@ use crate::ledger::EVERY_RECOVERY;
 use crate::member::{LocalClients, Member};
 use crate::wire::Resume;
 use crate::{
-    ClientId, Closure, Crew, HostId, Index, KnownDisks, Ledger, Note, Owner, Ownership, Saving, Tenure, Time,
+    ClientId, Closure, Crew, End, Facts, HostId, Index, KnownDisks, Ledger, Note, Owner, Ownership, Saving,
+    Seq, SessionId, Tenure, Time,
 };
 
 pub(super) struct LifeCycle {
@@ -32,7 +33,20 @@ pub(super) struct LifeCycle {
     collectors: Option<Collectors>,
     /// The clients that this pipeline has barred, whether or not that is committed yet.
     barred: BTreeSet<ClientId>,
+    /// `None` if the site has no station.
+    recorded: Option<Recorded>,
+    /// It is closing, and waits for nothing but a station's record of that.
+    is_ready_to_close: bool,
 }
+
+/// What some station has on its disk. See [`Facts`].
+#[derive(Clone, Copy)]
+struct Recorded {
+    is_closed: bool,
+    last_rejected: Seq,
+}
+
+const CLOSED_SINCE: &str = "the session has been closed since these disks were written, and a close is final";
 
 impl LifeCycle {
     /// `ledger` is that of the whole log, committed or not.
@@ -50,7 +64,45 @@ impl LifeCycle {
             compared_disks: KnownDisks::default(),
             collectors: None,
             barred: BTreeSet::new(),
+            recorded: None,
+            is_ready_to_close: false,
         }
+    }
+
+    /// Logs what the stations know and the log does not: it may have been put back, or have been out of an operator's reach.
+    pub fn heed(&mut self, session: SessionId, facts: Option<&Facts>) {
+        self.recorded = facts.map(|it| Recorded {
+            is_closed: it.end != End::Open,
+            last_rejected: it.last_rejected.unwrap_or_default(),
+        });
+        let Some(facts) = facts.filter(|_| self.closure != Closure::Closed) else { return };
+        if let Some(owner) = facts.owner.filter(|owner| owner.session != session) {
+            self.give_way_to(owner);
+        }
+        if facts.is_saved && self.saving == Saving::Never && self.confirmation.is_none() {
+            self.saving = Saving::Through(Index(0));
+            self.notes.push(Note::Saving(self.saving));
+        }
+    }
+
+    /// Whether a station has a close, and this log is from before that. One that has run its last turn may finish closing.
+    pub fn is_closed_since(&self) -> bool {
+        self.recorded.is_some_and(|it| it.is_closed) && !self.is_final && self.closure != Closure::Closed
+    }
+
+    pub fn is_ready_to_close(&self) -> bool {
+        self.is_ready_to_close
+    }
+
+    pub fn awaits_record(&self, committed: &Ledger) -> bool {
+        self.recorded.is_some_and(|it| {
+            (self.is_ready_to_close && !it.is_closed) || it.last_rejected < committed.last_rejected()
+        })
+    }
+
+    /// A rejection is recorded before any later effect is called, so that a restore learns of it even if the log is lost.
+    pub fn may_call(&self, committed: &Ledger) -> bool {
+        committed.may_call() && committed.ownership == self.ownership && !self.awaits_record(committed)
     }
 
     pub fn closure(&self) -> Closure {
@@ -103,7 +155,7 @@ impl LifeCycle {
         let Some(crew) = self.confirmation.as_ref().and_then(|it| it.conclude(consensus.crew())) else {
             return Vec::new();
         };
-        if !consensus.can_change_crew(ctx.now) {
+        if !consensus.can_change_crew(ctx.now) || self.is_closed_since() {
             return Vec::new();
         }
         consensus.propose_crew(ctx, crew);
@@ -185,6 +237,9 @@ impl LifeCycle {
     /// Clears one reason why the session is stopped: an unconfirmed recovery if there is one, or else a failed
     /// turn.
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        if self.is_closed_since() {
+            return Err(CLOSED_SINCE.into());
+        }
         if self.closure == Closure::Open && self.ownership.tenure != Tenure::Current {
             return Err("another session with this state has taken it over".into());
         }
@@ -209,7 +264,7 @@ impl LifeCycle {
         owner.check_follows(self.ownership.recorded)?;
         let awaits_operator =
             self.suspended || self.confirmation.as_ref().is_some_and(Confirmation::is_disputed);
-        let is_stopped = awaits_operator && self.closure == Closure::Open;
+        let is_stopped = (awaits_operator && self.closure == Closure::Open) || self.is_closed_since();
         if !is_own && self.ownership.tenure == Tenure::Current && !is_stopped {
             return Err("the session is neither suspended nor closed, and can still emit".into());
         }
@@ -221,8 +276,7 @@ impl LifeCycle {
     /// Stops the session if this other one has had the state since, which a log that was put back has forgotten.
     pub fn give_way_to(&mut self, owner: Owner) {
         let is_later = owner.epoch > self.ownership.recorded.map_or(0, |it| it.epoch);
-        let is_owner = self.ownership.tenure == Tenure::Current;
-        if is_later && is_owner && self.confirmation.is_none() && self.closure == Closure::Open {
+        if is_later && self.closure != Closure::Closed {
             self.ownership.record(owner, false);
             self.notes.push(Note::Owner { owner, is_own: false });
         }
@@ -237,6 +291,7 @@ impl LifeCycle {
     /// to be confirmed, which may need no operator.
     pub fn may_upgrade(&self) -> Result<bool, &'static str> {
         match () {
+            () if self.is_closed_since() => Err(CLOSED_SINCE),
             () if self.closure != Closure::Open => Err("the session is closing, and runs no more turns"),
             () if self.ownership.tenure != Tenure::Current => Err("the session does not own its state"),
             () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => {
@@ -247,7 +302,7 @@ impl LifeCycle {
     }
 
     pub fn is_open_for_turns(&self) -> bool {
-        let is_owner = self.ownership.tenure == Tenure::Current;
+        let is_owner = self.ownership.tenure == Tenure::Current && !self.is_closed_since();
         is_owner && self.confirmation.is_none() && !self.suspended && self.closure == Closure::Open
     }
 
@@ -271,7 +326,7 @@ impl LifeCycle {
     }
 
     /// A closing session is closed when the service's last answer is in, every connected client has its outputs, and
-    /// no save is awaited.
+    /// no save is awaited. A station records that first, so no backup can undo a close that anyone has seen.
     pub fn wind_down(
         &mut self,
         now: Time,
@@ -284,7 +339,9 @@ impl LifeCycle {
         }
         let has_delivered =
             self.has_delivered_outputs(now, committed, local_clients, can_serve) && !committed.owes_effects();
-        if has_delivered && committed.saving == self.saving && !committed.awaits_save() {
+        let owes_nothing = has_delivered && committed.saving == self.saving && !committed.awaits_save();
+        self.is_ready_to_close = owes_nothing && committed.is_final;
+        if owes_nothing && self.recorded.is_none_or(|it| it.is_closed) {
             self.close(Closure::Closed);
             self.notes.push(Note::Vouched(EVERY_RECOVERY));
         } else if !std::mem::replace(&mut self.is_final, true) {
