@@ -38,12 +38,24 @@ pub struct NewSession {
     pub salt: u64,
     /// By default it is chosen by the site, and by the load that hosts measure.
     pub cell: Option<CellId>,
+    /// Record its name at every station of its site first, and fail if that is taken. Otherwise the caller makes sure
+    /// that the name is free, and stations learn it from the session's source.
+    pub claims_name: bool,
 }
 
 impl NewSession {
     pub fn new(name: impl Into<String>, site: SiteId, bundle: Bytes) -> Self {
         let (args, needs) = <_>::default();
-        Self { name: name.into(), site, bundle, args, needs, salt: rand::random(), cell: None }
+        Self {
+            name: name.into(),
+            site,
+            bundle,
+            args,
+            needs,
+            salt: rand::random(),
+            cell: None,
+            claims_name: false,
+        }
     }
 
     fn spec(&self, site: SiteName, founders: [MemberId; 3]) -> SessionSpec {
@@ -97,6 +109,11 @@ impl Operator {
         for cell in new.cell.map_or_else(|| self.cells_for(new.site), |cell| vec![cell]) {
             self.cell = cell;
             match self.choose_in_cell(new, &prepare) {
+                Ok(spec) if new.claims_name => {
+                    let claimed =
+                        self.claim_name(&spec).inspect_err(|_| self.cancel_reservations(spec.founders));
+                    return claimed.map(|()| spec);
+                }
                 Ok(spec) => return Ok(spec),
                 Err(failure) => _ = first_failure.get_or_insert(failure),
             }
@@ -120,15 +137,18 @@ impl Operator {
             match reserved.and_then(|mut spec| prepare(self, &mut spec).map(|()| spec)) {
                 Ok(spec) => return Ok(spec),
                 Err((host, failure)) => {
-                    // They would take the room that the next crew, or the next command, asks those hosts for.
-                    let cancel = |it: MemberId| (it.host(), Call::Node(Request::CancelReservation(it)));
-                    self.call_all(made.into_iter().filter(|it| it.host() != host).map(cancel));
+                    self.cancel_reservations(made.into_iter().filter(|it| it.host() != host));
                     avoid.push(host);
                     error = failure;
                 }
             }
         }
         Err(error)
+    }
+
+    /// They would take the room that the next crew, or the next command, asks those hosts for.
+    fn cancel_reservations(&mut self, members: impl IntoIterator<Item = MemberId>) {
+        self.call_all(members.into_iter().map(|it| (it.host(), Call::Node(Request::CancelReservation(it)))));
     }
 
     /// Chooses a crew and measures its hosts. Repeats while a newly measured host proves slow for the session's

@@ -57,6 +57,13 @@ impl Operator {
         })
     }
 
+    /// Whether every host that has deleted the session by force has that on disk.
+    pub fn are_tombstones_stored(&mut self, survey: &Survey, session: SessionId) -> bool {
+        let retired =
+            self.traces(survey, session).into_iter().filter(|(_, it)| matches!(it, Trace::Retired(_)));
+        self.with_unstored_tombstones(&Vec::from_iter(retired.map(|(host, _)| host))).is_empty()
+    }
+
     /// Without the tombstones of a forced close that do not reach their disks in time. A restart would bring the
     /// session back on those hosts.
     fn stored_traces(&mut self, survey: &Survey, session: SessionId) -> Vec<(ProcessId, Trace)> {

@@ -8,7 +8,9 @@ mod discard;
 mod exchange;
 mod feed;
 mod history;
+mod names;
 mod owner;
+mod records;
 mod rejections;
 mod restore;
 mod stations;
@@ -17,7 +19,7 @@ mod survey;
 mod upgrade;
 mod waiting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -34,7 +36,9 @@ pub use self::create::NewSession;
 pub use self::discard::Discarded;
 pub use self::feed::*;
 pub use self::history::{Handover, Phases, Reader, handovers};
+pub use self::names::{Gap, Unheld};
 pub use self::owner::{OwnerError, Search};
+pub use self::records::Records;
 pub use self::rejections::{Awaited, CallError, Callers};
 pub use self::restore::{Liveness, WriteBase};
 pub use self::stations::{Relayed, StationCall, StationInfo, StationReply};
@@ -64,6 +68,11 @@ pub enum OperatorError {
     Unsendable { host: ProcessId, cause: statite_net::SendError },
     #[error("host {} gave an answer that makes no sense here; is it another version?", .0.0)]
     Garbled(HostId),
+    #[error(
+        "station {0} does not answer, and a name or an owner must be recorded at every station of its site; start \
+         it, or revoke it if it is gone for good"
+    )]
+    StationNeeded(StationId),
     #[error("no host is the source of session {0}; list the sessions to see what holds it")]
     NoSource(SessionId),
     #[error("the sky offers no three hosts for a session at site {0} now; try again when a host has risen")]
@@ -94,6 +103,8 @@ pub struct Operator {
     /// For a command that is to deliver the operator's own version, or compare it with the hosts'.
     pub keeps_own_version: bool,
     disregarded_caller: Option<SessionId>,
+    /// The stations that have been waited for in vain.
+    silent_stations: BTreeSet<StationId>,
 }
 
 impl Operator {
@@ -120,6 +131,7 @@ impl Operator {
             is_ahead: None,
             keeps_own_version: false,
             disregarded_caller: None,
+            silent_stations: BTreeSet::new(),
         })
     }
 

@@ -1,18 +1,18 @@
 //! Making one session the [`Owner`] of a state, in place of whichever session owns it now.
 //!
 //! A state and the sessions restored from it have one owner at a time, and only the owner may run turns. The
-//! present owner's hosts record the next owner. Only those hosts, and the hosts of the earlier owners that lead
-//! to it, have to answer, unless their disks may be stale.
+//! next owner is recorded in the present owner's log or tombstones, and then at every station of both sessions' sites.
+//! Without stations, the hosts of the earlier owners that lead to it have to answer too.
 
 use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use statite_protocol::wire::{Request, Response, State, Tombstone, Trace};
-use statite_protocol::{Crew, HostId, MemberId, Owner, SessionId};
+use statite_protocol::wire::{Request, Response, State, StationRequest, Tombstone, Trace, Wanted};
+use statite_protocol::{Crew, Facts, HostId, MemberId, Owner, SessionId, SiteName, StationId};
 use statite_sky::ProcessId;
 
-use super::{CREW, Call, CallError, Operator, OperatorError, Reply, SessionSurvey, Survey};
+use super::{CREW, Call, CallError, Operator, OperatorError, Records, Reply, SessionSurvey, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SURVEY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -24,6 +24,8 @@ pub struct Search<'a> {
     pub survey: &'a Survey,
     /// A session that has had the state, preceded by its ancestors, oldest first.
     pub lineage: Vec<SessionId>,
+    /// That session's site.
+    pub site: SiteName,
     /// The operator promises that an owner which cannot be asked will never run.
     pub is_vouched_for: bool,
     /// The new owner may call effects that another session may have had rejected.
@@ -34,6 +36,12 @@ impl Search<'_> {
     fn copies_in(&self, state: State) -> impl Iterator<Item = SessionId> {
         let copies = self.survey.sessions().into_iter().filter(|copy| copy.origin() == self.lineage[0]);
         copies.filter(move |copy| copy.state() == Some(&state)).map(|copy| copy.id())
+    }
+
+    fn site_of(&self, records: &Records, session: SessionId) -> Option<SiteName> {
+        let held = || self.survey.get(session).map(|it| it.status().site);
+        let given = || (self.lineage.last() == Some(&session)).then_some(self.site);
+        records.get(session).and_then(|facts| facts.label).map(|it| it.site).or_else(held).or_else(given)
     }
 }
 
@@ -53,6 +61,8 @@ pub enum OwnerError {
     Undecided(SessionId),
     #[error("session {0} has taken the state over first")]
     Overtaken(SessionId),
+    #[error("{}", OperatorError::StationNeeded(*.0))]
+    SilentStation(StationId),
     #[error(transparent)]
     Effects(#[from] CallError),
 }
@@ -67,6 +77,8 @@ struct Ownership {
     is_whole: bool,
     /// Some host has its tombstone, if only a copy.
     is_closed: bool,
+    /// Every station of its site has its close. They would have any later owner too, so its hosts need not answer.
+    is_closed_for_good: bool,
     arbiter: Arbiter,
     /// Hosts that have to answer before the arbiter can be trusted, and do not.
     silent: Vec<ProcessId>,
@@ -85,7 +97,11 @@ impl Operator {
     /// Fails as [`take_ownership`](Self::take_ownership) would if too few hosts answer, so that a caller can
     /// check before it does any work.
     pub fn check_owner(&mut self, search: &Search) -> Result<(), OwnerError> {
-        self.find_owner(search, None).map(drop)
+        let records = self.read_records(Wanted::Copies(search.lineage[0]));
+        let (owner, _) = self.find_owner(search, &records, None)?;
+        let site = search.site_of(&records, owner.session).filter(|_| !search.is_vouched_for);
+        let silent = records.silent().into_iter().find(|station| Some(station.site) == site);
+        silent.map_or(Ok(()), |station| Err(OwnerError::SilentStation(station)))
     }
 
     /// Once this succeeds, no other session with the state runs a turn until `new_owner` has given it up in turn.
@@ -93,7 +109,8 @@ impl Operator {
     pub fn take_ownership(&mut self, search: &Search, new_owner: SessionId) -> Result<(), OwnerError> {
         let (give_up, mut asked_for, mut discarded) = (self.give_up_after(DECISION_TIME), None, None);
         loop {
-            let (owner, record) = self.find_owner(search, Some(new_owner))?;
+            let records = self.read_records(Wanted::Copies(search.lineage[0]));
+            let (owner, record) = self.find_owner(search, &records, Some(new_owner))?;
             let is_owner_already = owner.session == new_owner;
             let next =
                 if is_owner_already { owner } else { Owner { epoch: owner.epoch + 1, session: new_owner } };
@@ -118,6 +135,10 @@ impl Operator {
                 || matches!(record.arbiter, Arbiter::Nobody)
                 || self.record_owner(&record, next)?;
             if is_recorded {
+                // A session that is only suspended has its own record already, and is resumed without the stations.
+                if !is_owner_already || record.owner != Some(next) {
+                    self.record_at_stations(search, &records, owner.session, next)?;
+                }
                 // A stalled command may be about to start one of these, on the strength of a record that has been lost.
                 for unstarted in search.copies_in(State::Restoring).filter(|&it| it != new_owner) {
                     self.tell_owner(search.survey, unstarted, next, give_up)?;
@@ -128,6 +149,36 @@ impl Operator {
             }
             wait_until(give_up, record.session)?;
         }
+    }
+
+    /// The stations are asked one at a time and in order, so that rivals meet at the first. From then on they refuse the
+    /// former owner's notes until it has stopped, and no backup of it can run.
+    fn record_at_stations(
+        &mut self,
+        search: &Search,
+        records: &Records,
+        former: SessionId,
+        next: Owner,
+    ) -> Result<(), OwnerError> {
+        for session in [former, next.session] {
+            let origin = Some(search.lineage[0]).filter(|&it| it != session);
+            let request = StationRequest::Record(vec![(
+                session,
+                Facts { origin, owner: Some(next), ..Facts::default() },
+            )]);
+            for station in
+                search.site_of(records, session).map_or_else(Vec::new, |site| self.stations_at(site))
+            {
+                match self.ask_for_records(&[station], request.clone()).get(session).and_then(|it| it.owner) {
+                    Some(owner) if owner != next => return Err(OwnerError::Overtaken(owner.session)),
+                    None if session == next.session || !search.is_vouched_for => {
+                        return Err(OwnerError::SilentStation(station));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
     }
 
     fn await_rejections(&mut self, search: &Search, next: Owner, give_up: Instant) -> Result<(), OwnerError> {
@@ -175,11 +226,13 @@ impl Operator {
     fn find_owner(
         &mut self,
         search: &Search,
+        records: &Records,
         new_owner: Option<SessionId>,
     ) -> Result<(Owner, Ownership), OwnerError> {
-        let (mut owner, give_up) = (self.first_owner(search, new_owner), self.give_up_after(DECISION_TIME));
+        let (mut owner, give_up) =
+            (self.first_owner(search, records, new_owner), self.give_up_after(DECISION_TIME));
         loop {
-            let record = self.read_ownership(search.survey, owner.session);
+            let record = self.read_ownership(search.survey, owner.session).given(records);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
             let is_in_doubt = record.is_in_doubt();
             // Its records cannot be read, so it may be the next owner, and it runs again if its disks return.
@@ -217,6 +270,7 @@ impl Operator {
     fn first_owner(
         &mut self,
         Search { survey, lineage, .. }: &Search,
+        records: &Records,
         new_owner: Option<SessionId>,
     ) -> Owner {
         let copies = survey.sessions().into_iter().filter(|copy| copy.origin() == lineage[0]);
@@ -230,7 +284,8 @@ impl Operator {
         });
         let newest_visible = visible.max_by_key(|owner| owner.epoch);
         // A restored session that never became the owner knows of none, so its ancestors are asked.
-        let mut newest_first = lineage.iter().rev().map(|&session| self.read_ownership(survey, session));
+        let mut newest_first =
+            lineage.iter().rev().map(|&session| self.read_ownership(survey, session).given(records));
         let of_lineage = newest_first.find(|record| {
             record.owner.is_some() || (record.is_in_doubt() && new_owner != Some(record.session))
         });
@@ -242,7 +297,8 @@ impl Operator {
             None => Owner { epoch: 0, session: lineage[0] },
         };
         // Last, so that a copy which has closed meanwhile is not missed.
-        let newest = newest_visible.into_iter().chain(self.newest_anywhere(survey, lineage[0]));
+        let recorded = records.sessions().into_values().filter_map(|facts| facts.owner);
+        let newest = recorded.chain(newest_visible).chain(self.newest_anywhere(survey, lineage[0]));
         newest.fold(start, |best, owner| if owner.epoch > best.epoch { owner } else { best })
     }
 
@@ -361,7 +417,16 @@ impl Ownership {
         }
         voters.retain(|&voter| tombstone(voter).is_some());
         let arbiter = if voters.is_empty() { Arbiter::Nobody } else { Arbiter::Tombstones(voters) };
-        Self { session, owner, is_settled, is_whole, is_closed: true, arbiter, silent }
+        Self {
+            session,
+            owner,
+            is_settled,
+            is_whole,
+            is_closed: true,
+            is_closed_for_good: false,
+            arbiter,
+            silent,
+        }
     }
 
     fn open(session: SessionId, traces: &[(ProcessId, Trace)], everyone: &[ProcessId]) -> Self {
@@ -381,7 +446,16 @@ impl Ownership {
         let silent = if is_whole { Vec::new() } else { silent_among(everyone, traces) };
         let is_closed =
             traces.iter().any(|(_, trace)| matches!(trace, Trace::Retired(it) if it.ending.is_some()));
-        Self { session, owner, is_settled: true, is_whole, is_closed, arbiter, silent }
+        Self {
+            session,
+            owner,
+            is_settled: true,
+            is_whole,
+            is_closed,
+            is_closed_for_good: false,
+            arbiter,
+            silent,
+        }
     }
 
     /// Any disk that answers may be old. So without a confirmed log or a committed close, the crew may have moved on to
@@ -401,9 +475,14 @@ impl Ownership {
         self
     }
 
+    fn given(self, records: &Records) -> Self {
+        let is_closed_for_good = records.is_closed_for_good(self.session);
+        Self { is_closed_for_good, is_settled: self.is_settled || is_closed_for_good, ..self }
+    }
+
     /// Whether the hosts that answer are too few to say what became of it.
     fn is_in_doubt(&self) -> bool {
-        matches!(self.arbiter, Arbiter::Nobody) || !self.silent.is_empty()
+        !self.is_closed_for_good && (matches!(self.arbiter, Arbiter::Nobody) || !self.silent.is_empty())
     }
 }
 

@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use statite_protocol::wire::{Caller, Request, Response};
-use statite_protocol::{Ancestor, EffectKey, HostId, Owner, Rejected, Seq, SessionId, Tenure};
+use statite_protocol::wire::{Caller, Request, Response, Wanted};
+use statite_protocol::{
+    Ancestor, EffectKey, Facts, HostId, Owner, PastRejections, Rejected, Seq, SessionId, SessionSpec, Tenure,
+};
 
-use super::{Call, Operator, Reply, SessionSurvey, Survey};
+use super::{Call, Operator, Records, Reply, SessionSurvey, Survey};
 
 /// Why a session may not call its unanswered effects.
 #[derive(Debug, thiserror::Error)]
@@ -201,12 +203,33 @@ impl Operator {
                 all.extend(callers);
             }
         }
+        let records = self.read_records(Wanted::Copies(origin));
+        for (session, facts) in records.sessions() {
+            if all.iter().any(|it| it.session == session && (it.is_confirmed || it.open.is_some())) {
+                continue;
+            }
+            // Any one station may be the only one that was told of the last rejection.
+            let is_confirmed = records.is_closed_for_good(session)
+                && records.all_at_its_site(session, |it| it.last_rejected.is_some());
+            let rejections = PastRejections::unknown_through(facts.last_rejected.unwrap_or_default());
+            all.push(Caller { session, owner: facts.owner, is_confirmed, rejections, open: None });
+        }
         Callers { all, have_all_answered: silent.is_empty(), disregarded: self.disregarded_caller }
     }
 
     /// For a closed session of which the service has applied none of the effects that are awaited, and no later one.
     pub fn disregard_calls_of(&mut self, session: SessionId) {
         self.disregarded_caller = Some(session);
+    }
+
+    /// A session can be saved with a rejection that it has yet to report. One that is restored from that goes on to later
+    /// effects, so a restore of an earlier save must find it.
+    pub fn record_rejections_in_save(&mut self, saved: &SessionSpec, last_rejected: Seq) {
+        let (session, last_rejected) = (saved.id(), Some(last_rejected));
+        let is_known = |records: Records| records.all_at_its_site(session, |it| it.last_rejected.is_some());
+        if last_rejected > Some(Seq(0)) && is_known(self.read_records(Wanted::Sessions(vec![session]))) {
+            self.record(saved.site, session, Facts { last_rejected, ..Facts::default() });
+        }
     }
 
     /// Asks a stopped session's source to close it, once no other session may call its effects. A restore or a

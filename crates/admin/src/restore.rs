@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_protocol::wire::{Request, Response, Trace};
+use statite_protocol::wire::{Request, Response, Trace, Wanted};
 use statite_protocol::{Ancestor, HostId, MemberId, Progress, SessionId, SessionSpec, Term};
 use statite_sky::ProcessId;
 
@@ -87,7 +87,8 @@ impl Operator {
             Trace::Retired(tombstone) => tombstone.ending.map(|_| tombstone.crew.since.term),
             Trace::Held { .. } | Trace::Nothing => None,
         });
-        held.or(ended.max()).unwrap_or_default()
+        let recorded = self.read_records(Wanted::Sessions(vec![session])).last_term(session);
+        held.or(ended.max()).unwrap_or_default().max(recorded)
     }
 
     pub fn liveness(&mut self, survey: &Survey, session: SessionId) -> Liveness {

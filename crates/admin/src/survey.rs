@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use statite_protocol::wire::{HostStatus, Role, SessionStatus, State};
-use statite_protocol::{HostId, Position, SessionId, Term};
+use statite_protocol::wire::{HostStatus, Role, SessionStatus, State, Wanted};
+use statite_protocol::{End, Facts, HostId, Position, SessionId, Term};
 use statite_sky::{CellId, ProcessId};
 
-use super::{Callee, Operator, OperatorError};
+use super::{Callee, Gap, Operator, OperatorError, Unheld};
 
 /// How many hosts a survey asks for their configuration.
 const COMPARED: usize = 8;
@@ -15,9 +15,12 @@ const SHORTEST_START: usize = 6;
 
 /// Hosts are asked at slightly different instants, so a session in mid-move may show two sources.
 /// The one with the later term counts.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Survey {
     pub hosts: Vec<(ProcessId, Result<HostStatus, OperatorError>)>,
+    /// These two are empty until [`Operator::consult_stations`] fills them.
+    pub recorded: BTreeMap<SessionId, Facts>,
+    pub gaps: Vec<Gap>,
 }
 
 /// One session, as each host that holds it sees it.
@@ -36,14 +39,43 @@ pub enum NameError {
     Partial { name: String, id: SessionId },
     #[error("`{name}` could be any of {}; give one of these", .ids.join(", "))]
     Ambiguous { name: String, ids: Vec<String> },
+    #[error(
+        "{} ({}) is {}, and waits for {}. If its disks are gone for good, `statite session close --force` ends it",
+        .0.name.escape_debug(), .0.id, .0.state_name(), .0.waits_for()
+    )]
+    Unheld(Box<Unheld>),
+    #[error("cannot tell whether there is an open session `{name}`: {gap}")]
+    Unsure { name: String, gap: Box<Gap> },
+    #[error("session {id} is called `{name}` already; close it, or choose another name")]
+    Taken { name: String, id: SessionId },
 }
 
 impl Operator {
     /// Finds a session as [`Survey::find`] does. Its cell becomes the current one.
     pub fn find(&mut self, name: &str) -> Result<SessionSurvey, OperatorError> {
-        let session = self.survey()?.find(name)?;
+        let session = self.survey_for(name)?.find(name)?;
         self.cell = session.cell;
         Ok(session)
+    }
+
+    /// A survey in which to find the session with this name or id. Stations are asked unless it has a confirmed source:
+    /// the one that is meant may be silent, while hosts show an earlier one with its name.
+    pub fn survey_for(&mut self, name: &str) -> Result<Survey, OperatorError> {
+        let survey = self.survey()?;
+        Ok(self.completed_for(survey, name))
+    }
+
+    pub(super) fn completed_for(&mut self, mut survey: Survey, name: &str) -> Survey {
+        let is_current =
+            |it: SessionSurvey| it.is_open() && it.source().is_some() && it.status().crew.is_confirmed();
+        if !survey.find(name).is_ok_and(is_current) {
+            let wanted =
+                name.parse().map_or_else(|_| Wanted::Named(name.into()), |id| Wanted::Sessions(vec![id]));
+            if name.parse().ok().and_then(|id| survey.get(id)).is_none() {
+                self.consult_stations(&mut survey, &wanted);
+            }
+        }
+        survey
     }
 
     /// Asks every process in the address book. Fails only if none answers.
@@ -73,7 +105,7 @@ impl Operator {
         let ids = self.cluster.file.book.processes();
         let hosts: Vec<_> = ids.iter().copied().zip(self.status_of(&ids)).collect();
         if hosts.iter().any(|(_, status)| status.is_ok()) {
-            return Ok(Survey { hosts });
+            return Ok(Survey { hosts, ..Survey::default() });
         }
         // Any other error is more informative than an unreachable host.
         let mut errors = hosts.into_iter().filter_map(|(_, status)| status.err());
@@ -83,7 +115,10 @@ impl Operator {
 
     pub fn survey_of(&mut self, hosts: &[impl Callee]) -> Survey {
         let statuses = self.status_of(hosts);
-        Survey { hosts: hosts.iter().map(|&host| self.process(host)).zip(statuses).collect() }
+        Survey {
+            hosts: hosts.iter().map(|&host| self.process(host)).zip(statuses).collect(),
+            ..Survey::default()
+        }
     }
 
     /// Asks only those that held the session before, which avoids waiting for unreachable hosts.
@@ -132,17 +167,31 @@ impl Survey {
         let (sessions, id) = (self.sessions(), name.parse::<SessionId>().ok());
         let is_meant = |it: &&SessionSurvey| id.map_or(it.status().name == name, |id| it.id() == id);
         let found: Vec<_> = sessions.iter().filter(is_meant).cloned().collect();
-        match &self.with_ids_from(name)[..] {
-            [only] if found.is_empty() => Err(NameError::Partial { name: name.into(), id: only.id() }),
-            _ => Self::only(found, name),
+        let is_settled = found.iter().any(|it| id.is_some() || self.holds_its_name(it));
+        let unheld = self.unheld().into_iter().find(|it| id.map_or(it.name == name, |id| it.id == id));
+        match (unheld, &self.with_ids_from(name)[..], self.gaps.first()) {
+            _ if is_settled => self.only(found, name),
+            (Some(unheld), ..) => Err(NameError::Unheld(unheld.into())),
+            (_, [only], _) if found.is_empty() => {
+                Err(NameError::Partial { name: name.into(), id: only.id() })
+            }
+            (.., Some(gap)) => Err(NameError::Unsure { name: name.into(), gap: gap.clone().into() }),
+            _ => self.only(found, name),
         }
+    }
+
+    /// Whether it is open. Old disks can show a session as open although its stations have its close.
+    pub fn holds_its_name(&self, session: &SessionSurvey) -> bool {
+        session.is_open()
+            && session.state() != Some(&State::ClosedSince)
+            && self.recorded.get(&session.id()).is_none_or(|facts| facts.end == End::Open)
     }
 
     /// Like [`find`](Self::find), but takes the start of an id too. This is only for commands that change nothing.
     pub fn look_up(&self, name: &str) -> Result<SessionSurvey, NameError> {
         match self.find(name) {
             Err(NameError::Unknown(_) | NameError::Partial { .. }) => {
-                Self::only(self.with_ids_from(name), name)
+                self.only(self.with_ids_from(name), name)
             }
             found => found,
         }
@@ -154,9 +203,9 @@ impl Survey {
         sessions
     }
 
-    fn only(mut found: Vec<SessionSurvey>, name: &str) -> Result<SessionSurvey, NameError> {
-        if found.iter().any(SessionSurvey::is_open) {
-            found.retain(SessionSurvey::is_open);
+    fn only(&self, mut found: Vec<SessionSurvey>, name: &str) -> Result<SessionSurvey, NameError> {
+        if found.iter().any(|it| self.holds_its_name(it)) {
+            found.retain(|it| self.holds_its_name(it));
         }
         match found.len() {
             0 => Err(NameError::Unknown(name.into())),
@@ -222,6 +271,7 @@ impl SessionSurvey {
                         | State::Disputed(_)
                         | State::Lost
                         | State::Closed
+                        | State::ClosedSince
                         | State::Restoring
                 )
             )

@@ -37,10 +37,10 @@ impl Operator {
         self.patience = (wait / 2).max(LEAST_PATIENCE);
         let is_live = |it: SessionSurvey| it.is_open() && it.status().role != Role::Recovered;
         match self.survey().ok().filter(|survey| survey.find(name).is_ok_and(is_live)) {
-            Some(survey) => Ok((survey, wait.saturating_sub(began.elapsed()))),
+            Some(survey) => Ok((self.completed_for(survey, name), wait.saturating_sub(began.elapsed()))),
             None => {
                 self.patience = Duration::MAX;
-                Ok((self.survey()?, wait))
+                Ok((self.survey_for(name)?, wait))
             }
         }
     }

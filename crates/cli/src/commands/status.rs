@@ -10,7 +10,7 @@ use serde_json::json;
 use statite_admin::{CREW, OperatorError, SessionSurvey};
 use statite_cluster::ClusterFile;
 use statite_protocol::HostId;
-use statite_protocol::wire::{HostStatus, Role, State};
+use statite_protocol::wire::{HostStatus, Role, State, Wanted};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};
 
 use super::cluster::versions::Versions;
@@ -54,7 +54,9 @@ struct Row<'a> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
-    let survey = operator.survey().into_diagnostic()?;
+    let mut survey = operator.survey().into_diagnostic()?;
+    survey.recorded = operator.read_records(Wanted::Open).sessions();
+    let unheld = survey.unheld();
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));
     let rows: Vec<_> = survey.hosts.iter().map(|(host, status)| Row::new(sky, now, *host, status)).collect();
@@ -77,7 +79,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if shown.len() < rows.len() {
         text += &format!("; --all lists the {} idle ones", rows.len() - shown.len());
     }
-    text += &format!("\n{} of {} open sessions are serving", open.len() - unserved.len(), open.len());
+    text += &format!(
+        "\n{} of {} open sessions are serving",
+        open.len() - unserved.len(),
+        open.len() + unheld.len()
+    );
     let hiding = cells_that_may_hide_a_crew(&rows, &operator.cluster().file);
     for (cell, down) in &hiding {
         text += &format!(
@@ -93,7 +99,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let stale_elements = sky.stale_elements(SystemTime::now());
     text.extend(stale_elements.iter().map(|warning| format!("\n{warning}")));
-    text += &describe::waiting(&open);
+    text += &describe::waiting(&open, &unheld);
     text = format!("{}\n{}", text.trim_end(), versions.summary());
 
     let sourceless = open.iter().filter(|session| session.source().is_none());
@@ -104,14 +110,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let behind = versions.rows.iter().filter(|row| row.configuration == "behind");
     let json = json!({
-        "hosts": rows, "open_sessions": open.len(), "without_source": without_source,
+        "hosts": rows, "open_sessions": open.len() + unheld.len(), "without_source": without_source,
         "version": versions.newest, "behind": behind.map(|row| row.process().to_string()).collect::<Vec<_>>(),
-        "not_serving": unserved.iter().map(halt).collect::<Vec<_>>(),
+        "not_serving": unserved.iter().map(halt).chain(unheld.iter().map(|it| describe::unheld_json(sky, it))).collect::<Vec<_>>(),
         "stale_elements": stale_elements,
         "cells_unseen": hiding.keys().collect::<Vec<_>>(),
     });
     args.operator.print(json, &text);
-    Ok(exit::verdict(unserved.is_empty() && hiding.is_empty()))
+    Ok(exit::verdict(unserved.is_empty() && unheld.is_empty() && hiding.is_empty()))
 }
 
 /// With how many of their hosts are down. Only its own crew knows of a session, and one of those may have lost its disk.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
-use statite_admin::Operator;
+use statite_admin::{NameError, Operator, OperatorError};
 use statite_client::{CellId, Grant};
 use statite_net::Identity;
 use statite_protocol::SessionId;
@@ -69,15 +69,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (Ok(session), Some(site), Some(cell)) => (session, site, cell),
         _ => {
             let advice = "cannot find the session; with its whole id, --site and --cell, no host is asked";
-            let found = operator.find(&args.session).into_diagnostic().wrap_err(advice)?;
-            let site = found.status().site;
+            let (id, site, cell) = match operator.find(&args.session) {
+                Err(OperatorError::Name(NameError::Unheld(it))) if let Some(cell) = it.cell.or(cell) => {
+                    (it.id, it.site, cell)
+                }
+                found => {
+                    found.map(|it| (it.id(), it.status().site, it.cell)).into_diagnostic().wrap_err(advice)?
+                }
+            };
             ensure!(args.site.is_none_or(|given| given == *site), "the session is at site {site}");
-            ensure!(
-                args.cell.is_none_or(|given| given == found.cell.0),
-                "the session is in cell {}",
-                found.cell
-            );
-            (found.id(), site, found.cell)
+            ensure!(args.cell.is_none_or(|given| given == cell.0), "the session is in cell {cell}");
+            (id, site, cell)
         }
     };
     let grant = Grant { session: session.0, client: args.client, site, cell };

@@ -85,6 +85,7 @@ impl SavedState {
             // The original may have failed before its first turn was done.
             args: original.args.clone(),
             needs: Needs { state_bytes: self.first_base.image.memory().len() as u64, ..Needs::default() },
+            claims_name: true,
             ..NewSession::new(name, site, self.bundle.clone())
         };
         operator.restore(&new, &ancestors, &|session, output| self.first_base.write(session, output))

@@ -179,7 +179,7 @@ impl Fleet {
         eventually("the crew settles", || {
             let hosts =
                 running.iter().map(|&host| host.into()).zip(self.operator.status_of(&running)).collect();
-            let session = statite_admin::Survey { hosts }.find("job").ok()?;
+            let session = statite_admin::Survey { hosts, ..Default::default() }.find("job").ok()?;
             let crew = &session.status().crew;
             let is_ready = |host| {
                 let held = session.holders.iter().find(|(holder, _)| *holder == host).map(|(_, held)| held);

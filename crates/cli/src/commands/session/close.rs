@@ -6,19 +6,18 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Call, CallError, Discarded, Liveness, Operator, SessionSurvey};
+use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
-use statite_protocol::wire::{Request, State};
-use statite_protocol::{HostId, Index, Saving, SessionId};
+use statite_protocol::wire::{Request, State, Wanted};
+use statite_protocol::{End, Facts, HostId, Index, Saving, SessionId};
 
-use super::condition::{numbers, waits_for};
+use super::condition::waits_for;
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
 use super::unlogged_save::UnloggedSave;
-use super::{doubtful_bases, find};
+use super::{doubtful_bases, forced_close};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
-use crate::output::{count, list};
 
 /// How long a forced close waits for a source to log it, before it tells each host directly.
 const SOURCE_TIME: Duration = Duration::from_secs(3);
@@ -67,15 +66,24 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let archive = args.save.as_deref().map(Archive::at);
     // These two must hear from every host that they can, however long that takes.
     let found = match args.force || args.save.is_some() {
-        true => find(operator, &args.session).map(|session| (session, args.wait)),
-        false => operator.find_within(&args.session, args.wait).into_diagnostic(),
+        true => operator.find(&args.session).map(|session| (session, args.wait)),
+        false => operator.find_within(&args.session, args.wait),
     };
     let mut session;
     (session, args.wait) = match found {
         Ok(found) => found,
+        Err(OperatorError::Name(NameError::Unheld(session))) if args.force => {
+            return Ok(forced_close::of_unheld(&session, operator, out));
+        }
         // A closed session is soon deleted, and its tombstones know it only by its id.
         Err(error) => {
-            let id = args.session.parse().ok().filter(|&id| is_deleted(operator, id)).ok_or(error)?;
+            let id = args
+                .session
+                .parse()
+                .ok()
+                .filter(|&id| is_deleted(operator, id))
+                .ok_or(error)
+                .into_diagnostic()?;
             let is_saved = archive.is_none_or(|archive| archive.last_save_of(id).is_some());
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
             let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });
@@ -95,7 +103,9 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         ));
     }
     if args.force && session.is_open() {
-        return force(&args, session, operator, out);
+        let mut closer = Closer::new(&args, args.wait.min(SOURCE_TIME));
+        let through_source = |operator: &mut Operator, session: &mut _| closer.close(operator, session);
+        return forced_close::of_held(&args.session, session, through_source, operator, out);
     }
     // A closed session stays for as long as clients collect their outputs, unless it is told not to.
     if args.force {
@@ -212,58 +222,6 @@ fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {
     )
 }
 
-fn force(
-    args: &Args,
-    mut session: SessionSurvey,
-    operator: &mut Operator,
-    out: &OperatorArgs,
-) -> Result<ExitCode> {
-    let (name, id, discarded) = (&args.session, session.id().to_string(), owed(&session));
-    out.say(&format!("Discarding the state of {name} ({id}), with {discarded}"));
-    let before = session.clone();
-    let Discarded { unreached, may_serve } =
-        match Closer::new(args, args.wait.min(SOURCE_TIME)).close(operator, &mut session) {
-            true => Discarded::default(),
-            false => operator.discard(&session).into_diagnostic()?,
-        };
-    let hosts = list(&unreached);
-    let text = match () {
-        () if may_serve => format!(
-            "{name} is deleted on the hosts that answer, but may not be closed. {hosts} did not answer or could not \
-             store that, and are a majority of its crew: if they are running or restart, they go on serving it. Run `statite session close --force \
-             {id}` when they answer. A host that restarts deletes it once it hears from the others"
-        ),
-        () if unreached.is_empty() => format!("{name} is closed"),
-        () => {
-            format!(
-                "{name} is closed. {hosts} did not answer or could not store that, and will delete it on hearing from the others"
-            )
-        }
-    };
-    if !may_serve {
-        UnloggedSave::of(session.id(), out.cluster_path()).forget();
-        doubtful_bases::forget(&before, out.cluster_path());
-    }
-    let state = if may_serve { "unknown" } else { "closed" };
-    out.print(
-        json!({ "id": id, "closed": !may_serve, "state": state, "discarded": discarded, "unreached": unreached }),
-        &text,
-    );
-    Ok(exit::verdict(!may_serve))
-}
-
-fn owed(session: &SessionSurvey) -> String {
-    let effects = count(session.status().unanswered_effects, "unanswered effect");
-    match session.state().filter(|_| session.source().is_some()) {
-        Some(State::Closing { clients, .. }) if clients.is_empty() => effects,
-        Some(State::Closing { clients, .. }) => {
-            format!("{effects} and the last outputs for {}", numbers(clients))
-        }
-        Some(_) => format!("{effects} and any outputs that clients have not taken"),
-        None => "any unanswered effects and untaken outputs, which no host can count now".into(),
-    }
-}
-
 /// Closes a session through its source.
 struct Closer {
     force: bool,
@@ -331,11 +289,20 @@ impl Closer {
     }
 }
 
-/// That no host reports the session does not prove that it closed. Hosts must have left tombstones.
+/// That no host reports the session does not prove that it closed. Its stations or its tombstones must say so.
 fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
-    let survey = operator.survey().ok().filter(|survey| survey.get(id).is_none());
-    survey.is_some_and(|survey| {
-        matches!(operator.liveness(&survey, id), Liveness::Stopped(_))
-            && operator.is_close_stored(&survey, id)
-    })
+    let Some(survey) = operator.survey().ok().filter(|survey| survey.get(id).is_none()) else { return false };
+    let mut records = operator.read_records(Wanted::Sessions(vec![id]));
+    if records.is_closed_for_good(id) && operator.are_tombstones_stored(&survey, id) {
+        return true;
+    }
+    if !(matches!(operator.liveness(&survey, id), Liveness::Stopped(_))
+        && operator.is_close_stored(&survey, id))
+    {
+        return false;
+    }
+    // Its stations may have been down, and its hosts have set since.
+    let Some(label) = records.get(id).and_then(|facts| facts.label) else { return true };
+    records = operator.record(label.site, id, Facts { end: End::Closed, ..Facts::default() });
+    records.has_any_answer()
 }

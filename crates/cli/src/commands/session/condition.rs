@@ -104,6 +104,7 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             let owed: Vec<String> = owed.into_iter().flatten().collect();
             if owed.is_empty() { "its last entry to be committed".into() } else { owed.join(", and ") }
         }
+        Some(State::ClosedSince) => "an operator, because it has been closed, and these disks are from before that".into(),
         Some(State::Restoring) => {
             "`session restore` to make it the one copy of its state that may run".into()
         }
@@ -157,6 +158,10 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         }
         State::AwaitsHosts { .. } => {
             "start every host of the later crew; `session resume` says what carrying on without it would risk"
+        }
+        State::ClosedSince => {
+            "a close is final. `session close --force` deletes what is left; to keep that, `session save` it first, \
+             and `session restore` it as a new session"
         }
         State::Disputed(_) | State::Lost => {
             "`session save`, `session close --force` and `session restore` start anew"

@@ -6,15 +6,19 @@ use std::process::ExitCode;
 use bytes::Bytes;
 use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use serde_json::json;
-use statite_admin::{Call, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey};
+use statite_admin::{Call, NameError, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey};
 use statite_client::{CellId, ProcessId};
 use statite_membrane::Bundle;
+use statite_protocol::wire::Wanted;
 use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
 use crate::commands::deploy::{movable, movable_bundle};
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
+
+/// Stations write a session's name with each of its marks.
+const LONGEST_NAME: usize = 1024;
 
 /// Start a session of an app over a site
 #[derive(clap::Args)]
@@ -36,18 +40,60 @@ pub struct Args {
     /// The cell to put it in [default: chosen by its site, and by the load that hosts measure]
     #[arg(long, value_name = "N")]
     cell: Option<u16>,
+    #[command(flatten)]
+    name_check: NameCheck,
+}
+
+#[derive(clap::Args)]
+pub struct NameCheck {
+    // It goes on without waiting for silent hosts. There is no gain to measure. It is off because a token for that name
+    // could then open the wrong session. Use it for a name that has never been used. See journal/endings-at-stations.md.
+    /// Use the name although silent hosts may hold a session with it, of which no station that answers knows
+    #[arg(long)]
+    name_is_unused: bool,
+}
+
+impl NameCheck {
+    /// Fails if an open session has the name, other than those that `may_share` it.
+    pub fn run(
+        &self,
+        operator: &mut Operator,
+        survey: &mut Survey,
+        name: &str,
+        may_share: impl Fn(&Survey, SessionId) -> bool,
+    ) -> Result<()> {
+        ensure!(name.parse::<SessionId>().is_err(), "`{name}` would be taken for an id; choose another name");
+        ensure!(
+            name.len() <= LONGEST_NAME,
+            "a name may have at most {LONGEST_NAME} bytes, and this has {}",
+            name.len()
+        );
+        operator.consult_stations(survey, &Wanted::Named(name.into()));
+        let held =
+            survey.sessions().into_iter().filter(|it| it.status().name == name && survey.holds_its_name(it));
+        let mut namesakes = held.map(|it| it.id()).chain(survey.unheld().into_iter().map(|it| it.id));
+        let name = name.into();
+        match (namesakes.find(|&id| !may_share(survey, id)), survey.gaps.first()) {
+            (Some(id), _) => bail!("{}", NameError::Taken { name, id }),
+            (None, Some(gap)) if !self.name_is_unused => {
+                bail!("{}; or give --name-is-unused", NameError::Unsure { name, gap: gap.clone().into() })
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // This also brings the operator's configuration up to date.
-    let survey = operator.survey().into_diagnostic()?;
+    let mut survey = operator.survey().into_diagnostic()?;
     let sky = operator.cluster().sky.clone();
-    let (site, _) = site_in_force(operator, args.site.as_deref())?;
+    let (site, site_name) = site_in_force(operator, args.site.as_deref())?;
     let cells = operator.cluster().file.book.cells();
     if args.cell.is_some_and(|cell| cell >= cells) {
         bail!("the cluster has {cells} cells, numbered from 0");
     }
-    ensure_name_is_free(&survey.sessions(), &args.name)?;
+    operator.ensure_stations_answer(site_name).into_diagnostic()?;
+    args.name_check.run(operator, &mut survey, &args.name, |_, _| false)?;
     let bundle = find_bundle(operator, &survey, &args.app)?;
 
     // Hosts would otherwise admit a session whose first copy they cannot build.
@@ -57,6 +103,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         needs: Needs { state_bytes: summary.initial_memory, ..Needs::default() },
         args: args.args.into(),
         cell: args.cell.map(CellId),
+        claims_name: true,
         ..NewSession::new(&args.name, site, bundle)
     };
     let spec = operator.create(&new).map_err(|error| match error {
@@ -78,8 +125,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(ExitCode::SUCCESS)
 }
 
-/// Of two commands that both found the name free, the later one sees the other's session now. Its own is not deleted,
-/// since a client may have opened it by that name already.
+/// Without stations, two commands can both find the name free, and the later one sees the other's session now. Its own is
+/// not deleted, since a client may have opened it by that name already.
 fn ensure_no_namesake(operator: &mut Operator, before: &Survey, name: &str, id: SessionId) -> Result<()> {
     match namesakes(operator, before, name).find(|it| it.id() != id) {
         Some(other) => bail!(
@@ -97,7 +144,7 @@ pub fn namesakes(
     name: &str,
 ) -> impl Iterator<Item = SessionSurvey> {
     let sessions = operator.survey_of(&before.answering_in(None)).sessions();
-    sessions.into_iter().filter(move |it| it.is_open() && it.status().name == name)
+    sessions.into_iter().filter(move |it| before.holds_its_name(it) && it.status().name == name)
 }
 
 /// Call it after a survey, which brings the operator's configuration up to date.
@@ -107,16 +154,6 @@ pub fn site_in_force(operator: &Operator, name: Option<&str>) -> Result<(SiteId,
         Some(name) => miette!("version {version} of the configuration has no site {name:?}; {error}"),
         None => error,
     })
-}
-
-pub fn ensure_name_is_free(sessions: &[SessionSurvey], name: &str) -> Result<()> {
-    ensure!(name.parse::<SessionId>().is_err(), "`{name}` would be taken for an id; choose another name");
-    match sessions.iter().find(|held| held.is_open() && held.status().name == name) {
-        Some(taken) => {
-            bail!("session {} is called `{name}` already; close it, or choose another name", taken.id())
-        }
-        None => Ok(()),
-    }
 }
 
 /// `app` is a project's directory, or the hash of a bundle that some host has.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use statite_admin::SessionSurvey;
+use statite_admin::{SessionSurvey, Unheld};
 use statite_protocol::wire::{Duty, Role, SessionStatus};
 use statite_protocol::{HostId, SiteName};
 use statite_sky::Sky;
@@ -11,7 +11,7 @@ use statite_sky::Sky;
 use super::condition::{advice, waits_for};
 use crate::output::{mib, millis, or_dash, printable, span};
 
-pub fn table(sky: &Sky, sessions: &[SessionSurvey]) -> String {
+pub fn table(sky: &Sky, sessions: &[SessionSurvey], unheld: &[Unheld]) -> String {
     let row = |session: &SessionSurvey| {
         let (status, (successor, standby, fence)) = (session.status(), plan(session.status()));
         let columns = [
@@ -30,16 +30,30 @@ pub fn table(sky: &Sky, sessions: &[SessionSurvey]) -> String {
         columns.join("\t") + "\n"
     };
     let head = "ID\tNAME\tSITE\tCELL\tSTATE\tSOURCE\tSUCCESSOR\tMOVES IN\tSTANDBY\tCLIENTS\tMEMORY\n";
-    head.to_owned() + &sessions.iter().map(row).collect::<String>() + &waiting(sessions)
+    let unheld_row = |it: &Unheld| {
+        let (name, site, cell) = (printable(&it.name), site_name(sky, it.site), or_dash(it.cell));
+        format!("{:?}\t{name}\t{site}\t{cell}\t{}{}\n", it.id, it.state_name(), "\t-".repeat(6))
+    };
+    let rows: String = sessions.iter().map(row).chain(unheld.iter().map(unheld_row)).collect();
+    head.to_owned() + &rows + &waiting(sessions, unheld)
 }
 
 /// A line for each session that waits for something.
-pub fn waiting(sessions: &[SessionSurvey]) -> String {
-    let line = |session: &SessionSurvey| {
-        let (name, state) = (printable(&session.status().name), session.state_name());
-        Some(format!("\n{name} is {state}, and waits for {}", waits_for(session)?))
-    };
-    sessions.iter().filter_map(line).collect()
+pub fn waiting(sessions: &[SessionSurvey], unheld: &[Unheld]) -> String {
+    let held = sessions.iter().filter_map(|it| Some((&it.status().name, it.state_name(), waits_for(it)?)));
+    let all = held.chain(unheld.iter().map(|it| (&it.name, it.state_name(), it.waits_for())));
+    all.map(|(name, state, what)| format!("\n{} is {state}, and waits for {what}", printable(name))).collect()
+}
+
+/// It has the keys of [`json`], with null for what only a host could say.
+pub fn unheld_json(sky: &Sky, session: &Unheld) -> Value {
+    json!({
+        "id": session.id.to_string(), "name": session.name, "site": session.site,
+        "site_known": sky.site_named(&session.site).is_some(), "cell": session.cell,
+        "state": session.state_name(), "waits_for": session.waits_for(), "holders": [],
+        "app": null, "restored_from": null, "unanswered_effects": null, "term": null, "source": null, "successor": null,
+        "standby": null, "moves_in_ms": null, "clients": null, "state_bytes": null, "cores": null,
+    })
 }
 
 pub fn details(sky: &Sky, session: &SessionSurvey) -> String {

@@ -5,6 +5,7 @@ pub mod condition;
 mod create;
 pub mod describe;
 mod doubtful_bases;
+mod forced_close;
 mod later_owners;
 mod restore;
 mod resume;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use miette::{IntoDiagnostic, Result, bail};
 use serde_json::json;
 use statite_admin::{Call, Operator, OperatorError, Reader, SessionSurvey, Topic, handovers};
-use statite_protocol::wire::Request;
+use statite_protocol::wire::{Request, Wanted};
 use statite_protocol::{HostId, Position};
 
 use crate::exit;
@@ -49,8 +50,10 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Create(create::Args),
-    /// List the sessions that any host holds
-    #[command(after_help = "Examples:
+    /// List the sessions that any host holds, or any station has as open
+    #[command(after_help = "Exits with 1 if silent hosts may hold a session of which no station knows.
+
+Examples:
   statite session list
   statite session list --json | jq -r '.[] | select(.source == 4) | .id'")]
     List,
@@ -104,15 +107,22 @@ pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
 }
 
 fn list(operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let sessions = operator.survey().into_diagnostic()?.sessions();
-    let sky = &operator.cluster().sky;
-    let json = sessions.iter().map(|session| describe::json(sky, session)).collect();
-    out.print(json, &describe::table(sky, &sessions));
-    Ok(ExitCode::SUCCESS)
+    let mut survey = operator.survey().into_diagnostic()?;
+    operator.consult_stations(&mut survey, &Wanted::Open);
+    let (sky, held, unheld) = (&operator.cluster().sky, survey.sessions(), survey.unheld());
+    let json = held
+        .iter()
+        .map(|it| describe::json(sky, it))
+        .chain(unheld.iter().map(|it| describe::unheld_json(sky, it)));
+    out.print(json.collect(), &describe::table(sky, &held, &unheld));
+    for gap in &survey.gaps {
+        eprintln!("This list may lack sessions: {gap}");
+    }
+    Ok(exit::verdict(survey.gaps.is_empty()))
 }
 
 fn show(operator: &mut Operator, out: &OperatorArgs, name: &str, count: usize) -> Result<ExitCode> {
-    let survey = operator.survey().into_diagnostic()?;
+    let survey = operator.survey_for(name).into_diagnostic()?;
     let session = survey.look_up(name).into_diagnostic()?;
     let hosts = survey.answering_in(Some(session.cell));
     let mut handovers = handovers(&Reader::new(Topic::Notices, Some(session.id())).read(operator, &hosts));

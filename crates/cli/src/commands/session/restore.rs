@@ -9,14 +9,14 @@ use miette::{IntoDiagnostic, Report, Result, bail, ensure, miette};
 use serde::Serialize;
 use serde_json::json;
 use statite_admin::{
-    Awaited, Call, CallError, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey,
+    Awaited, Call, CallError, Liveness, NameError, Operator, OwnerError, Search, SessionSurvey, Survey,
 };
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
 use statite_protocol::wire::{Request, State};
-use statite_protocol::{ClientId, MemberId, Position, Progress, Seq, SessionId};
+use statite_protocol::{ClientId, End, Facts, MemberId, Position, Progress, Seq, SessionId};
 
-use super::create::{ensure_name_is_free, namesakes, site_in_force};
+use super::create::{NameCheck, namesakes, site_in_force};
 use super::doubtful_bases;
 use super::later_owners::LaterOwner;
 use super::save::{UNCONFIRMED, left_out};
@@ -62,6 +62,8 @@ pub struct Args {
     /// unanswered effects may have been rejected since, where that cannot be found out. They are called again
     #[arg(long)]
     accept_doubtful_effects: bool,
+    #[command(flatten)]
+    name_check: NameCheck,
     /// The engine that replays the save here
     #[arg(long, default_value = "cranelift")]
     engine: Engine,
@@ -74,7 +76,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
     let mut state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
     doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
-    let survey = survey_once_settled(operator, &args)?;
+    let mut survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
     let original = &state.saved.spec.clone();
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
@@ -83,9 +85,24 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     let lineage: Vec<_> = original.ancestors.iter().map(|it| it.session).chain([original.id()]).collect();
     ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
+    let is_earlier_attempt = |it: &SessionSurvey| {
+        let status = it.status();
+        status.name == args.name && status.restored_from == lineage && it.state() == Some(&State::Restoring)
+    };
+    let attempts: Vec<_> =
+        survey.sessions().into_iter().filter(is_earlier_attempt).map(|it| it.id()).collect();
+    // The search for the owner decides whether these stand in the way.
+    let silent_namesakes =
+        |survey: &Survey| Vec::from_iter(survey.unheld().into_iter().filter(|it| it.origin == lineage[0]));
+    operator.ensure_stations_answer(site_name).into_diagnostic()?;
+    let name_check = args.name_check.run(operator, &mut survey, &args.name, |survey, id| {
+        attempts.contains(&id) || silent_namesakes(survey).iter().any(|it| it.id == id)
+    });
+    let silent_namesakes = silent_namesakes(&survey);
     let search = Search {
         survey: &survey,
         lineage,
+        site: original.site,
         is_vouched_for: args.original_will_never_run,
         accepts_doubtful_effects: args.accept_doubtful_effects,
     };
@@ -109,14 +126,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         }
         operator.callers(&survey, search.lineage[0]).check_complete(&awaited).map_err(explain_doubt)?;
     }
-    let is_earlier_attempt = |it: &SessionSurvey| {
-        let status = it.status();
-        status.name == args.name
-            && status.restored_from == search.lineage
-            && it.state() == Some(&State::Restoring)
-    };
-    let (attempts, others): (Vec<_>, Vec<_>) = survey.sessions().into_iter().partition(is_earlier_attempt);
-    ensure_name_is_free(&others, &args.name)?;
+    name_check?;
+    if let Some(namesake) =
+        silent_namesakes.first().filter(|it| !it.silent.is_empty() && !args.original_will_never_run)
+    {
+        bail!("{}", NameError::Taken { name: args.name, id: namesake.id });
+    }
+    operator.record_rejections_in_save(original, state.ledger.last_rejected());
 
     let spec = state.restore(operator, &args.name, site).into_diagnostic()?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
@@ -130,7 +146,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     ensure_name_is_still_free(operator, &search, &args.name, id)?;
     let durable = has_committed && take_over(operator, &search, id)?;
     if durable {
-        attempts.iter().for_each(|attempt| delete_if_unstarted(operator, attempt.id()));
+        attempts.iter().for_each(|&attempt| delete_if_unstarted(operator, attempt));
+        for namesake in silent_namesakes {
+            operator.record(namesake.site, namesake.id, Facts { end: End::Closed, ..Facts::default() });
+        }
     }
 
     // Until it gave up the state, the original or another copy could have been resumed.

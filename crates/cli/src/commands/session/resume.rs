@@ -176,6 +176,7 @@ fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, 
     let search = Search {
         survey,
         lineage: session.lineage(),
+        site: session.status().site,
         is_vouched_for: args.copy_will_never_run,
         accepts_doubtful_effects: args.accept_doubtful_effects,
     };

@@ -4,20 +4,24 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Operator, SessionSurvey};
+use statite_admin::{Operator, Records, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
-use statite_protocol::{Index, Position, Saving};
+use statite_protocol::wire::State;
+use statite_protocol::{End, Facts, Index, Position, Saving};
 
 use super::unlogged_save::UnloggedSave;
 use super::{doubtful_bases, find};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
+use crate::output::list;
 
 /// How long a session is given to log that it has been saved, or its hosts to store that.
 const LOGGING_TIME: Duration = Duration::from_secs(10);
 
+const AT_STATIONS: &str = "The session has not logged this save yet. Its stations have recorded it, so a close keeps what came later";
+const CLOSED_SINCE: &str = "The session has been closed since these disks were written, and may have taken inputs that this save lacks";
 const REMEMBERED: &str = "The session has not logged this save yet. The hosts that answered will tell its next source, \
                           and a close then keeps what came later. If they may not return, close it only with --save";
 const UNLOGGED: &str =
@@ -44,6 +48,12 @@ pub struct Args {
     /// A directory that is new or empty. Only you will be able to read it
     #[arg(long, value_name = "DIRECTORY")]
     out: PathBuf,
+    // It saves a session that has no source while a station is silent. There is no gain to measure. It is off because a
+    // plain close could then delete inputs that the save lacks. Use it if the session will be closed only with --save or
+    // --force. See journal/bugs/o2-documented-restore-loses-inputs.md.
+    /// Save it although neither its source nor every station of its site can record that. If it runs on, close it only with --save
+    #[arg(long)]
+    unrecorded: bool,
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
@@ -53,7 +63,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // A close may come while this copies, or after it has been cut short.
     let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
     let recorded = unlogged.record();
-    announce(operator, &mut session);
+    let records = announce(operator, &mut session);
+    ensure!(
+        records.silent().is_empty() || args.unrecorded,
+        "no source can log this save, and station {} does not answer. If the session runs on, a plain close could \
+         delete inputs that the save lacks. Start that station or revoke it; or give --unrecorded",
+        list(records.silent())
+    );
     let Saved { host, base, through, confirmed, is_last, short_of, .. } =
         archive.save(operator, &session).into_diagnostic()?;
     let (name, id) = (&args.session, session.id().to_string());
@@ -80,15 +96,23 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     kept.iter().for_each(|directory| text += &format!("\n{}", doubtful_bases::explain(directory)));
     let is_overtaken = was_open && !is_last && operator.resurvey(&session).is_some_and(|it| !it.is_open());
+    if was_open && records.get(session.id()).is_some_and(|it| it.end != End::Open) {
+        text += &format!("\n{CLOSED_SINCE}");
+    }
     if is_overtaken {
         text += &format!("\n{OVERTAKEN}");
     }
     // Without a confirmation, the log that takes the note may be a stale one.
     let is_logged =
         confirmed && operator.log_saving(&mut session, Saving::Through(through.index), LOGGING_TIME);
-    let is_remembered = is_logged || operator.remember_save(&session, LOGGING_TIME);
+    let is_at_stations = records.has_any_answer() && records.silent().is_empty();
+    let is_remembered = is_logged || is_at_stations || operator.remember_save(&session, LOGGING_TIME);
     match (is_remembered, &recorded) {
         _ if is_logged => unlogged.forget(),
+        _ if is_at_stations => {
+            unlogged.forget();
+            text += &format!("\n{AT_STATIONS}");
+        }
         (true, _) => text += &format!("\n{REMEMBERED}"),
         (false, Ok(())) => text += &format!("\n{UNLOGGED} from any other machine"),
         (false, Err(error)) => {
@@ -108,11 +132,16 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 }
 
 /// From now on a close keeps all that the session has, until it is told how far this save goes.
-fn announce(operator: &mut Operator, session: &mut SessionSurvey) {
-    let can_log = session.status().has_lease && session.state().is_some_and(|it| !it.is_unconfirmed());
-    if !(can_log && operator.log_saving(session, Saving::Through(Index(0)), LOGGING_TIME)) {
-        operator.remember_save(session, LOGGING_TIME);
+///
+/// Returns the stations' answers, unless the source has logged it. A close needs only one station, so each must know.
+fn announce(operator: &mut Operator, session: &mut SessionSurvey) -> Records {
+    let is_current = |state: &State| !state.is_unconfirmed() && *state != State::ClosedSince;
+    let can_log = session.status().has_lease && session.state().is_some_and(is_current);
+    if can_log && operator.log_saving(session, Saving::Through(Index(0)), LOGGING_TIME) {
+        return Records::default();
     }
+    operator.remember_save(session, LOGGING_TIME);
+    operator.record(session.status().site, session.id(), Facts { is_saved: true, ..Facts::default() })
 }
 
 /// A line for each host that holds entries which the session's own log lacks, unless a save ends with them.

@@ -1,0 +1,164 @@
+//! Which sessions exist, and which has a name, even while their crews are silent.
+//!
+//! A name is recorded at every station of its session's site. So any one station of each site can say whether a name is
+//! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use statite_net::{ProcessId, SiteName, StationId};
+use statite_protocol::wire::{StationRequest, Wanted};
+use statite_protocol::{End, Facts, HostId, SessionId, SessionSpec};
+use statite_sky::CellId;
+
+use super::{CREW, NameError, Operator, OperatorError, Records, Survey};
+
+/// A station that has just started needs this long to dial its hosts and to be refilled by them.
+const STARTING_TIME: Duration = Duration::from_secs(3);
+
+/// An open session that stations have recorded, and that no host which answers holds.
+#[derive(Clone, Debug)]
+pub struct Unheld {
+    pub id: SessionId,
+    pub name: String,
+    pub site: SiteName,
+    pub cell: Option<CellId>,
+    /// The session in which its state began.
+    pub origin: SessionId,
+    /// The hosts of its last crew that do not answer.
+    pub silent: Vec<HostId>,
+}
+
+impl Unheld {
+    pub fn state_name(&self) -> &'static str {
+        if self.silent.is_empty() { "missing" } else { "silent" }
+    }
+
+    pub fn waits_for(&self) -> String {
+        if self.silent.is_empty() {
+            "an operator, because the hosts that last held it have none of its data".into()
+        } else {
+            format!("{}, which last held it, to answer", listed(&self.silent))
+        }
+    }
+}
+
+/// Silent hosts that are enough to hold a session of which no station that answers knows.
+#[derive(Clone, Debug)]
+pub struct Gap {
+    site: SiteName,
+    hosts: Vec<ProcessId>,
+    silent_stations: Vec<StationId>,
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (site, hosts) = (self.site, listed(&self.hosts));
+        write!(
+            f,
+            "{hosts} do not answer, and no station of site {site} that does has heard from them since it started. "
+        )?;
+        write!(f, "Start or revoke those hosts")?;
+        self.silent_stations.iter().try_for_each(|station| write!(f, ", or start station {station}"))
+    }
+}
+
+impl Survey {
+    /// In order of name. Only [`Operator::consult_stations`] finds any.
+    pub fn unheld(&self) -> Vec<Unheld> {
+        let held: BTreeSet<_> =
+            self.answering().flat_map(|(_, it)| &it.sessions).map(|it| it.session).collect();
+        let describe = |(&id, facts): (&SessionId, &Facts)| {
+            let label = facts.label.clone().filter(|_| facts.end == End::Open && !held.contains(&id))?;
+            let is_silent = |host: &HostId| {
+                let mut own = self
+                    .hosts
+                    .iter()
+                    .filter(|(it, _)| it.host == *host && facts.cell.is_none_or(|cell| cell == it.cell));
+                own.any(|(_, status)| status.is_err())
+            };
+            let silent =
+                facts.crew.iter().flat_map(|crew| crew.voters.iter().copied()).filter(is_silent).collect();
+            let origin = facts.origin.unwrap_or(id);
+            Some(Unheld { id, name: label.name, site: label.site, cell: facts.cell, origin, silent })
+        };
+        let mut unheld: Vec<_> = self.recorded.iter().filter_map(describe).collect();
+        unheld.sort_by(|one, other| one.name.cmp(&other.name));
+        unheld
+    }
+}
+
+impl Operator {
+    /// Adds what stations know of the wanted sessions to a survey, and where some may be that nobody has shown.
+    pub fn consult_stations(&mut self, survey: &mut Survey, wanted: &Wanted) {
+        self.within(STARTING_TIME, |operator| {
+            let records = operator.read_records(wanted.clone());
+            (survey.recorded, survey.gaps) = (records.sessions(), operator.gaps(survey, &records));
+            survey.gaps.is_empty().then_some(())
+        });
+    }
+
+    /// Fails unless every station of the site answers, so that a command which needs them can stop before it does anything.
+    pub fn ensure_stations_answer(&mut self, site: SiteName) -> Result<(), OperatorError> {
+        let request = StationRequest::Read(Wanted::Sessions(Vec::new()));
+        let silent = self.ask_for_records(&self.stations_at(site), request).silent();
+        silent.first().map_or(Ok(()), |&station| Err(OperatorError::StationNeeded(station)))
+    }
+
+    /// Records the name of a session that is about to be founded, and fails if another has it. Rivals at one site meet at
+    /// its first station. Of rivals at two sites, at least one sees the other, since each reads after it has written.
+    ///
+    /// Sessions that are restored from one state may share a name, since only one of them becomes its owner.
+    pub(super) fn claim_name(&mut self, spec: &SessionSpec) -> Result<(), OperatorError> {
+        let (session, facts) = (spec.id(), Facts::of_new(spec, self.cell));
+        let origin = facts.origin.unwrap_or(session);
+        let ensure_alone = |records: Records| {
+            let is_rival = |(id, it): &(SessionId, Facts)| {
+                it.name_held().is_some() && it.origin.unwrap_or(*id) != origin
+            };
+            match records.sessions().into_iter().find(is_rival) {
+                Some((id, _)) => Err(NameError::Taken { name: spec.name.clone(), id }.into()),
+                None => Ok(()),
+            }
+        };
+        let request = StationRequest::Announce(session, facts.into());
+        let claimed = self.stations_at(spec.site).into_iter().try_for_each(|station| {
+            let records = self.ask_for_records(&[station], request.clone());
+            if records.has_any_answer() {
+                ensure_alone(records)
+            } else {
+                Err(OperatorError::StationNeeded(station))
+            }
+        });
+        let claimed =
+            claimed.and_then(|()| ensure_alone(self.read_records(Wanted::Named(spec.name.clone()))));
+        claimed.inspect_err(|_| {
+            _ = self.record(spec.site, session, Facts { end: End::Closed, ..Facts::of_spec(spec) })
+        })
+    }
+
+    /// Sites without stations are left out: nothing but their crews ever knows of their sessions.
+    fn gaps(&self, survey: &Survey, records: &Records) -> Vec<Gap> {
+        let (file, now) = (&self.cluster.file, self.cluster.sky_time(Instant::now()));
+        let answering = BTreeSet::from_iter(survey.answering_in(None));
+        let gap = |site: SiteName| {
+            let near = self.cluster.sky.possible_holders(&site, &[], now, now);
+            let mut unheard = BTreeMap::<_, Vec<_>>::new();
+            for process in near.into_iter().flat_map(|host| host.processes(file.book.cells())) {
+                if file.is_usable(process) && !answering.contains(&process) && !records.covers(site, process)
+                {
+                    unheard.entry(process.cell).or_default().push(process);
+                }
+            }
+            let hosts: Vec<_> = unheard.into_values().filter(|it| it.len() > CREW / 2).flatten().collect();
+            let silent_stations = records.silent().into_iter().filter(|it| it.site == site).collect();
+            (!hosts.is_empty()).then_some(Gap { site, hosts, silent_stations })
+        };
+        BTreeSet::from_iter(file.stations().map(|station| station.site)).into_iter().filter_map(gap).collect()
+    }
+}
+
+fn listed(items: &[impl ToString]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}

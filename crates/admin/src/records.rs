@@ -1,0 +1,131 @@
+//! Reading and adding to the facts that stations keep of sessions.
+//!
+//! Stations never talk to each other, and any one may have missed or forgotten something. So every answer here is what
+//! several say together, and names those that were silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use statite_net::{ProcessId, SiteName, StationId};
+use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
+use statite_protocol::{End, Facts, SessionId, StationRecord, Term};
+
+use super::Operator;
+
+/// A station needs this long to dial a host that has just started. A command waits that long only once for each.
+const DIALLING_TIME: Duration = Duration::from_millis(1500);
+
+/// Each station that was asked, in order, with its answer.
+#[derive(Debug, Default)]
+pub struct Records(Vec<(StationId, Option<StationAnswer>)>);
+
+impl Records {
+    /// Whether no station was asked, because none is listed.
+    pub fn has_no_stations(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn silent(&self) -> Vec<StationId> {
+        self.0.iter().filter(|(_, answer)| answer.is_none()).map(|&(station, _)| station).collect()
+    }
+
+    pub fn has_any_answer(&self) -> bool {
+        self.answers().next().is_some()
+    }
+
+    pub fn sessions(&self) -> BTreeMap<SessionId, Facts> {
+        let mut merged = BTreeMap::<_, Facts>::new();
+        for (session, record) in self.records() {
+            merged.entry(*session).or_default().merge(record.facts.clone());
+        }
+        merged
+    }
+
+    pub fn get(&self, session: SessionId) -> Option<Facts> {
+        self.sessions().remove(&session)
+    }
+
+    /// Whether every station of the session's site has its close. No crew of it can then be confirmed again.
+    pub fn is_closed_for_good(&self, session: SessionId) -> bool {
+        self.all_at_its_site(session, |facts| facts.end != End::Open)
+    }
+
+    /// False unless the session's site is known, and all of its stations have answered.
+    pub(super) fn all_at_its_site(&self, session: SessionId, holds: impl Fn(&Facts) -> bool) -> bool {
+        let Some(label) = self.get(session).and_then(|facts| facts.label) else { return false };
+        let agrees = |answer: &StationAnswer| {
+            answer.records.iter().any(|(it, record)| *it == session && holds(&record.facts))
+        };
+        self.0
+            .iter()
+            .filter(|(station, _)| station.site == label.site)
+            .all(|(_, it)| it.as_ref().is_some_and(agrees))
+    }
+
+    /// The latest term in which the session is known to have been free to call its service.
+    pub(super) fn last_term(&self, session: SessionId) -> Term {
+        let own = self.records().filter(|(it, _)| *it == session);
+        own.map(|(_, it)| it.generation.max(it.mark.unwrap_or_default().end.term)).max().unwrap_or_default()
+    }
+
+    /// Whether some station that answered knows every session of `site` that this process holds.
+    pub(super) fn covers(&self, site: SiteName, process: ProcessId) -> bool {
+        self.answers().filter(|(station, _)| station.site == site).any(|(_, answer)| match &answer.coverage {
+            Coverage::Whole => true,
+            Coverage::Of(processes) => processes.contains(&process),
+        })
+    }
+
+    fn answers(&self) -> impl Iterator<Item = (StationId, &StationAnswer)> {
+        self.0.iter().filter_map(|(station, answer)| Some((*station, answer.as_ref()?)))
+    }
+
+    fn records(&self) -> impl Iterator<Item = &(SessionId, StationRecord)> {
+        self.answers().flat_map(|(_, answer)| &answer.records)
+    }
+}
+
+impl Operator {
+    /// Asks the stations of every site. One that lacks what another of its site has is given that.
+    pub fn read_records(&mut self, wanted: Wanted) -> Records {
+        let stations: Vec<_> = self.cluster.file.stations().collect();
+        let mut records = self.ask_for_records(&stations, StationRequest::Read(wanted));
+        let merged = records.sessions();
+        for (station, answer) in &mut records.0 {
+            let Some(answer) = answer else { continue };
+            let own: BTreeMap<_, _> =
+                answer.records.iter().map(|(session, it)| (*session, &it.facts)).collect();
+            // A station that has forgotten may have had a later rejection than the others, and must go on showing that.
+            let shared =
+                merged.iter().map(|(&session, it)| (session, Facts { last_rejected: None, ..it.clone() }));
+            let lacks = |(session, facts): &(SessionId, Facts)| {
+                facts.label.as_ref().is_some_and(|it| it.site == station.site)
+                    && own.get(session).is_none_or(|it| !it.include(facts))
+            };
+            let lacking: Vec<_> = shared.filter(lacks).collect();
+            if !lacking.is_empty() {
+                // This also finds a close that kept a session out of its first answer.
+                let newer = self.ask_for_records(&[*station], StationRequest::Record(lacking));
+                answer.records.extend(newer.records().cloned());
+            }
+        }
+        records
+    }
+
+    /// Adds to a session's facts at all of its site's stations at once. Those that answer have them on disk.
+    pub fn record(&mut self, site: SiteName, session: SessionId, facts: Facts) -> Records {
+        self.ask_for_records(&self.stations_at(site), StationRequest::Record(vec![(session, facts)]))
+    }
+
+    pub(super) fn ask_for_records(&mut self, stations: &[StationId], request: StationRequest) -> Records {
+        let mut records = Records(stations.iter().map(|&station| (station, None)).collect());
+        self.within(DIALLING_TIME, |operator| {
+            let answers = operator.ask_stations(&records.silent(), &request);
+            let unanswered = records.0.iter_mut().filter(|(_, answer)| answer.is_none());
+            unanswered.zip(answers).for_each(|((_, place), answer)| *place = answer.ok());
+            records.silent().iter().all(|station| operator.silent_stations.contains(station)).then_some(())
+        });
+        self.silent_stations.extend(records.silent());
+        records
+    }
+}
