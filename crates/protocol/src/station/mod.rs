@@ -4,6 +4,8 @@
 //! sessions has got before anyone is shown that, and every recovery needs its grant. [`record`] has the rules. This file
 //! makes sure that nothing is answered before the disk has what the answer promises.
 
+#[cfg(test)]
+mod facts_tests;
 mod list;
 mod operator;
 mod record;

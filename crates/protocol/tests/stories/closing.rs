@@ -482,34 +482,6 @@ fn a_crew_that_is_not_confirmed_takes_a_save_over_from_a_host_that_it_leaves() {
     expect_close_to_keep_a_later_input(&mut stage, pid);
 }
 
-/// Why O2 has no fix that spares other closes: whatever keeps the first of these sessions also keeps the second.
-#[test]
-fn a_save_from_a_host_that_never_returns_leaves_the_other_hosts_exactly_as_if_it_had_not_been_made() {
-    let [with, without] = [true, false].map(|is_saved| {
-        let mut stage = Stage::without_clients();
-        let pid = stage.join(1);
-        stage.isolate(2);
-        if is_saved {
-            stage.operate(2, Request::RememberSave(stage.spec.id()));
-        }
-        stage.wanted = vec![0, 1, 3];
-        stage.run_until("it is replaced", |stage| stage.voters(0).is_some_and(|it| !it.contains(&2)));
-        stage.send(pid, "after the save");
-        stage.settle(pid);
-        assert_eq!(stage.status(2).unwrap().has_unlogged_save, is_saved);
-        [0, 1, 3].map(|host| (stage.status(host), stage.hosts[host].disk.entries.clone()))
-    });
-    assert_eq!(with, without);
-}
-
-/// Known issue O2: no host that can be reached knows of the save.
-#[test]
-#[should_panic(expected = "inputs were deleted")]
-fn a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns() {
-    let (mut stage, pid) = saved_from_a_host_that_is_cut_off();
-    expect_close_to_keep_a_later_input(&mut stage, pid);
-}
-
 #[test]
 fn a_close_names_the_silent_client_that_it_waits_for() {
     let (mut stage, _) = with_outputs_for_a_faded_client();

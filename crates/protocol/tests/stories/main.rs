@@ -14,6 +14,7 @@ mod damage;
 mod disputes;
 mod effects;
 mod elections;
+mod endings;
 mod failures;
 mod fence;
 mod former_crews;

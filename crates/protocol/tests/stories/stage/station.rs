@@ -83,6 +83,21 @@ impl Stage {
         self.stations[station].disk.get(&self.spec.id())?.mark
     }
 
+    /// The facts on a station's disk.
+    pub fn facts(&self, station: usize) -> Facts {
+        self.stations[station].disk.get(&self.spec.id()).map(|it| it.facts.clone()).unwrap_or_default()
+    }
+
+    /// As an operator, has every station record these facts.
+    #[track_caller]
+    pub fn record(&mut self, facts: Facts) {
+        for station in 0..self.stations.len() {
+            let request = StationRequest::Record(vec![(self.spec.id(), facts.clone())]);
+            self.stations[station].inbox.push_back(StationInput::Operator { from: 0, request });
+            self.run_until("they are on disk", |stage| stage.facts(station).include(&facts));
+        }
+    }
+
     fn reaches(&self, host: usize, station: usize) -> bool {
         let ground = &self.stations[station];
         ground.machine.is_some() && !ground.cut_off_from.contains(&host) && !self.out_of_range.contains(&host)
@@ -110,6 +125,11 @@ impl Stage {
 
     pub(super) fn step_stations(&mut self) {
         let now = self.time();
+        for station in (0..self.stations.len()).filter(|_| self.now % 1000 == 1) {
+            let hosts = (0..6).filter(|&host| self.reaches(host, station) && self.hosts[host].node.is_some());
+            let hosts = hosts.map(|host| (HostId(host as u32).in_cell(Default::default()), host)).collect();
+            self.stations[station].inbox.push_back(StationInput::InReach(hosts));
+        }
         for (station, ground) in self.stations.iter_mut().enumerate().filter(|(_, it)| !it.frozen) {
             let Some(machine) = &mut ground.machine else { continue };
             if !ground.disk_stalled && ground.unsynced.iter().any(|&(due, ..)| due <= now) {
@@ -126,7 +146,7 @@ impl Stage {
                     StationAction::Write { ticket, records, longest_delay } => {
                         ground.unsynced.push((now + longest_delay, ticket, records.into_iter().collect()))
                     }
-                    StationAction::Answer { .. } => unreachable!("no operator asks a station"),
+                    StationAction::Answer { .. } => {}
                     StationAction::Send { to, message } => {
                         self.in_flight.push_back((self.now + HOP, Packet::FromStation(station, to, message)))
                     }

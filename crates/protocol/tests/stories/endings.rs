@@ -1,0 +1,189 @@
+//! Closes, owners and saves that stations have recorded, against old disks and hosts that are out of reach.
+
+use statite_protocol::wire::*;
+use statite_protocol::*;
+
+use crate::stage::{Disk, Stage};
+
+const COPY: SessionId = SessionId([9; 16]);
+const DISCARDED: Reason = Reason::Ended(Ending::Discarded);
+
+fn accept_loss(stage: &mut Stage) -> Response {
+    stage.resume(Resume { accept_loss: true, without_service: true, ..Resume::default() })
+}
+
+/// The session goes on after its backups are made, and its client then leaves.
+fn backed_up() -> (Stage, [Disk; 3]) {
+    let mut stage = Stage::serving_with_stations(2);
+    stage.run(1000);
+    let backups = stage.disks();
+    stage.expect_service();
+    stage.client_away = true;
+    (stage, backups)
+}
+
+fn close_and_delete(stage: &mut Stage, force: bool) {
+    stage.close(force);
+    stage.await_state(|state| *state == State::Closed);
+    stage.run(11_000);
+    assert!(stage.is_deleted());
+}
+
+/// No host has a tombstone any longer.
+#[track_caller]
+fn expect_backups_to_be_kept_and_never_run(stage: &mut Stage, backups: [Disk; 3]) {
+    stage.restart_with_disks(backups);
+    stage.await_state(|state| *state == State::ClosedSince);
+    assert!(matches!(accept_loss(stage), Response::Refused(why) if why.contains("a close is final")));
+    let new = stage.open(7, Start::Fresh);
+    stage.send(new, "input");
+    assert_eq!(stage.final_refusal(new).reason, DISCARDED);
+    stage.run(15_000);
+    assert!(!stage.processes[new].is_saved() && !stage.is_deleted());
+    assert_eq!(stage.state(), Some(State::ClosedSince));
+}
+
+/// R83: the session used to carry on, while its tombstones told new clients that it was closed.
+#[test]
+fn no_operator_can_resume_the_backups_of_a_closed_session() {
+    for force in [false, true] {
+        let (mut stage, backups) = backed_up();
+        close_and_delete(&mut stage, force);
+        expect_backups_to_be_kept_and_never_run(&mut stage, backups);
+    }
+}
+
+#[test]
+fn nor_by_accepting_the_loss_before_the_only_station_with_the_close_has_answered() {
+    let (mut stage, backups) = backed_up();
+    stage.kill_station(0);
+    close_and_delete(&mut stage, false);
+    stage.kill_station(1);
+    stage.restart_with_disks(backups);
+    stage.start_station(0);
+    stage.await_state(State::is_unconfirmed);
+    assert_eq!(accept_loss(&mut stage), Response::Done);
+    let new = stage.open(7, Start::Fresh);
+    stage.send(new, "input");
+    stage.run(5000);
+    stage.start_station(1);
+    assert_eq!(stage.final_refusal(new).reason, DISCARDED);
+    assert!(!stage.processes[new].is_saved());
+}
+
+#[test]
+fn a_station_that_has_missed_or_forgotten_a_close_learns_it_from_the_tombstones() {
+    for (is_emptied, is_logged) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut stage, backups) = backed_up();
+        let disks = if is_emptied { vec![Default::default(); 2] } else { stage.station_disks() };
+        if is_logged {
+            close_and_delete(&mut stage, false);
+        }
+        (0..3).for_each(|host| drop(stage.operate(host, Request::Discard(stage.spec.id()))));
+        stage.restart_stations_with(disks);
+        stage.run(1500);
+        expect_backups_to_be_kept_and_never_run(&mut stage, backups);
+    }
+}
+
+#[test]
+fn a_station_does_not_take_one_hosts_tombstone_of_a_forced_close_for_the_sessions_end() {
+    let mut stage = Stage::serving_with_stations(2);
+    stage.isolate(2);
+    stage.operate(2, Request::Discard(stage.spec.id()));
+    stage.restart_stations_with(vec![Default::default(); 2]);
+    stage.run(5000);
+    stage.expect_service();
+}
+
+#[test]
+fn a_session_is_not_closed_until_a_station_has_that_on_disk() {
+    let (mut stage, _) = backed_up();
+    stage.kill_station(0);
+    stage.stations[1].disk_stalled = true;
+    stage.close(false);
+    stage.run(15_000);
+    assert!(matches!(stage.state(), Some(State::Closing { .. })));
+    stage.stations[1].disk_stalled = false;
+    stage.await_state(|state| *state == State::Closed);
+    assert_eq!(stage.facts(1).end, End::Closed);
+}
+
+#[test]
+fn a_forced_close_at_the_stations_ends_a_crew_that_the_operator_cannot_reach() {
+    let mut stage = Stage::serving_with_stations(2);
+    stage.record(Facts { end: End::Discarded, ..Facts::default() });
+    let marks = [0, 1].map(|station| stage.mark(station));
+    stage.run(4000);
+    assert_eq!([0, 1].map(|station| stage.mark(station)), marks);
+    assert!(stage.is_deleted());
+    assert_eq!(stage.refusals.last().unwrap().reason, DISCARDED);
+}
+
+/// O122: the original used to serve beside its copy.
+#[test]
+fn accepting_a_loss_does_not_undo_a_change_of_owner() {
+    let (mut stage, backups) = backed_up();
+    let owner = Some(Owner { epoch: 1, session: COPY });
+    stage.record(Facts { owner, ..Facts::default() });
+    stage.await_state(|state| *state == State::Disputed(Dispute::default()));
+    stage.run(1000);
+    assert_eq!(stage.facts(0).logged_epoch, 1);
+
+    stage.stations.iter_mut().for_each(|it| it.frozen = true);
+    stage.restart_with_disks(backups);
+    stage.await_state(State::is_unconfirmed);
+    assert_eq!(accept_loss(&mut stage), Response::Done);
+    let new = stage.open(7, Start::Fresh);
+    stage.send(new, "input");
+    stage.stations.iter_mut().for_each(|it| it.frozen = false);
+    stage.run(10_000);
+    assert!(!stage.processes[new].is_saved(), "it runs beside its copy");
+    assert_eq!(stage.ledger().ownership.recorded, owner);
+}
+
+/// R12: clients used to hear only that no host was serving the session.
+#[test]
+fn a_session_with_no_disk_left_is_suspended_until_its_disks_return_or_it_is_closed_by_force() {
+    for do_disks_return in [true, false] {
+        let mut stage = Stage::serving_with_stations(2);
+        stage.run(1000);
+        let unmounted = stage.disks();
+        stage.restart_with_disks(Default::default());
+        stage.run(8000);
+        assert_eq!(stage.refusals.last().unwrap().reason, Reason::Suspended(NO_DATA.into()));
+        if do_disks_return {
+            stage.restart_with_disks(unmounted);
+            stage.expect_service();
+        } else {
+            stage.record(Facts { end: End::Discarded, ..Facts::default() });
+            stage.run(4000);
+            assert_eq!(stage.refusals.last().unwrap().reason, DISCARDED);
+        }
+    }
+}
+
+#[test]
+fn no_client_hears_that_the_data_is_gone_while_one_of_the_last_crew_is_silent() {
+    let mut stage = Stage::serving_with_stations(2);
+    stage.run(1000);
+    stage.restart_with_disks(Default::default());
+    stage.kill(2);
+    stage.run(15_000);
+    assert_eq!(stage.refusals.last().unwrap().reason, Reason::Unreachable);
+}
+
+/// O2: no host that the close could reach knew of the save.
+#[test]
+fn a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns() {
+    let mut stage = Stage::serving_with_stations(2);
+    stage.isolate(2);
+    stage.record(Facts { is_saved: true, ..Facts::default() });
+    stage.kill(2);
+    stage.kill_station(1);
+    stage.wanted = vec![0, 1, 3];
+    stage.expect_service();
+    stage.close(false);
+    stage.run(15_000);
+    assert_eq!(stage.state(), Some(State::Unsaved), "inputs were deleted");
+}
