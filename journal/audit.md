@@ -470,7 +470,7 @@ before any other message to that follower, so Raft sees only a slower link. Wait
 
 ## Targets missed
 
-The runs are in [the results](../docs/results/README.md), with their commits.
+The runs are in [the results](past-runs.md), with their commits.
 
 | Step | Target | Limit | Reached |
 |---|---|---|---|

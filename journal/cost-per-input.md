@@ -8,7 +8,7 @@ A source sends each entry at once to one follower only, and the live thread writ
 
 ## What was tried
 
-One run of 25 s each, with one build and its settings switched, on one idle machine with 32 AMD EPYC cores. These steered the work. The alternating pairs are in [the results](../docs/results/README.md).
+One run of 25 s each, with one build and its settings switched, on one idle machine with 32 AMD EPYC cores. These steered the work. The alternating pairs are in [the results](past-runs.md).
 
 | Design | µs per input, under load | Above the floor p50, ms | Control p95, ms |
 |---|---|---|---|
@@ -28,7 +28,7 @@ A killed process's write can still be in the kernel after the process has gone, 
 
 ## Against the earlier host
 
-In [three alternating pairs](../docs/results/README.md#before-and-after-cells), `cost.toml` went from 80.3 to 62.4 µs and from 81.3 to 60.8, and the farm from 114.8 to 104.6. In the other runs the machine was disturbed, and there was no saving:
+In [three alternating pairs](past-runs.md#before-and-after-cells), `cost.toml` went from 80.3 to 62.4 µs and from 81.3 to 60.8, and the farm from 114.8 to 104.6. In the other runs the machine was disturbed, and there was no saving:
 104.3 to 102.1 on `cost.toml`, and 147.3 to 150.6 on the farm. One farm had only its later side disturbed, and went from 115.1 to 147.9.
 
 Latency paid for it, it seems. The control's median rose from about 2 ms to between 3.7 and 5.9, and the farm's pause p95 was 11.5 ms against 5.9. The pairs include every other change to the host and the lab, so they do not show that the single prompt follower is the cause.

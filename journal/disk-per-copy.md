@@ -54,7 +54,7 @@ No rule on durability changed. An old base goes only when a newer one is durable
 
 ## At full size
 
-In [three alternating pairs](../docs/results/README.md#before-and-after-cells), 200 s of the farm took 324, 323 and 315 MiB a copy. That is a third of the scenario's length, so its peak may be higher.
+In [three alternating pairs](past-runs.md#before-and-after-cells), 200 s of the farm took 324, 323 and 315 MiB a copy. That is a third of the scenario's length, so its peak may be higher.
 Ten minutes of `dense.toml` took 405, in an overloaded run where some copies were minutes behind.
 
 ## What it costs

@@ -37,7 +37,7 @@ A prediction can be wrong. By `statite plan`, the farm needs 218 bases in place 
 
 The first 50 s of `source-loss.toml` on the development machine, just after the change: no refusal, resumption within 0.49 s,
 and median latency 2.3 ms above the floor. The quiet machine's 70 s before it had four refusals and 3.5 ms. Whole runs are in
-[docs/results](../docs/results/README.md).
+[docs/results](past-runs.md).
 
 ## What is left
 

@@ -47,7 +47,7 @@ the core cannot manage is done as before. It yields after every turn of a refere
 
 ## At full size
 
-In [three alternating pairs](../docs/results/README.md#before-and-after-cells) on the farm, the lab went from 12.5, 12.5 and 13.1 cores to 5.8, 6.3 and 6.4, which is 0.46, 0.51 and 0.48 times. On `cost.toml` it went from 11.4 to 4.9.
+In [three alternating pairs](past-runs.md#before-and-after-cells) on the farm, the lab went from 12.5, 12.5 and 13.1 cores to 5.8, 6.3 and 6.4, which is 0.46, 0.51 and 0.48 times. On `cost.toml` it went from 11.4 to 4.9.
 
 The load is a little less punctual. In undisturbed runs its lateness at p99 went from 0.04 ms to 0.06 or 0.07, and at p99.9 from 0.08 or 0.09 to between 0.14 and 0.24. The emulator's p99 was 0.04 to 0.26 ms before, and 0.05 to 0.10 after.
 With the 48 sessions of `dense.toml` the lab took 11.6 cores, so its cost for each session is the same.

@@ -142,7 +142,7 @@ The lab polls on eleven of the 32 cores. With `--set lab.live_threads=4 --set la
 
 ## Idle links
 
-With [bases striped over all eight links](sharing-links.md), a dry run had no refusal and a real one 183. [The results](../docs/results/README.md#the-plane-pass) have every run that follows, each made once.
+With [bases striped over all eight links](sharing-links.md), a dry run had no refusal and a real one 183. [The results](past-runs.md#the-plane-pass) have every run that follows, each made once.
 
 The links were not full but idle. With the planner's advice logged, 170 bases waited behind three, and one of those moved at 4 MB/s and then at 1.2, over links that had room for over 100 together. A quarter of the scenario, which leaves most cores
 idle, had no refusal. A probe waits for the transfer thread at each end, that thread yields to all others, and the throttle took the wait for a queue.

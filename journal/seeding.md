@@ -88,7 +88,7 @@ Sent one after another at the sum of those rates, they load the link and the dis
 |---|---|---|
 | `slow-successor.toml`, longest catch-up | 12.4 s | 3.96 s |
 | `farm.toml`, leaps | 56 | 3 |
-| `farm.toml`, longest catch-up | 2.6 s | **9.4 s**, then see [the results](../docs/results/README.md) |
+| `farm.toml`, longest catch-up | 2.6 s | **9.4 s**, then see [the results](past-runs.md) |
 
 The farm got worse at first (`b10b69a`). A base that was alone on its link still trickled for half a minute, or was overtaken again and again by earlier deadlines, and I had meanwhile made copies slower to leap.
 A base now takes at least 15% of its path, and keeps its place unless another is late (`632a4fc`).

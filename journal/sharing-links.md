@@ -52,14 +52,14 @@ After the first alone, three seeds of four still had 4 to 10 late successors. Af
 
 **A busy machine looked like a queue.** `plane-pass.toml` has no refusal in a dry run, and had 183 and then 104 on 32 real cores, 30 of them busy. Its thin links were about a quarter full. The throttle backs off when the quickest of
 three probes is 3 ms late, and on that machine inputs were 7 ms late at the median. With such delays in a model of one link, a sender used 4% of it. One whose deadline is slipping now discounts the usual spread of its probes, and uses 79%.
-An ordinary donor does so only below 15% of the link, since in [the fleet](fleet-600.md) the donors of many cells together overflowed a queue. Discounting twice the spread filled the link's queue, and 0.7 times left half of the link unused at 15 ms. [The results](../docs/results/README.md) have the runs since.
+An ordinary donor does so only below 15% of the link, since in [the fleet](fleet-600.md) the donors of many cells together overflowed a queue. Discounting twice the spread filled the link's queue, and 0.7 times left half of the link unused at 15 ms. [The results](past-runs.md) have the runs since.
 
 **The dry run was wrong once.** It sent a transfer's dropped pieces again all at once, which a paced sender does not, and the bursts could keep a log off a link for a minute. Before that was corrected,
 two scenarios of the 65 at 0.5 to 0.7 had refusals.
 
 ## What is still missed
 
-**On real processes `plane-pass.toml` is worse than it was with convoys:** [183 and 321 refusals](../docs/results/README.md#the-latest-code), against none at `8663c82` on the machine that gave 321. Every such run fills about 30 of 32 cores. One of its four sites alone has no refusal, nor has its dry run.
+**On real processes `plane-pass.toml` is worse than it was with convoys:** [183 and 321 refusals](past-runs.md#the-latest-code), against none at `8663c82` on the machine that gave 321. Every such run fills about 30 of 32 cores. One of its four sites alone has no refusal, nor has its dry run.
 So this design is shown better only in virtual time and at the fleet's link widths. A striped piece passes through up to four processes where it passed through two, which costs processor time that a dry run does not count. That is the first thing to measure. I should have run this pair before building on the dry runs' results.
 
     statite dry-run --draw 0 --count 240

@@ -106,7 +106,7 @@ So it still fails, on three counts. Eight sessions leap over one link at once, w
 A source used to wait for each batch's report before it sent the next. Those two wake-ups, which I estimate at 0.1 ms for each millisecond of turns, are nothing to a fast host. They would take a host at 87% to about 95%, where its queue
 is several times as long. The catch is a batch that stops short, whose successor must then run nothing; a third of the simulator's seeds now make entries small enough for that to be common.
 
-That run passed, by under a millisecond. [Two later ones](../docs/results/README.md) caught up in time too, but paused 11.8 and 18.4 ms.
+That run passed, by under a millisecond. [Two later ones](past-runs.md) caught up in time too, but paused 11.8 and 18.4 ms.
 
 At `18ad9f3` it paused 12.4 ms, and one catch-up took 4.83 s. That copy leapt five times, and the last two left it no nearer than the third had. Leaps that gain nothing are given up only after three.
 

@@ -12,7 +12,7 @@ Found by the independent review of `171906a`.
 | [The audit's](../audit.md) F, J and N | | On that page |
 
 ## Cause
-The records of those runs are gone, so their causes cannot be proved. [The new runs](../../docs/results/README.md#runs-that-failed-a-check-of-safety) show what is enough to give three of the failures.
+The records of those runs are gone, so their causes cannot be proved. [The new runs](../past-runs.md#runs-that-failed-a-check-of-safety) show what is enough to give three of the failures.
 
 - **`dense` and `plane-pass`.** Starved hosts, behind a relay that was a second late, failed the same checks with the same words. When such a run was given processor time after its load, every input was served and every final state was equal.
   The lab had stopped too soon to tell a waiting input from a lost one.

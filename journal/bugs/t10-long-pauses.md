@@ -4,7 +4,7 @@ Open. **T10: planned handovers pause for over 10 ms at p95.** They do on the far
 ## How it showed
 Found by the independent review of `171906a`.
 
-In the runs of [the results](../../docs/results/README.md). In three alternating pairs of the farm, `2a20481` paused for 14.6, 6.6 and 6.4 ms, and
+In the runs of [the results](../past-runs.md). In three alternating pairs of the farm, `2a20481` paused for 14.6, 6.6 and 6.4 ms, and
 `171906a` for 14.0, 17.0 and 10.1. Only the last pair had the machine to itself.
 
 ## Cause

@@ -4,7 +4,7 @@ pass.
 ## How it showed
 Found by the independent review of `171906a`.
 
-In the runs of [the results](../../docs/results/README.md). Among slow hosts one successor took 55 s.
+In the runs of [the results](../past-runs.md). Among slow hosts one successor took 55 s.
 
 ## Cause
 Not traced in those runs. [T1](t1-jitter-starves-bases.md), [T2](t2-donors-flood-a-link.md) and [T6](t6-refused-for-good.md) each made bases late, and those machines were full.
