@@ -5,6 +5,17 @@ import time
 
 from harness import Cluster, case, changes, demand, need, say, wait
 
+REVOKE = "cluster", "revoke", "credential", f"{1:032x}"
+
+
+def retire_through_the_others(cluster, new_key):
+    """Returns whether the revocation that only host 0 had is still in force."""
+    cluster.kill(0)
+    cluster.start(1, 2)
+    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key)
+    cluster.start(0)
+    return wait(lambda: json.loads(cluster.operate("cluster", "show", "--json"))["revoked"]["credentials"], 10)
+
 
 @case("S2", seconds=20)
 def made_through_a_host_that_the_retirement_misses():
@@ -12,17 +23,28 @@ def made_through_a_host_that_the_retirement_misses():
     new_key = changes.add_key(cluster)
     changes.renew_all(cluster, new_key)
     bob = changes.other_operator(cluster, "bob")
-    revoke = lambda *flags: cluster.attempt("cluster", "revoke", "credential", f"{1:032x}", *flags, file=bob)
     cluster.kill(1, 2)
-    if (first := revoke()).status != 0:
+    if (first := cluster.attempt(*REVOKE, file=bob)).status != 0:
         say(first.text)
-        need(revoke("--key", new_key).status == 0, "the advice does not work")
+        changes.without_a_majority(cluster, *REVOKE, "--key", new_key, file=bob)
+    demand(retire_through_the_others(cluster, new_key), "the revocation was confirmed, and the retirement dropped it")
+
+
+@case("S2", seconds=25)
+def made_through_such_a_host_before_the_key_was_added():
+    cluster = Cluster()
+    bob = changes.other_operator(cluster, "bob")
+    cluster.operate("status")
+    cluster.kill(1, 2)
+    attempts = [cluster.attempt(*REVOKE, file=bob) for _ in range(2)]
+    need(all("in force on 1 host" in it.text for it in attempts), attempts)
     cluster.kill(0)
     cluster.start(1, 2)
+    new_key = changes.add_key(cluster)
+    changes.renew_all(cluster, new_key, running=(1, 2))
     cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key)
-    cluster.start(0)
-    revoked = lambda: json.loads(cluster.operate("cluster", "show", "--json"))["revoked"]["credentials"]
-    demand(wait(revoked, 10), "the revocation was confirmed, and the retirement dropped it")
+    is_kept = REVOKE[-1] in cluster.file.read_text()
+    demand(is_kept or all(it.status == 1 for it in attempts), "the revocation was confirmed, and the retirement dropped it")
 
 
 @case("O82", seconds=15, cores=1)
@@ -55,10 +77,5 @@ def written_into_the_file_and_applied_through_a_host_that_the_retirement_misses(
     need("is in force on 1 host" in applied.text, applied.text)
     if applied.status != 0:
         say(applied.text)
-        cluster.operate("cluster", "revoke", "credential", f"{1:032x}", "--key", new_key, file=bob)
-    cluster.kill(0)
-    cluster.start(1, 2)
-    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key)
-    cluster.start(0)
-    revoked = lambda: json.loads(cluster.operate("cluster", "show", "--json"))["revoked"]["credentials"]
-    demand(wait(revoked, 10), "the revocation was confirmed, and the retirement dropped it")
+        changes.without_a_majority(cluster, *REVOKE, "--key", new_key, file=bob)
+    demand(retire_through_the_others(cluster, new_key), "the revocation was confirmed, and the retirement dropped it")

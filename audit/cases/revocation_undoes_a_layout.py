@@ -1,10 +1,9 @@
 """A site that `apply` has confirmed must not be removed by another operator's revocation, which changes no site."""
 
 import json
-import os
 import re
 
-from harness import Cluster, case, changes, demand, expected_to_fail, need, say
+from harness import Cluster, case, changes, demand, need, say
 
 
 def sites(cluster):
@@ -15,9 +14,14 @@ def revoke(number):
     return "cluster", "revoke", "credential", f"{number:032x}"
 
 
-def add_site(cluster, site, *flags):
+def add_site(cluster, site):
     changes.edit(cluster.file, '"farm"', f'"farm", "{site}"')
-    cluster.operate("cluster", "apply", *flags)
+    cluster.operate("cluster", "apply")
+
+
+def force_site(cluster, site, file=None):
+    changes.edit(file or cluster.file, '"farm"', f'"farm", "{site}"')
+    changes.without_a_majority(cluster, "cluster", "apply", "--without-majority", file=file)
 
 
 def revoke_while_no_host_answers(revocations):
@@ -51,11 +55,11 @@ def made_on_other_hosts():
     for attempt in range(20):
         bob = changes.other_operator(cluster, f"bob-{attempt}")
         cluster.kill(0, 1)
-        cluster.operate(*revoke(attempt + 1), file=bob)
+        changes.without_a_majority(cluster, *revoke(attempt + 1), file=bob)
         cluster.kill(2, 3)
         cluster.start(0, 1)
         changes.edit(cluster.file, '"farm"', f'"farm", "north{attempt}"')
-        cluster.operate("cluster", "apply", "--without-majority")
+        changes.without_a_majority(cluster, "cluster", "apply", "--without-majority")
         cluster.start(2, 3)
         demand(f"north{attempt}" in sites(cluster), "the site was confirmed, and a rival version removed it")
         cluster.operate("cluster", "apply")
@@ -75,7 +79,7 @@ def on_other_hosts(cluster, first, second):
 def with_a_higher_number_and_then_applied():
     cluster = Cluster(4)
     bob = changes.other_operator(cluster, "bob")
-    on_other_hosts(cluster, lambda: [cluster.operate(*revoke(n), file=bob) for n in (1, 2)], lambda: add_site(cluster, "north", "--without-majority"))
+    on_other_hosts(cluster, lambda: [changes.without_a_majority(cluster, *revoke(n), file=bob) for n in (1, 2)], lambda: force_site(cluster, "north"))
     cluster.operate("cluster", "apply", file=bob)
     demand("north" in sites(cluster), "the site was confirmed, and revocations removed it")
 
@@ -83,11 +87,11 @@ def with_a_higher_number_and_then_applied():
 @case("O82")
 def made_by_the_same_operator():
     cluster = Cluster(4)
-    on_other_hosts(cluster, lambda: add_site(cluster, "north", "--without-majority"), lambda: cluster.operate(*revoke(1)))
+    on_other_hosts(cluster, lambda: force_site(cluster, "north"), lambda: changes.without_a_majority(cluster, *revoke(1)))
     demand("north" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
 
 
-def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it, status=0):
+def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it):
     """Two silent hosts may hold sessions of any site, so the removal of one seems to strand them."""
     cluster = Cluster(4)
     add_site(cluster, "north")
@@ -95,12 +99,12 @@ def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it, status=0):
 
     def replace_site():
         changes.edit(cluster.file, '"north"', '"south"')
-        cluster.operate("cluster", "apply", "--force", "--without-majority")
+        changes.without_a_majority(cluster, "cluster", "apply", "--force", "--without-majority")
         after_it(cluster)
 
     def revoke_there():
         done = cluster.attempt(*revoke(1))
-        need(done.status == status and "in force on 2 hosts" in done.text, done.text)
+        need(done.status == 1 and "in force on 2 hosts" in done.text, done.text)
 
     on_other_hosts(cluster, replace_site, revoke_there)
     demand("south" in sites(cluster), "the site was confirmed, and its own operator's revocation removed it")
@@ -109,7 +113,7 @@ def revoke_on_hosts_that_lack_a_removal(before_the_removal, after_it, status=0):
 
 @case("O82")
 def made_after_a_change_that_seems_to_strand_sessions():
-    cluster = revoke_on_hosts_that_lack_a_removal(lambda _: None, lambda it: it.operate(*revoke(2)))
+    cluster = revoke_on_hosts_that_lack_a_removal(lambda _: None, lambda it: changes.without_a_majority(it, *revoke(2)))
     cluster.operate("cluster", "apply")
     shown = json.loads(cluster.operate("cluster", "show", "--json"))
     demand("south" in shown["sites"] and len(shown["revoked"]["credentials"]) == 2, f"a change is missing: {shown}")
@@ -117,8 +121,7 @@ def made_after_a_change_that_seems_to_strand_sessions():
 
 @case("O82")
 def made_after_such_a_change_while_a_key_is_replaced():
-    """The old key's revocation needs a majority to outlast that key, and says so."""
-    revoke_on_hosts_that_lack_a_removal(changes.add_key, lambda _: None, status=1)
+    revoke_on_hosts_that_lack_a_removal(changes.add_key, lambda _: None)
 
 
 @case("O82", seconds=30)
@@ -128,7 +131,7 @@ def made_after_such_a_change_and_a_new_key_that_the_hosts_lack():
 
     def replace_site_and_add_key():
         changes.edit(cluster.file, '"north"', '"south"')
-        cluster.operate("cluster", "apply", "--force", "--without-majority")
+        changes.without_a_majority(cluster, "cluster", "apply", "--force", "--without-majority")
         changes.add_key(cluster)
 
     on_other_hosts(cluster, replace_site_and_add_key, lambda: say(cluster.attempt(*revoke(1)).text))
@@ -152,20 +155,8 @@ def a_key_is_retired_through_a_host_that_lacks_the_change():
 
 
 def apply_while_another_is_held_up(cluster, bob, site, other_site):
-    """`apply` reads the edited file again once it has asked the hosts, and a pipe in its place holds it up there."""
-    text, draft, spare = bob.read_text().replace('"farm"', f'"farm", "{other_site}"', 1), bob.with_name("draft"), bob.with_name("spare")
-    os.mkfifo(draft)
-    held_up = cluster.operate_in_background("cluster", "apply", draft, file=bob)
-    with open(draft, "w") as pipe:
-        os.mkfifo(spare)
-        spare.replace(draft)
-        pipe.write(text)
-    with open(draft, "w") as pipe:
-        spare.write_text(text)
-        spare.replace(draft)
-        add_site(cluster, site)
-        pipe.write(text)
-    return held_up.wait()
+    text = bob.read_text().replace('"farm"', f'"farm", "{other_site}"', 1)
+    return changes.apply_held_up(cluster, bob, text, lambda: add_site(cluster, site))
 
 
 @case("O82")
@@ -190,15 +181,22 @@ def applies_on_other_hosts():
     demand(any(statuses) or {"north", "south"} <= set(sites(cluster)), "both were confirmed, and one site is gone")
 
 
+def remove_hosts(file, digits):
+    file.write_text(re.sub(rf"\[\[book.hosts\]\]\nhost = [{digits}]\n(?:[a-z].*\n)*", "", file.read_text()))
+
+
+def force_removal_of_3_and_4(cluster, file):
+    cluster.kill(2, 3, 4)
+    remove_hosts(file, "34")
+    done = cluster.attempt("cluster", "apply", "--force", "--without-majority", file=file)
+    need("in force on 2 hosts" in done.text, done.text)
+
+
 @case("O82", seconds=25)
-@expected_to_fail("both were confirmed")
 def applies_after_a_removal_of_hosts_that_few_have():
-    """The flag leaves the hosts as an `apply` does that loses three of them between its two rounds."""
     cluster = Cluster(5)
     bob, statuses = changes.other_operator(cluster, "bob"), []
-    cluster.kill(2, 3, 4)
-    bob.write_text(re.sub(r"\[\[book.hosts\]\]\nhost = [34]\n(?:[a-z].*\n)*", "", bob.read_text()))
-    need(cluster.attempt("cluster", "apply", "--force", "--without-majority", file=bob).status == 0, "the hosts were not removed")
+    force_removal_of_3_and_4(cluster, bob)
     changes.edit(bob, '"farm"', '"farm", "south"')
     changes.edit(cluster.file, '"farm"', '"farm", "north"')
     statuses.append(cluster.attempt("cluster", "apply", file=bob).status)
@@ -207,3 +205,45 @@ def applies_after_a_removal_of_hosts_that_few_have():
     statuses.append(cluster.attempt("cluster", "apply").status)
     cluster.start(0, 1)
     demand(any(statuses) or {"north", "south"} <= set(sites(cluster)), "both were confirmed, and one site is gone")
+
+
+@case("O82", seconds=25)
+def changes_without_a_majority_that_have_higher_numbers():
+    cluster = Cluster(5)
+    bob = changes.other_operator(cluster, "bob")
+    cluster.kill(2, 3, 4)
+    for site in ("south", "west"):
+        changes.edit(bob, '"farm"', f'"farm", "{site}"')
+        done = cluster.attempt("cluster", "apply", "--without-majority", file=bob)
+        need("in force on 2 hosts" in done.text, done.text)
+    cluster.kill(0, 1)
+    cluster.start(2, 3, 4)
+    add_site(cluster, "north")
+    cluster.start(0, 1)
+    demand("north" in sites(cluster), "the site was confirmed, and a change without a majority removed it")
+    cluster.operate("cluster", "apply", file=bob)
+    demand("north" in sites(cluster), "the site was confirmed, and the advised `apply` removed it")
+
+
+@case("O82", seconds=15)
+def removed_hosts_stop_counting_once_that_is_confirmed():
+    cluster = Cluster(7, terminals=0)
+    remove_hosts(cluster.file, "3456")
+    cluster.operate("cluster", "apply")
+    cluster.kill(*cluster.hosts)
+    cluster.start(0, 1)
+    changes.edit(cluster.file, '"farm"', '"farm", "north"')
+    done = cluster.attempt("cluster", "apply")
+    demand(done.status == 0, done.text)
+
+
+@case("O82", seconds=40)
+def hosts_that_are_lost_for_good_stop_counting_once_the_key_is_replaced():
+    cluster = Cluster(5, terminals=0)
+    force_removal_of_3_and_4(cluster, cluster.file)
+    new_key = changes.add_key(cluster)
+    changes.renew_all(cluster, new_key, running=(0, 1))
+    retired = cluster.attempt("cluster", "authority", "retire", "--force", "--without-majority", "--key", new_key)
+    demand(retired.status == 1 and "in force on 2 hosts" in retired.text, retired.text)
+    done = cluster.attempt("cluster", "apply", "--key", new_key)
+    demand(done.status == 0, done.text)

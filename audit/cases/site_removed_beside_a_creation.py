@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, advisory, apps, case, changes, demand, say, still_sky
+from harness import Cluster, apps, case, changes, demand, say, still_sky
 
 
 def check(overlaps):
@@ -25,7 +25,6 @@ def check(overlaps):
 
 
 @case("O145")
-@advisory("the two commands must overlap within a second or so")
 def while_a_host_is_down():
     check(True)
 
@@ -33,3 +32,25 @@ def while_a_host_is_down():
 @case("O145")
 def control():
     check(False)
+
+
+def create_after_the_survey(cluster, text, *flags):
+    app = apps.probe()
+    status = changes.apply_held_up(cluster, cluster.file, text, lambda: cluster.create("job", app, *flags))
+    demand(status == 2 and "session job" in cluster.log("operator"), f"both succeeded: {cluster.log('operator')}")
+    later = cluster.attempt("session", "create", "later", "--app", app, *flags)
+    demand(later.status == 0, f"the refused change keeps sessions from being created: {later.text}")
+
+
+@case("O145")
+def just_after_the_survey():
+    cluster = Cluster(3, still_sky(3, sites=("farm", "spare")))
+    create_after_the_survey(cluster, cluster.file.read_text().replace(', "spare"', "", 1), "--site", "spare")
+
+
+@case("O145")
+def in_a_cell_that_is_being_removed():
+    cluster = Cluster()
+    text = cluster.file.read_text()
+    changes.add_cell(cluster)
+    create_after_the_survey(cluster, text[text.index("version = 1") :].replace("version = 1", "version = 2"), "--cell", 1)

@@ -1,5 +1,6 @@
 """The procedures of docs/changing-a-cluster.md, and operators whose files have fallen behind."""
 
+import os
 import shutil
 
 from . import machine
@@ -19,6 +20,29 @@ def edit(file, old, new):
     text = file.read_text()
     need(old in text, f"{file.name} does not have `{old}`")
     file.write_text(text.replace(old, new, 1))
+
+
+def without_a_majority(cluster, *words, file=None):
+    """A change that comes into force on the hosts that answer, and says that it is not confirmed."""
+    done = cluster.attempt(*words, file=file)
+    need(done.status == 1 and "not confirmed" in done.text and "on 0 hosts" not in done.text, done.text)
+
+
+def apply_held_up(cluster, file, text, meanwhile):
+    """`apply` reads the edited file again once it has asked the hosts, and a pipe in its place holds it up there."""
+    draft, spare = file.with_name("draft"), file.with_name("spare")
+    os.mkfifo(draft)
+    held_up = cluster.operate_in_background("cluster", "apply", draft, file=file)
+    with open(draft, "w") as pipe:
+        os.mkfifo(spare)
+        spare.replace(draft)
+        pipe.write(text)
+    with open(draft, "w") as pipe:
+        spare.write_text(text)
+        spare.replace(draft)
+        meanwhile()
+        pipe.write(text)
+    return held_up.wait()
 
 
 def versions(cluster, hosts=None):
@@ -48,9 +72,9 @@ def add_key(cluster):
     return new_key
 
 
-def renew_all(cluster, key):
+def renew_all(cluster, key, running=None):
     machine.run("keys", "renew", "--key", key, *cluster.directory.glob("*.credential"))
-    cluster.reload(*cluster.hosts)
+    cluster.reload(*(running or cluster.hosts))
 
 
 def finish_replacing_key(cluster, new_key):

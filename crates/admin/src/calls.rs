@@ -12,7 +12,7 @@ use statite_net::{Lane, StationId, Versions};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{Entry, Index, Position, ServicePosition, SessionId, SessionSpec, Term};
 
-use super::{Cursor, Page, StationCall, StationReply, Topic};
+use super::{Cursor, Page, Removal, StationCall, StationReply, Topic};
 
 pub const LANE: Lane = Lane(0);
 
@@ -83,6 +83,17 @@ pub enum Call {
     ConnectedStations,
     /// The host passes it on to one of those, and then the reply, if any comes.
     Station(StationId, StationCall),
+    /// As `PutConfiguration`, and the host also records that `layout` has been confirmed.
+    RecordConfirmation {
+        layout: LayoutOrigin,
+        offer: Vec<Signed>,
+    },
+    /// The host founds no session that needs any of `removal`, until it has the layout of `offer` or a later one. It takes
+    /// nothing of the offer. This replaces an earlier announcement for that layout.
+    AnnounceRemoval {
+        offer: Vec<Signed>,
+        removal: Removal,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +135,8 @@ pub enum Reservation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HostInfo {
     pub stamp: Stamp,
+    /// From the last `RecordConfirmation`.
+    pub confirmed_layout: Option<LayoutOrigin>,
     pub build: String,
     pub protocol: Versions,
     pub certificate: Vec<u8>,

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed, Stamp};
-use statite_net::{Certificate, ProcessId};
+use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp};
+use statite_net::{CellId, Certificate, HostAddress, ProcessId};
 
 use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, Survey, done};
 
@@ -27,8 +27,8 @@ impl Operator {
 
     /// The same, but returns those whose configuration it has seen.
     pub fn collect_from(&mut self, hosts: &[ProcessId]) -> Vec<ProcessId> {
-        let stamps: Vec<_> =
-            self.info_of(hosts).into_iter().map(|info| info.ok().map(|it| it.stamp)).collect();
+        let infos = self.info_of(hosts);
+        let stamps: Vec<_> = infos.iter().map(|info| info.as_ref().ok().map(|it| it.stamp)).collect();
         let mut seen = BTreeSet::from([self.cluster.configuration.stamp]);
         for (&host, stamp) in hosts.iter().zip(stamps.clone()) {
             if let Some(stamp) = stamp.filter(|stamp| stamp.is_versioned() && !seen.contains(stamp))
@@ -45,7 +45,37 @@ impl Operator {
         let own = self.cluster.configuration.stamp;
         self.is_ahead = stamps.iter().any(Option::is_some).then(|| !stamps.contains(&Some(own)));
         let is_seen = |stamp: &Stamp| !stamp.is_versioned() || seen.contains(stamp);
+        // A host that has this record also has the revocations that the former hosts had confirmed.
+        let origin = self.cluster.configuration.layout_origin();
+        if infos.iter().flatten().any(|it| it.confirmed_layout == origin && is_seen(&it.stamp)) {
+            self.confirmed_layout = origin;
+        }
         hosts.iter().zip(stamps).filter_map(|(&host, stamp)| stamp.filter(is_seen).map(|_| host)).collect()
+    }
+
+    /// Who must take a change of the operator's configuration.
+    pub fn quorum(&self) -> Quorum {
+        let Cluster { configuration, file, .. } = &self.cluster;
+        if configuration.layout_origin() == self.confirmed_layout {
+            Quorum::of(&file.book)
+        } else {
+            configuration.quorum()
+        }
+    }
+
+    /// The hosts of the [`quorum`](Self::quorum) that are no longer in the book.
+    pub fn removed_hosts(&self) -> Vec<ProcessId> {
+        self.quorum().removed().into_keys().map(ProcessId::from).collect()
+    }
+
+    /// The processes that have answered `survey`, and the removed hosts that answer now.
+    pub fn answering_with_removed(&mut self, survey: &Survey) -> Vec<ProcessId> {
+        let (mut answering, mut removed) = (survey.answering_in(None), self.removed_hosts());
+        removed.retain(|it| !answering.contains(it));
+        answering.extend(
+            removed.iter().zip(self.info_of(&removed)).filter_map(|(&it, info)| info.ok().map(|_| it)),
+        );
+        answering
     }
 
     /// Whether [`catch_up_with`](Self::catch_up_with) found that the operator has a version which hosts lack.
@@ -121,8 +151,6 @@ impl Operator {
         let replies = self.call_each(hosts, &Call::ChangeLayout { from, to, offer });
         let result = |(&host, reply): (&ProcessId, _)| match reply {
             Ok(Reply::RivalLayout) => Err(OperatorError::RivalLayout(host)),
-            // An earlier build does not know that call. Any other reason is given again.
-            Err(OperatorError::Refused { .. }) => self.publish(&[host], configuration).remove(0),
             reply => done(host.host, reply),
         };
         hosts.iter().zip(replies).map(result).collect()
@@ -136,10 +164,8 @@ impl Operator {
         configuration: &Configuration,
     ) -> Vec<Reservation> {
         let (to, offer) = (configuration.layout_origin().unwrap_or(from), configuration.offer());
-        let reservation = |(host, reply): (&ProcessId, _)| match reply {
+        let reservation = |(host, reply): (&ProcessId, Result<_, OperatorError>)| match reply {
             Ok(Reply::Reservation(it)) => it,
-            // An earlier build does not know that call, and must not keep the cluster from being changed.
-            Err(OperatorError::Refused { .. }) => Reservation::Made,
             Ok(_) => Reservation::Failed(OperatorError::Garbled(host.host).to_string()),
             Err(error) => Reservation::Failed(error.to_string()),
         };
@@ -147,13 +173,23 @@ impl Operator {
         hosts.iter().zip(replies).map(reservation).collect()
     }
 
-    /// Returns those that have answered. An earlier build does not know this call, and must not keep a key in force.
+    /// One host that records it is enough, and without any the former hosts merely go on counting.
+    pub fn record_confirmation(&mut self, layout: LayoutOrigin, hosts: &[ProcessId]) {
+        self.tell_each(
+            hosts,
+            &Call::RecordConfirmation { layout, offer: self.cluster.configuration.offer() },
+        );
+    }
+
+    /// Returns those that have it on disk.
     pub fn announce_retirement(&mut self, hosts: &[ProcessId]) -> Vec<ProcessId> {
-        let replies = hosts.iter().zip(self.call_each(hosts, &Call::AnnounceRetirement));
-        replies
-            .filter(|(_, it)| matches!(it, Ok(_) | Err(OperatorError::Refused { .. })))
-            .map(|(&host, _)| host)
-            .collect()
+        self.tell_each(hosts, &Call::AnnounceRetirement)
+    }
+
+    /// Returns those that have done it.
+    pub(super) fn tell_each(&mut self, hosts: &[ProcessId], call: &Call) -> Vec<ProcessId> {
+        let replies = hosts.iter().zip(self.call_each(hosts, call));
+        replies.filter(|(_, it)| matches!(it, Ok(Reply::Done))).map(|(&host, _)| host).collect()
     }
 
     /// The certificates of all who are connected to those of `hosts` that answer.
@@ -165,7 +201,11 @@ impl Operator {
     }
 
     pub fn use_cluster(&mut self, cluster: Cluster) {
-        self.net.set_cluster(cluster.file.book.clone(), cluster.file.trust());
+        let mut book = cluster.file.book.clone();
+        // An operator dials only live ports.
+        let entry = |(host, live)| HostAddress { host, cell: CellId::FIRST, live, bulk: live };
+        book.hosts.extend(cluster.configuration.quorum().removed().into_iter().map(entry));
+        self.net.set_cluster(book, cluster.file.trust());
         self.endpoint.flush();
         self.cluster = cluster;
     }

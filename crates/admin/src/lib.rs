@@ -12,6 +12,7 @@ mod names;
 mod owner;
 mod records;
 mod rejections;
+mod removal;
 mod restore;
 mod stations;
 mod stranding;
@@ -23,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
-use statite_cluster::Cluster;
+use statite_cluster::{Cluster, LayoutOrigin};
 use statite_net::{
     BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection, Shared, StationId,
 };
@@ -40,9 +41,10 @@ pub use self::names::{Gap, Unheld};
 pub use self::owner::{OwnerError, Search};
 pub use self::records::Records;
 pub use self::rejections::{Awaited, CallError, Callers};
+pub use self::removal::Removal;
 pub use self::restore::{Liveness, WriteBase};
 pub use self::stations::{Relayed, StationCall, StationInfo, StationReply};
-pub use self::stranding::{CREW, forgotten, stranded};
+pub use self::stranding::{CREW, forgotten, removal, stranded};
 pub use self::survey::{NameError, SessionSurvey, Survey};
 pub use self::upgrade::Upgraded;
 
@@ -100,6 +102,8 @@ pub struct Operator {
     give_up: Option<Instant>,
     /// Whether none of the hosts that last answered had this operator's configuration.
     is_ahead: Option<bool>,
+    /// A layout that a host has recorded as confirmed.
+    confirmed_layout: Option<LayoutOrigin>,
     /// For a command that is to deliver the operator's own version, or compare it with the hosts'.
     pub keeps_own_version: bool,
     disregarded_caller: Option<SessionId>,
@@ -129,6 +133,7 @@ impl Operator {
             patience: Duration::MAX,
             give_up: None,
             is_ahead: None,
+            confirmed_layout: None,
             keeps_own_version: false,
             disregarded_caller: None,
             silent_stations: BTreeSet::new(),

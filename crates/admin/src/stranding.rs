@@ -6,7 +6,7 @@ use statite_cluster::Cluster;
 use statite_net::{CellId, HostId, Plane, ProcessId};
 use statite_sky::{SiteName, SkyTime};
 
-use super::{SessionSurvey, Survey};
+use super::{Removal, SessionSurvey, Survey};
 
 /// A site counts as covered if a host is over it within this time.
 const COVERAGE_HORIZON: Duration = Duration::from_secs(600);
@@ -39,6 +39,16 @@ pub fn forgotten(survey: &Survey, old: &Cluster, new: &Cluster) -> Vec<HostId> {
     leaving.filter(|&host| !new.file.revoked.hosts.contains(&host) && !holds_nothing(host)).collect()
 }
 
+/// What no new session may need, if it is not to be stranded.
+pub fn removal(old: &Cluster, new: &Cluster, now: SkyTime) -> Removal {
+    let sites = old.sky.sites().filter_map(|it| old.sky.stable_name(it));
+    let is_lost = |site: &SiteName| {
+        new.sky.site_named(site).is_none() || loses_cover(old, new, *site, CellId::FIRST, now)
+    };
+    let processes = old.file.book.processes().into_iter().filter(|&it| is_dropped(old, new, it));
+    Removal { sites: sites.filter(is_lost).collect(), processes: processes.collect() }
+}
+
 fn reason(session: &SessionSurvey, old: &Cluster, new: &Cluster, now: SkyTime) -> Option<String> {
     let (site, cell) = (session.status().site, session.cell);
     let is_dropped = |host| is_dropped(old, new, HostId::in_cell(host, cell));
@@ -51,9 +61,7 @@ fn reason(session: &SessionSurvey, old: &Cluster, new: &Cluster, now: SkyTime) -
             "{host} is in its crew, and would be removed; run `statite host drain {}` first",
             host.0
         ))
-    } else if is_covered(old, site, cell, now, COVERAGE_HORIZON)
-        && !is_covered(new, site, cell, now, 2 * COVERAGE_HORIZON)
-    {
+    } else if loses_cover(old, new, site, cell, now) {
         Some(format!(
             "no host would be in range of its site {site:?} in the next {} minutes",
             2 * COVERAGE_HORIZON.as_secs() / 60
@@ -100,6 +108,11 @@ fn unseen(survey: &Survey, old: &Cluster, new: &Cluster, cell: CellId) -> Option
 fn is_dropped(old: &Cluster, new: &Cluster, process: ProcessId) -> bool {
     let has = |it: &Cluster| it.file.is_usable(process) && process.host.0 < it.sky.host_count();
     has(old) && !has(new) && !new.file.revoked.hosts.contains(&process.host)
+}
+
+fn loses_cover(old: &Cluster, new: &Cluster, site: SiteName, cell: CellId, now: SkyTime) -> bool {
+    is_covered(old, site, cell, now, COVERAGE_HORIZON)
+        && !is_covered(new, site, cell, now, 2 * COVERAGE_HORIZON)
 }
 
 fn is_covered(cluster: &Cluster, site: SiteName, cell: CellId, now: SkyTime, within: Duration) -> bool {

@@ -16,6 +16,7 @@ use statite_net::Authority;
 use crate::authorities::Authorities;
 use crate::file::{self, ClusterFile, FileError};
 use crate::layout_origin::LayoutOrigin;
+use crate::quorum::Quorum;
 use crate::revoked::Revoked;
 use crate::signed::{Signed, Unusable};
 use crate::stamp::{Stamp, hash};
@@ -101,6 +102,13 @@ impl Configuration {
     /// What a version with the sky and addresses of `file` names as their origin, unless it changes them.
     pub fn layout_origin_for(&self, file: &ClusterFile) -> Option<LayoutOrigin> {
         self.layout_origin().filter(|_| file.has_layout_of(&self.file))
+    }
+
+    /// Who must take a change, unless the layout in force is known to be confirmed.
+    pub fn quorum(&self) -> Quorum {
+        let origin = self.layout_origin();
+        let version = self.known.signed.iter().find(|it| Some(it.layout_origin) == origin);
+        Quorum::named_in(version.map_or("", |it| &it.signed.text), &self.file.book)
     }
 
     /// Whether a process with the stamp `other` may refuse somebody whom this one accepts.
@@ -244,7 +252,7 @@ impl Known {
         let mut file = ClusterFile { revoked, ..newest.with_local_settings_of(local) };
         if let Some(rival) = self.rival_with_layout().filter(|_| self.unsigned.is_none()) {
             (file.sky, file.book) = (rival.file.sky.clone(), rival.file.book.clone());
-            trust.extend(rival.layout_origin.hash);
+            trust.extend(rival.layout_origin.lines().bytes());
         }
         let stamp = Stamp {
             version: newest.version,

@@ -10,6 +10,7 @@ use statite_net::{Authority, ClusterKey};
 
 use crate::file::{self, ClusterFile, FileError, replace_file, wrong};
 use crate::layout_origin::LayoutOrigin;
+use crate::quorum::Quorum;
 use crate::signature_line::{self, SignedPart};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,7 +44,19 @@ impl Signed {
 
     /// Without an `origin`, the file's sky and addresses count as changed by this version.
     pub fn carrying(file: &ClusterFile, origin: Option<LayoutOrigin>, key: &ClusterKey) -> Self {
-        let text = origin.map(LayoutOrigin::line).unwrap_or_default() + &file.shared_text();
+        Self::with_quorum(file, origin, &Quorum::of(&file.book), key)
+    }
+
+    /// The hosts of `quorum` count beside the file's own, until its layout is known to be confirmed.
+    pub fn with_quorum(
+        file: &ClusterFile,
+        origin: Option<LayoutOrigin>,
+        quorum: &Quorum,
+        key: &ClusterKey,
+    ) -> Self {
+        let text = origin.map(LayoutOrigin::lines).unwrap_or_default()
+            + &quorum.lines(&file.book)
+            + &file.shared_text();
         Self { signature: key.sign(text.as_bytes()), text }
     }
 

@@ -20,11 +20,12 @@ impl Version {
     pub fn open(signed: Signed) -> Result<Self, Unusable> {
         let file = signed.parse()?;
         let signer = signed.signer(&file.trust().authorities).ok_or(Unusable::Untrusted)?.clone();
-        let own = LayoutOrigin { version: file.version, hash: hash(&signed.text) };
+        let hash = hash(&signed.text);
+        let own = LayoutOrigin::new(file.version, hash);
         // The next version must be able to change the layout, whatever this one claims.
         let layout_origin =
             LayoutOrigin::named_in(&signed.text).filter(|it| it.version <= own.version).unwrap_or(own);
-        Ok(Self { hash: own.hash, layout_origin, file, signed, signer })
+        Ok(Self { hash, layout_origin, file, signed, signer })
     }
 
     /// The authority that its signer adds. A key that has only been added cannot add another.

@@ -5,7 +5,7 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use statite_admin::{OperatorError, Reservation};
+use statite_admin::{OperatorError, Removal, Reservation};
 use statite_client::{Cluster, Options, Session};
 use statite_cluster::{ClusterFile, Configuration, Signed, read_secret};
 use statite_net::{CellId, HostAddress, HostId, ProcessId, Versions};
@@ -419,11 +419,54 @@ fn hosts_decline_a_layout_that_a_reserved_one_could_replace_and_apply_then_signs
 }
 
 #[test]
-fn half_of_the_hosts_confirm_a_layout_only_with_a_flag() {
+fn half_of_the_hosts_take_a_layout_only_with_a_flag_and_only_a_majority_confirms_it() {
     let mut fleet = Fleet::start();
     (0..2).for_each(|host| fleet.kill(host));
     fleet.edit_cluster("cluster.toml", add_site);
     assert!(fleet.failure(2, "cluster apply").contains("only 2 of 4 hosts"));
-    assert_eq!(fleet.json("cluster apply --without-majority")["version"], 2);
+    assert_eq!(fleet.failed_json("cluster apply --without-majority")["version"], 2);
+    assert_eq!(fleet.version_of(2), 2);
     assert!(fleet.failure(1, "cluster apply").contains("only 2 of 4 hosts"));
+    fleet.restart(0);
+    eventually("it answers", || fleet.output("status").1.contains("3 of 4"));
+    assert_eq!(fleet.json("cluster apply")["version"], 3);
+    assert_eq!(fleet.json("cluster show")["sites"], json!(["farm", "north"]));
+}
+
+#[test]
+fn a_removed_host_counts_until_its_removal_is_confirmed_and_can_help_to_confirm_it() {
+    let mut fleet = Fleet::start();
+    let first = Configuration::load(&fleet.path("cluster.toml")).unwrap();
+    let mut file = ClusterFile { version: 2, ..ClusterFile::clone(&first.file) };
+    file.book.hosts.pop();
+    let key = read_secret(&fleet.path("cluster.key")).unwrap();
+    let signed = Signed::with_quorum(&file, None, &first.quorum(), &key);
+    signed.save(&fleet.path("cluster.toml"), &file).unwrap();
+    // This is an `apply` that loses two hosts between its rounds.
+    let (from, second) = (first.layout_origin().unwrap(), first.merge(&[signed]).unwrap());
+    fleet.operator().reserve_change_of(from, &first.file.book.processes(), &second);
+    (2..4).for_each(|host| fleet.kill(host));
+    fleet.operator().publish_change_of(from, &file.book.processes()[..2], &second);
+
+    assert!(fleet.failure(1, "cluster apply").contains("only 2 of 4 former hosts"));
+    fleet.edit_cluster("draft.toml", add_site);
+    assert!(fleet.failure(2, "cluster apply draft.toml").contains("only 2 of 4 former hosts"));
+    fleet.restart(3);
+    eventually("the removal is confirmed", || fleet.output("cluster apply").0 == Some(0));
+    fleet.kill(3);
+    fleet.json("cluster apply draft.toml");
+}
+
+#[test]
+fn no_session_is_founded_at_a_site_whose_removal_was_interrupted_until_apply_is_run_again() {
+    let (mut fleet, service) = (Fleet::start(), Service::start());
+    fleet.create_probe("job", &service);
+    let (_, rival) = fleet.reserve_for_a_rival();
+    let (hosts, sites) = (rival.file.book.processes(), ["farm".parse().unwrap()].into());
+    assert_eq!(fleet.operator().announce_removal(&hosts, &rival, Removal { sites, ..<_>::default() }), hosts);
+    fleet.cut_power();
+    eventually("every host is up", || fleet.output("status").1.contains("4 of 4"));
+    assert!(fleet.failure(2, "session create late --app probe").contains("being taken out of service"));
+    fleet.json("cluster apply");
+    fleet.json("session create late --app probe");
 }

@@ -518,10 +518,12 @@ fn a_call_that_ended_in_a_rejection_is_not_answered_in_place_of_the_next() {
 
 #[test]
 fn once_its_retirement_is_announced_the_old_key_has_no_change_confirmed() {
-    let fleet = Fleet::start();
+    let mut fleet = Fleet::start();
     fleet.json("cluster authority add new.key");
     let hosts = ClusterFile::load(&fleet.path("cluster.toml")).unwrap().book.processes();
     eventually("it is announced", || fleet.operator().announce_retirement(&hosts) == hosts);
+    fleet.cut_power();
+    fleet.await_everybody();
     let revoke = format!("cluster revoke credential {:032}", 1);
     assert!(fleet.failure(1, &revoke).contains("being retired"));
     fleet.json(&format!("{revoke} --key new.key"));

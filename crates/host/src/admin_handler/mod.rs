@@ -130,6 +130,12 @@ impl AdminWorker {
                 "version {version} of the configuration has removed this process; try again"
             ));
         }
+        if let Some(part) = self.configurator.pending_removal_for(spec) {
+            return Err(format!(
+                "{part} is being taken out of service. If that `statite cluster apply` was interrupted, run it again, \
+                 with or without the edit"
+            ));
+        }
         cluster.sky.site_named(&site).map(drop).ok_or_else(|| {
             format!("version {version} of the configuration has no site {site:?}; add it with `statite cluster apply`")
         })
@@ -169,7 +175,15 @@ impl AdminWorker {
                 }
             }
             Call::AnnounceRetirement => {
-                self.configurator.expect_retirement();
+                self.configurator.expect_retirement().map_err(|error| error.to_string())?;
+                Reply::Done
+            }
+            Call::RecordConfirmation { layout, offer } => {
+                self.configurator.record_confirmation(layout, &offer).map_err(|error| error.to_string())?;
+                Reply::Done
+            }
+            Call::AnnounceRemoval { offer, removal } => {
+                self.configurator.expect_removal(&offer, removal).map_err(|error| error.to_string())?;
                 Reply::Done
             }
             Call::ReserveLayout { from, to, offer } => {

@@ -6,6 +6,7 @@
 
 mod admission;
 mod gossip;
+mod notices;
 mod stored;
 
 use std::sync::Arc;
@@ -13,13 +14,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use statite_admin::{HostInfo, Reservation};
+use statite_admin::{HostInfo, Removal, Reservation};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Signed, Unusable, read_secret};
-use statite_net::{Authority, Credential, Identity, Invalid, Shared, Trust, Versions};
+use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
+use statite_protocol::SessionSpec;
 use statite_protocol::wire::Layout;
 use statite_protocol::{Input, StationList};
 
 pub(crate) use self::gossip::{Gossip, neighbours};
+use self::notices::Notices;
 pub(crate) use self::stored::Stored;
 use crate::mail::{Mail, Mailbox};
 use crate::{HostConfig, HostError};
@@ -31,8 +34,8 @@ pub(crate) struct Configurator {
     config: HostConfig,
     /// Locked throughout a change, so that versions reach the endpoints and the disk in order.
     stored: Mutex<Stored>,
-    /// The authority whose retirement an operator has announced.
-    retiring: Mutex<Option<Authority>>,
+    /// The live thread reads this, so it is never locked while a disk is written.
+    notices: Mutex<Notices>,
     is_starting: AtomicBool,
     is_shut_out: AtomicBool,
     mailbox: Mailbox,
@@ -47,6 +50,7 @@ impl Configurator {
         stored: Stored,
         mailbox: Mailbox,
     ) -> Arc<Self> {
+        let notices = Mutex::new(stored.notices());
         let (credential, stored) = (Mutex::new(credential), Mutex::new(stored));
         Arc::new(Self {
             cluster,
@@ -54,7 +58,7 @@ impl Configurator {
             credential,
             config: config.clone(),
             stored,
-            retiring: Mutex::default(),
+            notices,
             is_starting: true.into(),
             is_shut_out: false.into(),
             mailbox,
@@ -95,10 +99,10 @@ impl Configurator {
             return Reservation::RivalLayout;
         }
         if let Some(rival) = rival_reservation(&newest, &stored, to) {
-            return Reservation::Taken(rival.version);
+            return Reservation::Taken(rival.number());
         }
         // Only the cluster's key may use up numbers, and only until it is retired.
-        if newest.merge(offer).ok().and_then(|it| it.as_signed()?.layout_origin()) != Some(to) {
+        if layout_after(&newest, offer) != Some(to) {
             return Reservation::Failed(Unusable::Untrusted.to_string());
         }
         match stored.save_reservation(newest.file.authority.fingerprint(), to) {
@@ -130,15 +134,45 @@ impl Configurator {
         })
     }
 
-    pub fn expect_retirement(&self) {
-        let file = self.cluster().file;
-        if file.next_authority.is_some() {
-            *self.retiring.lock() = Some(file.authority.clone());
-        }
+    pub fn record_confirmation(&self, layout: LayoutOrigin, offer: &[Signed]) -> Result<(), HostError> {
+        self.learn_unless(offer, |newest, _| has_rival_layout(newest, layout, layout))?;
+        self.note(|notices| notices.confirmed = Some(layout))
     }
 
+    pub fn expect_removal(&self, offer: &[Signed], removal: Removal) -> Result<(), HostError> {
+        let newest = self.cluster().configuration;
+        let layout = layout_after(&newest, offer).ok_or(Unusable::Untrusted)?;
+        self.note(|notices| notices.set_removal(&newest, layout, removal))
+    }
+
+    /// Names anything that a new session would need, and that is being removed.
+    pub fn pending_removal_for(&self, spec: &SessionSpec) -> Option<String> {
+        let (newest, cell) = (self.cluster().configuration, self.config.process().cell);
+        self.notices.lock().pending_removals(&newest).find_map(|it| it.needed_by(spec, cell))
+    }
+
+    pub fn expect_retirement(&self) -> Result<(), HostError> {
+        let file = self.cluster().file;
+        self.note(|notices| {
+            notices.retiring = file.next_authority.as_ref().map(|_| file.authority.fingerprint())
+        })
+    }
+
+    /// The retirement may also have finished since `version` was taken.
     pub fn is_signer_being_retired(&self, version: &Signed) -> bool {
-        version.signer(self.retiring.lock().as_ref()).is_some()
+        let (retiring, trust) = (self.notices.lock().retiring, self.cluster().file.trust());
+        retiring.is_some()
+            && version.signer(&trust.authorities).is_none_or(|it| Some(it.fingerprint()) == retiring)
+    }
+
+    fn note(&self, change: impl FnOnce(&mut Notices)) -> Result<(), HostError> {
+        let stored = self.stored.lock();
+        let mut notices = self.notices.lock().clone();
+        change(&mut notices);
+        notices.serial += 1;
+        stored.save_notices(&notices)?;
+        *self.notices.lock() = notices;
+        Ok(())
     }
 
     pub fn set_shut_out(&self, is_shut_out: bool) {
@@ -262,6 +296,8 @@ impl Configurator {
 
     pub fn info(&self) -> HostInfo {
         HostInfo {
+            // This is read first, so that the stamp is no older.
+            confirmed_layout: self.notices.lock().confirmed,
             stamp: self.cluster().configuration.stamp,
             build: env!("CARGO_PKG_VERSION").into(),
             protocol: Versions::SPOKEN,
@@ -269,6 +305,10 @@ impl Configurator {
             time: self.net.time(),
         }
     }
+}
+
+fn layout_after(configuration: &Configuration, offer: &[Signed]) -> Option<LayoutOrigin> {
+    configuration.merge(offer).ok()?.as_signed()?.layout_origin()
 }
 
 fn has_rival_layout(configuration: &Configuration, from: LayoutOrigin, to: LayoutOrigin) -> bool {
@@ -281,7 +321,8 @@ fn rival_reservation(
     to: LayoutOrigin,
 ) -> Option<LayoutOrigin> {
     let reserved = stored.reservation(configuration.file.authority.fingerprint());
-    reserved.filter(|&it| it != to && it.version >= to.version)
+    // A change without a majority is never confirmed, so taking it breaks no promise.
+    reserved.filter(|&it| it != to && it.number() >= to.number() && !to.is_forced())
 }
 
 /// A credential is replaced whenever the key is, and a cluster file is not. So it is the credential that says which key

@@ -1,16 +1,21 @@
-//! The configuration, the reserved layout and the agreed time, as stored on a host's disk. Other hosts have them too, so
-//! an unreadable file is passed over.
+//! The configuration, the reserved layout, operators' notices and the agreed time, as stored on a host's disk. Other
+//! hosts have them too, so an unreadable file is passed over.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use statite_cluster::gossip::Message;
 use statite_cluster::{Configuration, FileError, LayoutOrigin, Signed, replace_file};
 use statite_net::Fingerprint;
 
+use super::notices::Notices;
+
 const CONFIGURATION: &str = "configuration";
 const RESERVATION: &str = "reserved-layout";
+const NOTICES: &str = "notices";
 const TIME: &str = "agreed-time";
 
 pub(crate) struct Stored {
@@ -65,14 +70,29 @@ impl Stored {
 
     /// The latest that was made under this authority.
     pub fn reservation(&self, authority: Fingerprint) -> Option<LayoutOrigin> {
-        let read = |path| serde_json::from_slice::<(Fingerprint, _)>(&fs::read(path).ok()?).ok();
-        let copies = self.paths(RESERVATION).into_iter().filter_map(read);
+        let copies = self.json_copies::<(Fingerprint, _)>(RESERVATION);
         copies.filter(|(under, _)| *under == authority).map(|(_, layout)| layout).max()
     }
 
     pub fn save_reservation(&self, authority: Fingerprint, layout: LayoutOrigin) -> Result<(), FileError> {
-        let bytes = serde_json::to_vec(&(authority, layout)).expect("it has no map");
-        self.paths(RESERVATION).iter().try_for_each(|path| replace_file(path, &bytes, 0o600))
+        self.save_json(RESERVATION, &(authority, layout))
+    }
+
+    pub fn notices(&self) -> Notices {
+        self.json_copies::<Notices>(NOTICES).max_by_key(|it| it.serial).unwrap_or_default()
+    }
+
+    pub fn save_notices(&self, notices: &Notices) -> Result<(), FileError> {
+        self.save_json(NOTICES, notices)
+    }
+
+    fn save_json(&self, name: &str, value: &impl Serialize) -> Result<(), FileError> {
+        let bytes = serde_json::to_vec(value).expect("its maps have numbers as keys");
+        self.paths(name).iter().try_for_each(|path| replace_file(path, &bytes, 0o600))
+    }
+
+    fn json_copies<T: DeserializeOwned>(&self, name: &str) -> impl Iterator<Item = T> {
+        self.paths(name).into_iter().filter_map(|path| serde_json::from_slice(&fs::read(path).ok()?).ok())
     }
 
     fn paths(&self, name: &str) -> Vec<PathBuf> {

@@ -12,7 +12,7 @@ use statite_net::{CellId, Plane, ProcessId};
 
 use super::change::{Change, catch_up, connect};
 use super::difference::differences;
-use super::majority;
+use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE};
 use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -29,6 +29,7 @@ struct Review {
     mistakes: Vec<String>,
     stranded: Vec<String>,
     answering: Vec<ProcessId>,
+    checked: Checked,
     /// The file is only an outdated version, and `pull` cannot replace it until the rival versions are signed into one.
     only_merges: bool,
 }
@@ -36,11 +37,11 @@ struct Review {
 pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
     let mut operator = connect(out)?;
     catch_up(&mut operator)?;
-    let Review { file, changes, mut mistakes, stranded, answering, only_merges } =
+    let Review { file, changes, mut mistakes, stranded, answering, only_merges, .. } =
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
     let old = &operator.cluster().file;
-    if let (false, Err(few)) = (only_merges || file.has_layout_of(old), majority::check(old, answering)) {
-        mistakes.push(format!("{few} answer. {}", majority::ADVICE));
+    if let (false, Err(few)) = (only_merges || file.has_layout_of(old), operator.quorum().check(&answering)) {
+        mistakes.push(format!("{few} answer. {MAJORITY_ADVICE}"));
     }
     let (version, refusals) = (operator.cluster().file.version, [mistakes, stranded].concat());
     let mut text = match () {
@@ -65,7 +66,7 @@ pub fn apply(
     let is_delivery = Configuration::load(out.cluster_path()).is_ok_and(|it| !it.stamp.is_unsigned);
     let mut change =
         if is_delivery { Change::begin_delivery(out, key, force) } else { Change::begin(out, key) }?;
-    let Review { mut file, changes, mistakes, stranded, answering, only_merges } =
+    let Review { mut file, changes, mistakes, stranded, answering, checked, only_merges } =
         review(&mut change.operator, path)?;
     if !mistakes.is_empty() {
         bail!("nothing was changed:\n{}", mistakes.join("\n"));
@@ -73,7 +74,8 @@ pub fn apply(
     if !stranded.is_empty() && !force {
         bail!("nothing was changed, because it would strand sessions:\n{}", stranded.join("\n"));
     }
-    (change.answering, change.needs_majority) = (answering, !without_majority);
+    let checked = Some(Checked { may_strand: force, ..checked });
+    change.layout_change = LayoutChange { answering, needs_majority: !without_majority, checked };
     change.updates_cluster_file |= path == out.cluster_path();
     // The other revocations stay in force, and `authority retire` asks whether they are wanted.
     if file.next_authority.is_some() {
@@ -83,23 +85,15 @@ pub fn apply(
     // What rival versions have added is signed into one, so that a single file has it all.
     let known = &change.operator.cluster().configuration;
     let is_signed = !known.stamp.is_unsigned && known.is_in_one_version();
-    // A change of layout has a majority anyway. Any other, such as a revocation, needs one to outlast the old key.
-    let old = change.current();
-    let may_be_dropped = old.next_authority.is_some()
-        && change.key.authority() == old.authority
-        && !changes.is_empty()
-        && file.has_layout_of(&old);
-    let mut outcome = match () {
+    let outcome = match () {
         () if only_merges => {
             out.say(ONLY_MERGES);
-            change.amend(|_| ())?
+            let merged = change.amend(|_| ())?;
+            change.confirm_after(merged)?
         }
-        () if changes.is_empty() && is_signed => change.confirm(file)?,
+        () if changes.is_empty() && is_signed => change.confirm()?,
         () => change.apply(file)?,
     };
-    if may_be_dropped {
-        outcome.must_outlast_retirement(&old);
-    }
     let mut json = outcome.json();
     json["changes"] = json!(changes);
     out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));
@@ -148,7 +142,8 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     Ok(Review {
         mistakes,
         stranded: stranded(&survey, &in_force, &new, old.sky_time(Instant::now())),
-        answering: survey.answering_in(None),
+        answering: operator.answering_with_removed(&survey),
+        checked: Checked { old: in_force, new, may_strand: false },
         changes,
         file,
         only_merges,

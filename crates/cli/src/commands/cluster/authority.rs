@@ -9,7 +9,7 @@ use statite_net::{Certificate, ClusterKey, Identity, ProcessId, Trust};
 
 use super::change::{Change, Outcome};
 use super::difference::differences;
-use super::majority;
+use super::layout_change::MAJORITY_ADVICE;
 use crate::cluster_files::read_key;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -36,7 +36,7 @@ pub enum Step {
         // It shuts the old key out of the hosts that are left. There is no gain to measure. It is off because it drops
         // what only the silent hosts have. Use it after a leak, if they cannot be waited for. See
         // journal/bugs/s2-retired-key-after-empty-disk.md.
-        /// Retire it even if half of the hosts or more are silent. Changes that only those have may be lost
+        /// Retire it even if half of the hosts or more are silent. Changes that only those have are lost, so it exits with 1
         #[arg(long, requires = "force")]
         without_majority: bool,
         /// What to do with changes that the hosts have and the cluster file lacks. Without this they are only listed
@@ -114,14 +114,17 @@ fn retire(
     );
     ensure!(file.next_authority.as_ref() == Some(&new), "name the new key with --key");
     // What the old key alone has signed will no longer count, so every host's revocations are collected first.
-    let collect = |change: &mut Change, hosts: &[ProcessId]| {
+    let mut too_few = None;
+    let mut collect = |change: &mut Change, hosts: &[ProcessId]| {
         let compared = change.operator.collect_from(hosts);
-        if let (false, Err(few)) = (without_majority, majority::check(&change.current(), compared.clone())) {
-            bail!("nothing was changed, because {few} answer. {}", majority::ADVICE);
+        too_few = change.operator.quorum().check(&compared).err();
+        if let (false, Some(few)) = (without_majority, &too_few) {
+            bail!("nothing was changed, because {few} answer. {MAJORITY_ADVICE}");
         }
         Ok(compared)
     };
-    let compared = collect(change, &file.book.processes())?;
+    let everybody = change.everybody();
+    let compared = collect(change, &everybody)?;
     file = chosen_file(change, other_changes)?;
     let cut_off = if force { Vec::new() } else { cut_off(change, &file, &new.clone().into()) };
     ensure!(
@@ -135,7 +138,19 @@ fn retire(
     file = chosen_file(change, other_changes)?;
     let others = file.trust().authorities.into_iter().filter(|it| *it != new);
     file.revoked.authorities.extend(others.map(|it| it.fingerprint()));
-    change.commit(ClusterFile { authority: new, next_authority: None, rival_authorities: Vec::new(), ..file })
+    change.drops_former_hosts = too_few.is_some();
+    let mut outcome = change.commit(ClusterFile {
+        authority: new,
+        next_authority: None,
+        rival_authorities: Vec::new(),
+        ..file
+    })?;
+    if let Some(few) = too_few {
+        outcome.add_problem(format!(
+            "{few} were asked, so a change that only the others have no longer counts. Make any such change again"
+        ));
+    }
+    Ok(outcome)
 }
 
 fn chosen_file(change: &Change, choice: Option<OtherChanges>) -> Result<ClusterFile> {

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
-use statite_admin::{Operator, OperatorError, Reservation, stranded};
-use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed, replace_file};
+use statite_admin::{Operator, OperatorError, stranded};
+use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, replace_file};
 use statite_net::{Authority, ClusterKey, Plane, ProcessId};
 
 use super::difference::differences;
-use super::majority;
+use super::layout_change::{LayoutChange, RIVAL};
 use crate::cluster_files::{load_cluster, signing_key};
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
@@ -20,10 +20,6 @@ use crate::output::{count, list};
 const ASKED: usize = 64;
 /// The timeout for each host, so that a frozen host does not delay a revocation.
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// How many numbers a change of layout tries to reserve. Only a rival that is under way takes the second.
-const RESERVATIONS: usize = 3;
-const RIVAL: &str = "nothing was changed, because another operator has just changed the sky or the addresses, or is about \
-                     to. Run `statite cluster pull --force`, and make the change again";
 
 pub struct Change<'a> {
     /// Its `cluster()` is the version in force.
@@ -38,14 +34,16 @@ pub struct Change<'a> {
     may_publish: bool,
     /// The layout that this change was checked against, if it replaces that and no other.
     replaced: Option<LayoutOrigin>,
-    /// The processes that answered when it was checked. A change of layout is reserved with them.
-    pub answering: Vec<ProcessId>,
-    pub needs_majority: bool,
+    pub layout_change: LayoutChange,
+    /// For a retirement without a majority, which gives up on the hosts that are silent.
+    pub drops_former_hosts: bool,
 }
 
 /// Who has the new version.
 pub struct Outcome {
     version: u64,
+    /// With those that it removes or revokes, which count towards a majority.
+    takers: Vec<ProcessId>,
     confirmed: Vec<ProcessId>,
     silent: Vec<ProcessId>,
     problems: Vec<String>,
@@ -70,8 +68,8 @@ impl<'a> Change<'a> {
             updates_cluster_file,
             may_publish: true,
             replaced: None,
-            answering: Vec::new(),
-            needs_majority: false,
+            layout_change: LayoutChange::default(),
+            drops_former_hosts: false,
         })
     }
 
@@ -117,7 +115,7 @@ impl<'a> Change<'a> {
             !stranded(under_theirs.as_ref().unwrap_or(&survey), &theirs, operator.cluster(), now).is_empty();
         let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
         let [own_origin, their_origin] =
-            [own, &theirs].map(|it| it.configuration.layout_origin().map(|it| it.version));
+            [own, &theirs].map(|it| it.configuration.layout_origin().map(LayoutOrigin::numbers));
         let are_some_silent = survey.answering().count() < survey.hosts.len();
         // It was applied after theirs, and the hosts that confirmed it may be the silent ones.
         let may_be_confirmed = are_some_silent && their_origin.is_some() && their_origin < own_origin;
@@ -156,7 +154,8 @@ impl<'a> Change<'a> {
             out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
             // This counts as a change of layout, so it must not overtake another operator's either.
             let from = own.configuration.layout_origin().filter(|_| !own.file.has_layout_of(&theirs.file));
-            (change.replaced, change.answering) = (from, survey.answering_in(None));
+            change.replaced = from;
+            change.layout_change.answering = change.operator.answering_with_removed(&survey);
             change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
             change.replaced = None;
         }
@@ -216,70 +215,56 @@ impl<'a> Change<'a> {
         let checked = &self.operator.cluster().configuration;
         let changes_layout = checked.layout_origin_for(&file).is_none();
         self.replaced = changes_layout.then(|| checked.layout_origin().unwrap_or_default());
-        self.commit(file)
+        let outcome = self.commit(file)?;
+        if changes_layout { Ok(outcome) } else { self.confirm_after(outcome) }
     }
 
-    /// Gives the hosts the version in force, which is `file`, once more. An earlier `apply` may have left its layout
-    /// unconfirmed. If another change has reserved a later number since, only a new version can be confirmed.
-    pub fn confirm(&mut self, file: ClusterFile) -> Result<Outcome> {
-        let current = self.operator.cluster().clone();
-        self.replaced = current.configuration.layout_origin();
-        let told = self.publish(&current.configuration, by_urgency(&current));
-        if !declining(&told).is_empty() {
-            return self.commit(file);
+    /// `apply` succeeds only if the layout is confirmed, even one that its version only carried along.
+    pub fn confirm_after(&mut self, outcome: Outcome) -> Result<Outcome> {
+        if outcome.is_success() { self.confirm() } else { Ok(outcome) }
+    }
+
+    /// Gives the hosts the version in force once more. An earlier `apply` may have left its layout unconfirmed. If that
+    /// had no majority, or another change has reserved a later number since, only a new version can be confirmed.
+    pub fn confirm(&mut self) -> Result<Outcome> {
+        let (current, quorum) = (self.operator.cluster().clone(), self.operator.quorum());
+        let layout = current.configuration.layout_origin();
+        self.replaced = layout;
+        let told = self.publish(&current.configuration, self.everybody());
+        let can_now_reserve =
+            layout.is_some_and(LayoutOrigin::is_forced) && quorum.check(&takers(&told)).is_ok();
+        if can_now_reserve || !declining(&told).is_empty() {
+            return self.amend(|_| ());
         }
-        let doubt = self.doubt(&current.file, &told);
+        let doubt = self.conclude(&current.configuration, &quorum, &told);
         let mut outcome = Outcome::new(&current.file, told);
         outcome.problems.extend(doubt);
         Ok(outcome)
     }
 
-    /// Signs a change of the layout `from`, with a number that a majority has reserved for it. Otherwise it could reach a
-    /// few hosts, and spread from there to replace a change that a majority had confirmed.
-    fn sign_reserved(&mut self, from: LayoutOrigin, file: &mut ClusterFile) -> Result<Signed> {
-        let old = self.operator.cluster().clone();
-        let mut hosts = self.answering.clone();
-        hosts.retain(|it| it.cell.is_first());
-        if let (true, Err(few)) = (self.needs_majority, majority::check(&old.file, hosts.clone())) {
-            bail!("nothing was changed, because {few} answer. {}", majority::ADVICE);
-        }
-        for _ in 0..RESERVATIONS {
-            let signed = Signed::new(file, &self.key);
-            let new = old.configuration.merge(std::slice::from_ref(&signed)).into_diagnostic()?;
-            let (mut made, mut taken, mut failure) = (Vec::new(), None, String::new());
-            for (&host, answer) in hosts.iter().zip(self.operator.reserve_change_of(from, &hosts, &new)) {
-                match answer {
-                    Reservation::Made => made.push(host),
-                    Reservation::RivalLayout => bail!(RIVAL),
-                    Reservation::Taken(version) => taken = taken.max(Some(version)),
-                    Reservation::Failed(why) => failure = format!(" ({}: {why})", host.number()),
+    /// Says why the layout of `new` is not confirmed, or else has the hosts record that it is, if that matters.
+    fn conclude(&mut self, new: &Configuration, quorum: &Quorum, told: &[Told]) -> Option<String> {
+        let (layout, takers) = (self.replaced.and(new.layout_origin())?, takers(told));
+        let doubt = match quorum.check(&takers) {
+            Err(few) => format!("{few} have taken it"),
+            Ok(()) if layout.is_forced() => "no majority had reserved it".into(),
+            Ok(()) => {
+                if new.quorum().has_former_hosts() {
+                    self.operator.record_confirmation(layout, &takers);
                 }
+                return None;
             }
-            match (taken, majority::check(&old.file, made)) {
-                (Some(version), _) => file.version = version.saturating_add(1),
-                (None, Err(few)) if self.needs_majority => {
-                    bail!("nothing was changed, because {few} can take it{failure}. {}", majority::ADVICE)
-                }
-                (None, _) => return Ok(signed),
-            }
-        }
-        bail!(RIVAL)
-    }
-
-    /// Why the layout that the hosts of `old` were told of is not confirmed.
-    fn doubt(&self, old: &ClusterFile, told: &[Told]) -> Option<String> {
-        let takers = told.iter().filter(|(_, result)| result.is_ok()).map(|&(host, _)| host);
-        let few =
-            majority::check(old, takers).err().filter(|_| self.needs_majority && self.replaced.is_some())?;
+        };
         Some(format!(
-            "{few} have confirmed its sky and addresses, so another operator's may yet replace them. Run `statite cluster \
-             apply` again when a majority answers"
+            "it is not confirmed: {doubt}, so another operator's change may yet replace it. Run `statite cluster apply` \
+             again when a majority answers"
         ))
     }
 
     /// `kept` is saved as the cluster file in place of the new version.
     fn commit_and_keep(&mut self, mut file: ClusterFile, kept: Option<ClusterFile>) -> Result<Outcome> {
         let old = self.operator.cluster().clone();
+        let quorum = if self.drops_former_hosts { Quorum::of(&file.book) } else { self.operator.quorum() };
         // Versions under a retired key do not count, so its holder gains nothing by using up the numbers.
         let is_renumbered = file.authority != old.file.authority && old.file.version > u32::MAX.into();
         file.version = if is_renumbered { 1 << 32 } else { old.file.version.saturating_add(1) };
@@ -291,21 +276,28 @@ impl<'a> Change<'a> {
         let may_carry = !is_renumbered && self.replaced.is_none();
         let carried = old.configuration.layout_origin_for(&file).filter(|_| may_carry);
         let signed = match self.replaced {
-            Some(from) => self.sign_reserved(from, &mut file)?,
-            None => Signed::carrying(&file, carried, &self.key),
+            Some(from) => self.layout_change.prepare(&mut self.operator, &self.key, from, &mut file)?,
+            None => Signed::with_quorum(&file, carried, &quorum, &self.key),
         };
         old.learn(std::slice::from_ref(&signed)).into_diagnostic()?;
         let path = self.out.cluster_path();
         let unchanged = fs::read(path).into_diagnostic()?;
         if self.updates_cluster_file {
-            let sign = |kept| Signed::carrying(&kept, self.local.layout_origin_for(&kept), &self.key);
+            let sign = |kept| {
+                Signed::with_quorum(
+                    &kept,
+                    self.local.layout_origin_for(&kept),
+                    &self.local.quorum(),
+                    &self.key,
+                )
+            };
             kept.map_or_else(|| signed.clone(), sign).save(path, &old.file).into_diagnostic()?;
             self.local = Configuration::load(path).into_diagnostic()?;
         }
 
         let new = old.newest();
         let mut told = self.publish_change(&old, &new);
-        let (declined, doubt) = (declining(&told), self.doubt(&old.file, &told));
+        let (declined, doubt) = (declining(&told), self.conclude(&new.configuration, &quorum, &told));
         if !declined.is_empty() {
             if told.iter().all(|(_, result)| result.is_err()) {
                 if self.updates_cluster_file {
@@ -322,13 +314,13 @@ impl<'a> Change<'a> {
         let mut outcome = Outcome::new(&new.file, told);
         outcome.problems.extend(doubt);
 
-        catch_up(&mut self.operator)?;
+        self.operator.catch_up_with(&outcome.confirmed[..outcome.confirmed.len().min(ASKED)]);
         let winner = &self.operator.cluster().configuration;
         let has_lost = if carried.is_some() {
             winner.stamp.version == file.version && winner.offer().first() != Some(&signed)
         } else {
             // A later number may be that of a change to this one.
-            let is_rival = winner.layout_origin().is_some_and(|it| it.version == file.version);
+            let is_rival = winner.layout_origin().is_some_and(|it| it.number() == file.version);
             (is_rival || !declined.is_empty()) && !winner.file.has_layout_of(&file)
         };
         if has_lost {
@@ -344,7 +336,7 @@ impl<'a> Change<'a> {
     /// Sends it to the old addresses first, so that removed hosts get it too. A host that has moved may be at either
     /// address.
     fn publish_change(&mut self, old: &Cluster, new: &Cluster) -> Vec<Told> {
-        let mut told = self.publish(&new.configuration, by_urgency(old));
+        let mut told = self.publish(&new.configuration, self.everybody());
         self.operator.use_cluster(new.clone());
         let mut rest = by_urgency(new);
         rest.retain(|&it| old.file.book.address(it, Plane::Live) != new.file.book.address(it, Plane::Live));
@@ -359,9 +351,16 @@ impl<'a> Change<'a> {
     /// Gives the hosts the version in force once more.
     pub fn repeat(&mut self) -> Outcome {
         let current = self.operator.cluster().clone();
-        Outcome::new(&current.file, self.publish(&current.configuration, by_urgency(&current)))
+        Outcome::new(&current.file, self.publish(&current.configuration, self.everybody()))
     }
 
+    /// Every process in the book, and the removed hosts that still count.
+    pub fn everybody(&self) -> Vec<ProcessId> {
+        [by_urgency(self.operator.cluster()), self.operator.removed_hosts()].concat()
+    }
+
+    /// A host counts as having taken it only once the operator has learnt what else it has. So a revocation finds out
+    /// that the hosts have been replaced, or their replacement finds the revocation and passes it on.
     fn publish(&mut self, configuration: &Configuration, hosts: Vec<ProcessId>) -> Vec<Told> {
         if !self.may_publish {
             return hosts.into_iter().map(|host| (host, Err(OperatorError::Unreachable(host)))).collect();
@@ -370,11 +369,21 @@ impl<'a> Change<'a> {
             Some(from) => self.operator.publish_change_of(from, &hosts, configuration),
             None => self.operator.publish(&hosts, configuration),
         };
-        hosts.into_iter().zip(results).collect()
+        let mut told: Vec<_> = hosts.into_iter().zip(results).collect();
+        let seen = self.operator.collect_from(&takers(&told));
+        for (host, result) in told.iter_mut().filter(|(host, result)| result.is_ok() && !seen.contains(host))
+        {
+            *result = Err(OperatorError::Unreachable(*host));
+        }
+        told
     }
 }
 
 type Told = (ProcessId, Result<(), OperatorError>);
+
+fn takers(told: &[Told]) -> Vec<ProcessId> {
+    told.iter().filter(|(_, result)| result.is_ok()).map(|&(host, _)| host).collect()
+}
 
 fn declining(told: &[Told]) -> Vec<ProcessId> {
     let declined = told.iter().filter(|(_, result)| matches!(result, Err(OperatorError::RivalLayout(_))));
@@ -383,8 +392,13 @@ fn declining(told: &[Told]) -> Vec<ProcessId> {
 
 impl Outcome {
     fn new(file: &ClusterFile, told: Vec<Told>) -> Self {
-        let mut outcome =
-            Self { version: file.version, confirmed: Vec::new(), silent: Vec::new(), problems: Vec::new() };
+        let mut outcome = Self {
+            version: file.version,
+            takers: takers(&told),
+            confirmed: Vec::new(),
+            silent: Vec::new(),
+            problems: Vec::new(),
+        };
         for (host, result) in told.into_iter().filter(|&(host, _)| file.is_usable(host)) {
             match result {
                 Ok(()) => outcome.confirmed.push(host),
@@ -399,11 +413,18 @@ impl Outcome {
         outcome
     }
 
-    /// For what only the old one of two keys has signed. A retirement asks a majority, and drops what those lack.
-    pub fn must_outlast_retirement(&mut self, file: &ClusterFile) {
-        self.problems.extend(majority::check(file, self.confirmed.clone()).err().map(|few| {
-            format!("{few} have it, so the old key's retirement could drop it. Make it again with the new key as --key")
+    /// A key's retirement asks a majority, and drops whatever that key has signed and those lack.
+    pub fn require_majority(&mut self, quorum: &Quorum) {
+        self.problems.extend(quorum.check(&self.takers).err().map(|few| {
+            format!(
+                "it is not confirmed: {few} have it, so retiring this key could drop it. Run the command again when a \
+                 majority answers"
+            )
         }));
+    }
+
+    pub fn add_problem(&mut self, problem: String) {
+        self.problems.push(problem);
     }
 
     pub fn is_success(&self) -> bool {

@@ -4,7 +4,7 @@ mod apply;
 mod authority;
 mod change;
 mod difference;
-mod majority;
+mod layout_change;
 pub(super) mod revoke;
 pub mod versions;
 
@@ -66,8 +66,8 @@ enum Action {
         // It lets a cluster that has lost half of its hosts remove them. There is no gain to measure. It is off because
         // a change can then be lost. Use it when those hosts are gone. See
         // journal/bugs/o82-rival-replaces-a-confirmed-layout.md.
-        /// Apply it even if half of the hosts or more are silent. If another operator has changed the sky or addresses
-        /// through those, one of the two changes is lost
+        /// Apply it even if half of the hosts or more are silent. It is then not confirmed: the command exits with 1, and
+        /// another operator's change may replace it
         #[arg(long)]
         without_majority: bool,
     },

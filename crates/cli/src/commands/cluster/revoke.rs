@@ -65,18 +65,12 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
         }
         Target::Credential { file_or_fingerprint: it } => _ = revoked.credentials.insert(fingerprint(&it)?),
     }
-    // While a key is being replaced, only what the operator's own file has is sure to outlast it.
-    // It may also have been signed by the old key alone, so the new one always signs it.
+    // While a key is being replaced, the old key alone may have signed it, so it is always signed again.
     let mut current = change.current();
-    let (has_two_keys, is_first_key) =
-        (current.next_authority.is_some(), change.key.authority() == current.authority);
-    let mut known = if has_two_keys { change.own() } else { current.clone() };
-    let is_new = known.revoked.extend(&revoked) | current.revoked.extend(&revoked) | !is_first_key;
+    let is_new = current.revoked.extend(&revoked) || current.next_authority.is_some();
     let mut outcome =
         if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
-    if has_two_keys && is_first_key {
-        outcome.must_outlast_retirement(&current);
-    }
+    outcome.require_majority(&change.operator.quorum());
 
     let (mut json, mut text) = (outcome.json(), outcome.text());
     if let Some((session, client)) = barred {

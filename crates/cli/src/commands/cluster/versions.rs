@@ -84,7 +84,7 @@ impl Versions {
 impl Row {
     fn new(process: ProcessId, info: Result<HostInfo, OperatorError>, newest: Stamp) -> Self {
         let row = Self { host: process.host.0, cell: process.cell, ..Self::default() };
-        let HostInfo { stamp, build, protocol, certificate, time } = match info {
+        let HostInfo { stamp, build, protocol, certificate, time, .. } = match info {
             Ok(info) => info,
             Err(OperatorError::Unreachable(_)) => return Self { configuration: "silent", ..row },
             Err(error) => return Self { configuration: "faulty", error: Some(error.to_string()), ..row },

@@ -1,0 +1,117 @@
+//! Which hosts must take a change for it to be confirmed.
+//!
+//! That is a majority of the hosts in the book. Any two majorities have a host in common, which is how one operator finds
+//! out about another's change. A change of the hosts themselves would break that, so the former hosts count too until
+//! that change is known to be confirmed, as in Raft's joint consensus. A version names them in signed comments.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use statite_net::{AddressBook, HostId, Plane, ProcessId};
+
+const PREFIX: &str = "# The hosts of an earlier version differed so:";
+
+type Hosts = BTreeMap<HostId, SocketAddr>;
+
+/// Each host counts by its first cell. Revoked hosts count too, or both sides of a partition could revoke the other.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Quorum {
+    current: Hosts,
+    former: Vec<Hosts>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("only {count} of {of} {}", if *are_former { "former hosts" } else { "hosts" })]
+pub struct TooFew {
+    count: usize,
+    of: usize,
+    are_former: bool,
+}
+
+impl Quorum {
+    pub fn of(book: &AddressBook) -> Self {
+        let with_address = |host| Some((host, book.address(host, Plane::Live)?));
+        Self { current: book.host_ids().into_iter().filter_map(with_address).collect(), former: Vec::new() }
+    }
+
+    /// Succeeds if `processes` are a majority of the current hosts, and of each set of former ones.
+    pub fn check(&self, processes: &[ProcessId]) -> Result<(), TooFew> {
+        let present = BTreeSet::from_iter(processes.iter().filter(|it| it.cell.is_first()).map(|it| it.host));
+        for (at, hosts) in [&self.current].into_iter().chain(&self.former).enumerate() {
+            let count = hosts.keys().filter(|it| present.contains(it)).count();
+            if count <= hosts.len() / 2 {
+                return Err(TooFew { count, of: hosts.len(), are_former: at > 0 });
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_former_hosts(&self) -> bool {
+        !self.former.is_empty()
+    }
+
+    /// The hosts that still count and are no longer in the book, with their live addresses.
+    pub fn removed(&self) -> BTreeMap<HostId, SocketAddr> {
+        let all = self.former.iter().flatten().map(|(&host, &address)| (host, address));
+        all.filter(|(host, _)| !self.current.contains_key(host)).collect()
+    }
+
+    /// For a version with `book`: one line for each set of these hosts that differs from that.
+    pub(crate) fn lines(&self, book: &AddressBook) -> String {
+        let new = Self::of(book).current;
+        let line = |old: &Hosts| {
+            let lacked = new.keys().filter(|it| !old.contains_key(it)).map(|it| format!(" -{}", it.0));
+            let had = old.iter().filter(|(it, _)| !new.contains_key(it));
+            let words: String =
+                lacked.chain(had.map(|(it, address)| format!(" +{}={address}", it.0))).collect();
+            (!words.is_empty()).then(|| format!("{PREFIX}{words}\n"))
+        };
+        BTreeSet::from_iter([&self.current].into_iter().chain(&self.former).filter_map(line))
+            .into_iter()
+            .collect()
+    }
+
+    pub(crate) fn named_in(text: &str, book: &AddressBook) -> Self {
+        let current = Self::of(book).current;
+        let parse = |line: &str| {
+            let mut hosts = current.clone();
+            for word in line.strip_prefix(PREFIX)?.split_whitespace() {
+                match word.split_once('=') {
+                    Some((host, address)) => hosts.insert(HostId(host.parse().ok()?), address.parse().ok()?),
+                    None => hosts.remove(&HostId(word.strip_prefix('-')?.parse().ok()?)),
+                };
+            }
+            Some(hosts)
+        };
+        Self {
+            former: text.lines().take_while(|it| it.starts_with('#')).filter_map(parse).collect(),
+            current,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_net::{CellId, HostAddress};
+
+    use super::*;
+
+    fn book(hosts: &[u32]) -> AddressBook {
+        AddressBook::listing(hosts.iter().map(|&host| {
+            let live = ([10, 0, 0, host as u8], 7400).into();
+            HostAddress { host: HostId(host), cell: CellId::FIRST, live, bulk: live }
+        }))
+    }
+
+    #[test]
+    fn the_hosts_of_every_unconfirmed_version_count() {
+        let [first, second, third] = [&[0, 1, 2, 3, 4][..], &[0, 1, 2], &[0, 1, 5]].map(book);
+        let next = |quorum: Quorum, book| Quorum::named_in(&quorum.lines(book), book);
+        let quorum = next(next(Quorum::of(&first), &second), &third);
+        let suffice = |hosts: &[u32]| quorum.check(&book(hosts).processes()).is_ok();
+        assert!(suffice(&[0, 1, 4]) && suffice(&[0, 2, 3, 5]));
+        assert!(!suffice(&[0, 1, 5]) && !suffice(&[0, 3, 4, 5]) && !suffice(&[0, 2, 3, 4]));
+        assert_eq!(quorum.removed(), Quorum::of(&book(&[2, 3, 4])).current);
+        assert_eq!(next(quorum.clone(), &third), quorum);
+    }
+}
