@@ -1,0 +1,65 @@
+# CI's time
+
+## The problem
+
+At `bf8c219`, `.ci/run` took 35 minutes on 32 cores, and stopped at its first failure. The goal is 15, with no check dropped and no failure retried.
+
+The figures below were taken while other work kept the machine's load between 100 and 450. Processor times hold. Wall times are upper bounds,
+and the gains are computed from them, one run each, not timed on a quiet machine.
+
+| Part | Processor time | Wall time |
+|---|---|---|
+| A cold build of the tests | About 2,200 s | 150 s when quiet |
+| 588 cases, with QuickJS cached | 8,000 s | 14,000 s if run one at a time |
+| `cargo test` | 1,420 s | 470 s, so it uses 3 cores on average. `operator` takes 92 s, `run` 44, `labs` 39, `fleet` 30, `seeds` 28 and the log's tests 28 |
+
+With lints and apps that is some 13,000 s, or 7 minutes of 32 full cores. Hosts that get no core fail their deadlines, so the machine must not be
+full, and 10 to 11 minutes is about the least that is safe.
+
+## What each change gains
+
+| Change | Gain by itself |
+|---|---|
+| A case counts as half a core and 1 GiB, not two and two. The median case uses 0.26 cores and 212 MiB, and nine in ten under 0.84 and 485 | At most 16 ran at once, so the cases took at least 14,000 / 16 = 880 s. Planned for 28 cores they took about 550 s. Memory alone would have stopped at 60 cases |
+| `sdk/js/build.sh` keeps modules under a hash of the SDK, the compiler's version and the capabilities, with a lock | 51 builds of 16 to 30 s become one for each set of capabilities: 800 to 1,400 s of processor time, and as much of the cases' wall time. A user's second project gains too |
+| The cases use the binary that `cargo test` built | `cargo build --package statite` chose other features of `fnv` and `anyhow`. Cranelift and Wasmtime depend on both, so they were compiled again, which is most of a cold build's wall time. A `cargo check` with those features remains |
+| `cargo test`, the apps and the browser run beside the cases | The 470 s of `cargo test`, and the other two's time |
+| Installs, Clippy and the lints run beside the build | Their whole time. Clippy has a directory of its own, since Cargo locks one, and there build scripts and macros are not optimised |
+| The reference app is tested apart from the examples | None by itself. Its test replaces a committed file that other tests read, which kept all of `test-apps` from running beside them |
+
+## Keeping load away from deadlines
+
+- Nothing that is judged on time runs during the build.
+- The cases and the examples are confined to three quarters of the cores. `cargo test` and the browser may use all, so they always find a quarter free.
+  Confining them to that quarter was rejected: with under 16 cores the lab does not reserve cores for polling, and that code would go untested.
+- Each step and each case is a session of its own, and Linux's autogroups share the cores between sessions, not threads.
+- Cases start 0.2 s apart, since starting hosts is their busiest time. While the cores are over 75% busy, no more run than before this change.
+  So declarations that go stale cost time, and do not starve hosts.
+
+The cases were more tolerant than I had guessed: all 559 that decide passed at a load of 120 to 220, and so did `cargo test`. At a load of 370 to 460, with
+no idle time at all, tests in `labs`, `operator` and `run` failed, and so did the tutorial's. Those are the ones that need the free cores.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| nextest | Not measured. It would cut `cargo test` to little over its longest test, 90 s, but the cases take as long as `cargo test` beside it. With a process for each test, `operator/company.rs` would no longer keep quiet fleets apart, and 45 JavaScript tests would each compile QuickJS to machine code. Look again when `test` and `reference` end well after `cases` |
+| Starting any waiting case that fits | Tried first. Small cases overtook the large ones, which all ran at the end. Cases now start strictly in order |
+| A file of measured costs for each case | One default fits nearly all cases, and another the JavaScript ones. A file would go stale with every rename |
+| A cache of QuickJS in the harness alone | Users would have gained nothing |
+
+## Lints
+
+`.ci/lint/older-files.txt` lists the files of `bf8c219`, which are left out, so a shallow clone or a new file needs nothing done. Ruff and mypy check Python,
+oxlint and `tsc --checkJs` JavaScript and TypeScript, and clang-tidy C. Each was shown to fail on a planted mistake. oxlint was chosen over ESLint since it
+reads TypeScript with no plug-in. `deny.toml` lists the 23 older versions of crates that were already there. It does not check advisories, which need the
+network, and would fail a commit that has not changed.
+
+## Noticed and left alone
+
+- On two cores the steps run in turn, and 13,000 s of work take two hours at least.
+- `seconds=` is often far above a case's real time, above all in the JavaScript cases, which no longer wait for a compiler. It only orders the run.
+- Each JavaScript case still spends some 20 s of processor time, since each of its hosts compiles the module.
+- Build scripts and macros are optimised in the tests' build, since `[profile.dev.package."*"]` covers them. Exempting them might shorten it.
+- Each case has its own network namespace, so the lab's claim on cores for polling does not keep two cases' labs off the same cores.
+- `backlog_hides_the_end:dense_on_two_cores`, which is advisory, ran into its limit of 300 s on the busy machine. It now starts first.
