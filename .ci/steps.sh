@@ -21,6 +21,9 @@ step() {
   [ $verdict = ok ]
 }
 
+# Usage: move_to_cores NAME CORES. What the step has already started stays where it is.
+move_to_cores() { [ ! -e "$STATE/$1.pid" ] || taskset --all-tasks --pid --cpu-list "$2" "$(<"$STATE/$1.pid")" >/dev/null; }
+
 has_passed() { grep -q "^$1 ok " "$STATE/results"; }
 
 begin() {

@@ -30,14 +30,16 @@ full, and 10 to 11 minutes is about the least that is safe.
 ## Keeping load away from deadlines
 
 - Nothing that is judged on time runs during the build.
-- The cases and the examples are confined to three quarters of the cores. `cargo test` and the browser may use all, so they always find a quarter free.
-  Confining them to that quarter was rejected: with under 16 cores the lab does not reserve cores for polling, and that code would go untested.
+- The cases begin on half of the cores, and the examples on three quarters. `cargo test` and the browser may use all. So each finds a quarter that the heavier
+  ones stay off, and the cases take it over afterwards. At first the examples shared all their cores with the cases. But with cold caches their tests in
+  `standing` need 565 s of processor time and wait at most 120 s for a command, which is too close on the 6 cores that the cases leave idle.
+  Confining `cargo test` to its quarter was rejected: with under 16 cores the lab does not reserve cores for polling, and that code would go untested.
 - Each step and each case is a session of its own, and Linux's autogroups share the cores between sessions, not threads.
 - Cases start 0.2 s apart, since starting hosts is their busiest time. While the cores are over 75% busy, no more run than before this change.
   So declarations that go stale cost time, and do not starve hosts.
 
 The cases were more tolerant than I had guessed: all 559 that decide passed at a load of 120 to 220, and so did `cargo test`. At a load of 370 to 460, with
-no idle time at all, tests in `labs`, `operator` and `run` failed, and so did the tutorial's. Those are the ones that need the free cores.
+no idle time at all, tests in `labs`, `operator`, `run` and `standing` failed, and in the browser. Those are the ones that need the free cores.
 
 ## Options that lost
 

@@ -27,7 +27,8 @@ class Needs(Protocol):
 
 @dataclass
 class Room:
-    cores: int
+    # None is all that this process may use, which `.ci/run` raises during a run.
+    cores: int | None
     memory_gib: int
 
     def holds(self, cases: Sequence[Needs], busy_share: float) -> bool:
@@ -36,7 +37,8 @@ class Room:
             cores = sum(max(each.cores, CORES_WHEN_BUSY) for each in cases)
         else:
             cores = sum(each.cores for each in cases) / OVERBOOKING
-        return len(cases) == 1 or (cores <= self.cores and sum(each.memory_gib for each in cases) <= self.memory_gib)
+        usable = self.cores or len(os.sched_getaffinity(0))
+        return len(cases) == 1 or (cores <= usable and sum(each.memory_gib for each in cases) <= self.memory_gib)
 
 
 def free_memory_gib() -> int:
