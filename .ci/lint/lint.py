@@ -45,7 +45,8 @@ def check_python(files: Sequence[str]) -> list[bool]:
 
 
 def check_javascript(files: Sequence[str]) -> list[bool]:
-    return [passes([NODE_MODULES / ".bin/oxlint", "--format=unix", f"--config={HERE}/oxlint.json"], files), is_well_typed(without(TESTS, files))]
+    oxlint = [f"{NODE_MODULES}/.bin/oxlint", "--format=unix", f"--config={HERE}/oxlint.json"]
+    return [passes(oxlint, files), is_well_typed(without(TESTS, files))]
 
 
 def is_well_typed(files: Sequence[str]) -> bool:
