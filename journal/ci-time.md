@@ -40,6 +40,7 @@ full, and 10 to 11 minutes is about the least that is safe.
 
 The cases were more tolerant than I had guessed: all 559 that decide passed at a load of 120 to 220, and so did `cargo test`. At a load of 370 to 460, with
 no idle time at all, tests in `labs`, `operator`, `run` and `standing` failed, and in the browser. Those are the ones that need the free cores.
+The seven Rust tests passed with the same binaries at a load of about 110, so the cause was the load and not the commit.
 
 ## Options that lost
 
@@ -65,3 +66,5 @@ network, and would fail a commit that has not changed.
 - Build scripts and macros are optimised in the tests' build, since `[profile.dev.package."*"]` covers them. Exempting them might shorten it.
 - Each case has its own network namespace, so the lab's claim on cores for polling does not keep two cases' labs off the same cores.
 - `backlog_hides_the_end:dense_on_two_cores`, which is advisory, ran into its limit of 300 s on the busy machine. It now starts first.
+- The browser's test "under orbits" failed in 4 of 13 runs at a load of 100 or more, with `bf8c219`'s binary too. `statite up` says that its 60 hosts are up, and
+  `session create` then finds that no host answers. I did not find the cause.
