@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::HostMessage;
+use statite_protocol::wire::{HostMessage, ToStation};
 use statite_protocol::{Call, CopyId, HostId, Index, Input, SessionId, Term, Ticket, TransferId};
 
 use crate::faults::Fault;
@@ -19,6 +19,10 @@ pub(crate) enum Event {
     Terminal {
         terminal: usize,
         event: TerminalEvent,
+    },
+    Station {
+        station: usize,
+        event: StationEvent,
     },
     Sink(SinkRequest),
     Fault(FaultEvent),
@@ -65,6 +69,23 @@ pub enum TerminalEvent {
     Message { from: HostId, message: Box<HostMessage> },
 }
 
+#[derive(Debug)]
+pub enum StationEvent {
+    Sync,
+    /// It is told which hosts it can reach.
+    Look,
+    Message {
+        from: HostId,
+        message: Box<ToStation>,
+    },
+    /// For a client whose connection it holds.
+    Pass {
+        terminal: usize,
+        from: HostId,
+        message: Box<HostMessage>,
+    },
+}
+
 /// A call on its way to the sink.
 #[derive(Clone, Debug)]
 pub struct SinkRequest {
@@ -85,6 +106,7 @@ pub enum FaultEvent {
     Expire { trigger: u64 },
     Strike { fault: Fault, reporter: Option<HostId> },
     Restart(HostId),
+    RestartStation(usize),
     Undrain(HostId),
 }
 

@@ -30,8 +30,9 @@ impl Forger {
     /// What arrives instead of `message`, unless that no longer decodes.
     pub fn pass<M: Serialize + DeserializeOwned>(&mut self, from: End, to: End, message: M) -> Option<M> {
         let channel = match (from, to) {
-            (End::Terminal(_), _) => Channel::ClientToHost,
-            (_, End::Terminal(_)) => Channel::HostToClient,
+            (End::Terminal(_) | End::AtStation { .. }, _) => Channel::ClientToHost,
+            (_, End::Terminal(_) | End::AtStation { .. }) => Channel::HostToClient,
+            (End::Station(_), _) | (_, End::Station(_)) => return Some(message),
             _ => Channel::HostToHost,
         };
         if channel != self.channel {

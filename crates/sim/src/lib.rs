@@ -22,6 +22,7 @@ mod plan;
 mod report;
 mod rng;
 mod sink;
+mod station;
 mod sweep;
 mod terminal;
 mod trace;

@@ -19,6 +19,12 @@ const SINK_DELAY: Duration = ms(12);
 pub enum End {
     Host(HostId),
     Terminal(usize),
+    Station(usize),
+    /// A client whose connection a station holds. It shares that station's faults.
+    AtStation {
+        terminal: usize,
+        station: usize,
+    },
     Sink,
 }
 
@@ -27,15 +33,18 @@ pub enum End {
 pub struct Ends(u64);
 
 impl Ends {
-    pub const HOSTS: Self = Self((1 << 32) - 1);
+    pub const HOSTS: Self = Self((1 << 30) - 1);
+    pub const STATIONS: Self = Self(3 << 30);
     pub const SINK: Self = Self(1 << 63);
-    pub const TERMINALS: Self = Self(!(Self::HOSTS.0 | Self::SINK.0));
+    pub const TERMINALS: Self = Self(!(Self::HOSTS.0 | Self::STATIONS.0 | Self::SINK.0));
     pub const ALL: Self = Self(!0);
 
     pub fn of(ends: impl IntoIterator<Item = End>) -> Self {
         Self(ends.into_iter().fold(0, |set, end| match end {
             End::Host(host) => set | 1 << host.0,
             End::Terminal(terminal) => set | 1 << (32 + terminal),
+            End::Station(station) => set | 1 << (30 + station),
+            End::AtStation { terminal, station } => set | 1 << (32 + terminal) | 1 << (30 + station),
             End::Sink => set | Self::SINK.0,
         }))
     }
@@ -141,7 +150,7 @@ impl Network {
             rules: Vec::new(),
             jitter: plan.jitter,
             ground_loss_percent: plan.ground_loss_percent,
-            laser_loss_percent: plan.laser_loss_percent,
+            laser_loss_percent: if plan.is_blackout() { 0 } else { plan.laser_loss_percent },
             in_range: Vec::new(),
             ground: Vec::new(),
             hop: Duration::from_secs_f64(plan.sky.hop_ms / 1e3),
@@ -204,7 +213,7 @@ impl Network {
     ) -> Option<(Duration, Option<Duration>)> {
         let (delay, loss_percent) = match (from, to) {
             (End::Host(from), End::Host(to)) => (self.between(from, to), self.laser_loss_percent),
-            (End::Host(host), End::Terminal(_)) | (End::Terminal(_), End::Host(host)) => {
+            (End::Host(host), ground) | (ground, End::Host(host)) if ground != End::Sink => {
                 ((*self.ground.get(host.0 as usize)?)?, self.ground_loss_percent)
             }
             _ => (SINK_DELAY, 0),

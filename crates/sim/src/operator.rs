@@ -13,7 +13,7 @@ use crate::report::{Checked, Promise};
 use crate::trace::trace;
 use crate::world::World;
 
-/// How long a careful operator gives clients to confirm a recovery.
+/// How long a careful operator gives a recovery to be confirmed.
 const CONFIRMATION: Duration = Duration::from_secs(3);
 
 /// What each host that is running says of one session.
@@ -200,10 +200,7 @@ impl World {
 
     fn decide(&mut self, number: usize, state: &State) -> Option<Resume> {
         let (now, operator) = (self.agenda.now(), self.plan.incidents.operator);
-        let is_unconfirmed = matches!(
-            state,
-            State::Unconfirmed { .. } | State::AwaitsClients(_) | State::Closing { unconfirmed: true, .. }
-        );
+        let is_unconfirmed = state.is_unconfirmed();
         let since = &mut self.sessions[number].unconfirmed_since;
         *since = is_unconfirmed.then(|| since.unwrap_or(now));
         let has_waited = since.is_some_and(|since| now > since + CONFIRMATION);
@@ -215,7 +212,7 @@ impl World {
         match state {
             State::Suspended { .. } => Some(Resume::default()),
             State::Disputed(dispute) => Some(accept_loss(dispute.clients.keys().copied().collect())),
-            _ if is_unconfirmed && (is_hasty || (has_waited && self.may_lack_a_client(number, state))) => {
+            _ if is_unconfirmed && (is_hasty || (has_waited && self.needs_operator(number, state))) => {
                 Some(accept_loss(Vec::new()))
             }
             _ => None,

@@ -14,6 +14,8 @@ pub enum Promise {
     OneValuePerNumber,
     Order,
     AcknowledgedMeansKept,
+    /// Nobody is shown anything before a station has noted it.
+    NoteThenShow,
     EffectsOnce,
     NoDivergence,
     HonestRefusal,
@@ -22,6 +24,8 @@ pub enum Promise {
     /// Served or refused within two seconds.
     Resumption,
     RefusalIsRare,
+    /// A session reopens within five seconds of the end of a power cut, without an operator.
+    OrdinaryFaultsNeedNobody,
     /// Once the faults are over, clients are served, the crew is whole and former members have deleted their data.
     Progress,
     /// The protocol misused a disk, a copy or its own deadline.

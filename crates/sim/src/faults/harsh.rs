@@ -70,10 +70,11 @@ impl World {
         self.sky.hosts().filter(is_former).collect()
     }
 
-    /// Tombstones are all that is left of a closed session, so their loss can bring back an older state of it.
+    /// Tombstones are all that hosts keep of a closed session, so only stations can refuse an older state of it.
     pub(super) fn note_damaged_former_member(&mut self) {
         self.tally.count("harsh faults: former member returns old or empty");
-        self.sessions.iter_mut().for_each(|it| it.oracle.may_lose |= it.oracle.requests.closed);
+        self.sessions.iter_mut().for_each(|it| it.has_stale_disks |= it.oracle.requests.closed);
+        self.note_stale_disks();
     }
 
     /// Counts one more damaged disk, unless the run has had as many as it may.

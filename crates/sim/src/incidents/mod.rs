@@ -215,7 +215,8 @@ impl World {
         trace!(self, Story, "the first disks of {founders:?} are put back");
         self.tally.count("old crews restarted");
         self.incidents.over_at = self.incidents.over_at.max(now + OLD_CREW_LASTS);
-        self.sessions[session].oracle.may_lose = true;
+        self.sessions[session].has_stale_disks = true;
+        self.note_stale_disks();
         founders.into_iter().try_for_each(|host| {
             self.kill(host, true)?;
             self.hosts[host.0 as usize].disk.damage(Damage::Ancient, &mut self.rng);

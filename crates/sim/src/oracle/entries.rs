@@ -56,6 +56,10 @@ impl Entries {
         }
     }
 
+    pub fn disks_of(&self, position: Position) -> u32 {
+        self.get(position).map_or(0, Written::disks)
+    }
+
     /// The log that ends at `end`, backwards.
     pub fn back_from(&self, end: Position) -> impl Iterator<Item = &Written> {
         std::iter::successors(self.get(end), |written| self.get(written.before))
@@ -64,6 +68,10 @@ impl Entries {
     /// The last position that two logs share.
     pub fn fork(&self, mut a: Position, mut b: Position) -> Position {
         while a != b {
+            // One term has one source, so its entries are in one line.
+            if a.term == b.term {
+                return a.min(b);
+            }
             let later = if a.index >= b.index { &mut a } else { &mut b };
             *later = self.get(*later).map_or(Position::GENESIS, |written| written.before);
         }

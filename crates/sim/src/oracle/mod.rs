@@ -6,6 +6,7 @@
 
 mod entries;
 mod history;
+mod marks;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use statite_protocol::{
 use self::entries::Entries;
 use self::history::History;
 pub use self::history::OperatorRequests;
+use self::marks::Marks;
 use crate::report::{Checked, Promise, ensure};
 
 /// How many entries the oracle keeps, if the plan has it forget old ones.
@@ -32,6 +34,7 @@ pub struct Oracle {
     policy: Policy,
     entries: Entries,
     history: History,
+    marks: Marks,
     emitter: Option<(Term, HostId)>,
     forgets: bool,
     /// Two disks have been damaged, so the newest entries may exist nowhere.
@@ -41,6 +44,10 @@ pub struct Oracle {
     sink_seen: Index,
     /// Whether a recovery can find that out.
     pub sink_keeps_position: bool,
+    /// Where sources' logs ended when they were told the sink's position.
+    pub sink_heard_at: Vec<Position>,
+    /// The session has gone back behind its sink, as the fault model allows, so it uses keys again.
+    pub has_lost_effects: bool,
     /// Clients that saw something which a recovery then left out. They must never be served again.
     contradicted: BTreeSet<ClientProcess>,
     abandoned: Vec<Abandoned>,
@@ -65,6 +72,7 @@ impl Oracle {
             policy,
             entries: Entries::default(),
             history: History::new(policy),
+            marks: Marks::default(),
             emitter: None,
             forgets,
             may_lose: false,
@@ -72,6 +80,8 @@ impl Oracle {
             seen: BTreeMap::new(),
             sink_seen: Index(0),
             sink_keeps_position: true,
+            sink_heard_at: Vec::new(),
+            has_lost_effects: false,
             contradicted: BTreeSet::new(),
             abandoned: Vec::new(),
             acknowledged_entries: BTreeSet::new(),
@@ -186,6 +196,7 @@ impl Oracle {
         let Call::Effect { number, effect } = call else { return Ok(()) };
         self.authorise(host, log, term)?;
         self.justify(host, log, |history| history.effects.last() >= *number)?;
+        self.check_noted(term, self.history.effects.index_of(*number))?;
         let agrees = self.history.effects.get(*number).is_none_or(|body| *body == effect.body);
         ensure!(agrees, OneValuePerNumber, "host {} sent another effect {number} than history's", host.0);
         Ok(())
@@ -252,6 +263,7 @@ impl Oracle {
     }
 
     fn saw(&mut self, client: ClientProcess, term: Term, index: Index) -> Checked {
+        self.check_noted(term, index)?;
         let mut later = self.abandoned.iter().filter(|old| term < old.replaced_in).peekable();
         let is_current = later.peek().is_none();
         ensure!(
@@ -288,23 +300,39 @@ impl Oracle {
             return Ok(());
         }
         ensure!(self.may_lose, AcknowledgedMeansKept, "host {} emits from a log that lacks {end}", host.0);
-        let mut crews = self.entries.back_from(log).filter(|it| it.entry.kind == EntryKind::Crew);
-        let crew = crews.next().and_then(|it| wire::decode::<Crew>(&it.entry.data).ok());
-        drop(crews);
-        self.roll_back(fork, term, crew.map_or(Term(0), |it| it.loss_accepted))
+        let crews = self.entries.back_from(log).filter(|it| it.entry.kind == EntryKind::Crew);
+        let crews: Vec<_> = crews
+            .filter_map(|it| Some((it.entry.position, wire::decode::<Crew>(&it.entry.data).ok()?)))
+            .collect();
+        let confirmation =
+            crews.iter().rfind(|(at, crew)| *at > fork && crew.confirmed > fork.term).map(|it| it.0);
+        let has_heard_sink =
+            confirmation.is_none_or(|at| self.sink_heard_at.iter().any(|it| it.term == at.term && *it < at));
+        let loss_accepted = crews.first().map_or(Term(0), |(_, crew)| crew.loss_accepted);
+        self.roll_back(fork, term, loss_accepted, has_heard_sink)
     }
 
-    /// What nobody received may be lost with its disks. So may what only an absent client received,
-    /// since a recovery cannot wait for every client; but then that client must be refused.
-    fn roll_back(&mut self, fork: Position, term: Term, loss_accepted: Term) -> Checked {
-        // Nothing can tell this from a power cut, so it rests on the operator's word for a recovery after the fork.
-        let is_accepted =
-            !self.sink_keeps_position && self.requests.accepted_loss && loss_accepted > fork.term;
+    /// What a station remembers can be lost only on an operator's word. What the sink has applied can be lost only if the
+    /// sink did not say so in time. A client that received something which is lost must be refused.
+    fn roll_back(
+        &mut self,
+        fork: Position,
+        term: Term,
+        loss_accepted: Term,
+        has_heard_sink: bool,
+    ) -> Checked {
+        let is_accepted = self.requests.accepted_loss && loss_accepted > fork.term;
+        let marks = self.check_marks_are_kept(fork);
+        let is_unseen = marks.is_ok() && !(has_heard_sink && self.sink_keeps_position);
+        if !is_accepted {
+            marks?;
+        }
         ensure!(
-            self.sink_seen <= fork.index || is_accepted,
+            self.sink_seen <= fork.index || is_unseen || (is_accepted && !self.sink_keeps_position),
             HonestRefusal,
             "the session went back to {fork}, behind its sink"
         );
+        self.has_lost_effects |= self.sink_seen > fork.index;
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
         let history = std::mem::replace(&mut self.history, History::new(self.policy));
@@ -352,17 +380,51 @@ impl Oracle {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::terminal::tests::calm_world;
+
+    /// The sink has applied the effect of a calm run's last entry, and the session goes back to its start.
+    fn is_passed(
+        forgets: bool,
+        sink_keeps_position: bool,
+        has_heard_sink: bool,
+        accepted: (bool, u64),
+    ) -> bool {
+        let mut world = calm_world();
+        let oracle = &mut world.sessions[0].oracle;
+        (oracle.sink_seen, oracle.sink_keeps_position) = (oracle.end().index, sink_keeps_position);
+        oracle.requests.accepted_loss = accepted.0;
+        if forgets {
+            (0..2).for_each(|station| oracle.station_holds(station, None).unwrap());
+        }
+        oracle.roll_back(Position::GENESIS, Term(99), Term(accepted.1), has_heard_sink).is_ok()
+    }
 
     #[test]
     fn only_an_operator_takes_a_session_back_behind_its_sink_and_only_if_that_keeps_no_position() {
-        let is_passed = |(sink_keeps_position, accepted_loss, recovery)| {
-            let mut oracle =
-                Oracle { sink_seen: Index(1), sink_keeps_position, ..Oracle::new(Policy::default(), false) };
-            oracle.requests.accepted_loss = accepted_loss;
-            oracle.roll_back(Position::GENESIS, Term(9), Term(recovery)).is_ok()
-        };
         let cases =
             [(true, false, 0), (true, true, 9), (false, false, 9), (false, true, 0), (false, true, 9)];
-        assert_eq!(cases.map(is_passed), [false, false, false, false, true]);
+        for has_heard_sink in [false, true] {
+            let passed = cases
+                .map(|(keeps, asked, recovery)| is_passed(false, keeps, has_heard_sink, (asked, recovery)));
+            assert_eq!(passed, [false, false, false, false, true]);
+        }
+    }
+
+    #[test]
+    fn stations_that_forget_excuse_that_only_if_the_sink_was_not_heard() {
+        assert_eq!(
+            [true, false].map(|has_heard_sink| is_passed(true, true, has_heard_sink, (false, 0))),
+            [false, true]
+        );
+    }
+
+    #[test]
+    fn showing_what_no_station_has_noted_is_caught() {
+        let mut world = calm_world();
+        let oracle = &mut world.sessions[0].oracle;
+        assert!(oracle.acknowledged((0, ClientId(0)), Term(1), Seq(1)).is_ok());
+        oracle.marks = Marks::default();
+        let violation = oracle.acknowledged((0, ClientId(0)), Term(1), Seq(1)).unwrap_err();
+        assert_eq!(violation.promise, Promise::NoteThenShow);
     }
 }

@@ -13,9 +13,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{ClientMessage, HostMessage, Reason, Refusal};
+use statite_protocol::wire::{ClientMessage, HostMessage, Refusal};
 use statite_protocol::{
-    Client, ClientEvent, ClientId, ClientSettings, Digest, Ending, Holder, HostId, Input, Seq, Start, Term,
+    Client, ClientEvent, ClientId, ClientSettings, Digest, Holder, HostId, Input, Seq, Start, Term,
 };
 use statite_simhost::Alarm;
 
@@ -26,6 +26,7 @@ use crate::network::{End, Topic};
 use crate::plan::Plan;
 use crate::report::{Checked, ensure};
 use crate::rng::{ms, us};
+use crate::station::STATIONS;
 use crate::trace::trace;
 use crate::world::World;
 
@@ -38,6 +39,9 @@ const NEARLY_HELD_BACK: usize = 4032 << 10;
 const NONCE_STEP: u64 = 32;
 /// Clients that join during a run offer inputs this much less often, since a plan's load leaves little room.
 const GUEST_SLOWDOWN: u32 = 8;
+
+/// A client that has heard no source through one station for this long tries the other.
+const CHANGE_STATION_AFTER: Duration = ms(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClientKind {
@@ -65,6 +69,8 @@ pub struct Terminal {
     pub session: usize,
     pub id: ClientId,
     pub client_kind: ClientKind,
+    /// The station that holds its connection, if one does, and since when.
+    station: Option<(usize, Duration)>,
     pub has_left: bool,
     /// It has been told that the session goes on without it.
     is_removed: bool,
@@ -123,6 +129,7 @@ impl Terminal {
             session,
             id,
             client_kind,
+            station: plan.first_station_of(index).map(|station| (station, joins)),
             has_left: false,
             is_removed: false,
             ordinary: app::ORDINARY,
@@ -155,16 +162,17 @@ impl Terminal {
         }
     }
 
+    pub fn end(&self) -> End {
+        let terminal = self.index;
+        self.station.map_or(End::Terminal(terminal), |(station, _)| End::AtStation { terminal, station })
+    }
+
     pub fn offered(&self) -> Seq {
         self.acknowledged + self.unacknowledged.len() as u64
     }
 
     pub fn is_finished(&self) -> bool {
         self.refusal.as_ref().is_some_and(|refusal| !refusal.can_reopen())
-    }
-
-    pub fn knows_of_the_close(&self) -> bool {
-        self.refusal.as_ref().is_some_and(|refusal| refusal.reason == Reason::Ended(Ending::Closed))
     }
 
     pub fn wants_service(&self) -> bool {
@@ -311,12 +319,24 @@ impl World {
     }
 
     pub(crate) fn tell_host(&mut self, index: usize, host: HostId, message: ClientMessage) {
-        let terminal = &self.terminals[index];
-        let (session, client) = (self.sessions[terminal.session].id, terminal.id);
-        self.post(End::Terminal(index), End::Host(host), Topic::Other, message, |message| Event::Host {
-            host,
-            boot: None,
-            event: HostEvent::Input(Input::Client { session, client, message }),
+        let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
+        if let Some((station, since)) = &mut terminal.station {
+            if now > terminal.heard_at.max(*since) + CHANGE_STATION_AFTER {
+                (*station, *since) = ((*station + 1) % STATIONS, now);
+            }
+            let station = &self.stations[*station];
+            if !station.process.is_up() || station.frozen_until > now {
+                return;
+            }
+        }
+        let (session, client, end) = (self.sessions[terminal.session].id, terminal.id, terminal.end());
+        let station = terminal.station.map(|(station, _)| self.station_id(station));
+        self.post(end, End::Host(host), Topic::Other, message, |message| {
+            let input = match station {
+                Some(station) => Input::ClientAtStation { station, session, client, message },
+                None => Input::Client { session, client, message },
+            };
+            Event::Host { host, boot: None, event: HostEvent::Input(input) }
         });
     }
 

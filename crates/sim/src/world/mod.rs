@@ -15,7 +15,7 @@ use statite_sky::Sky;
 
 use self::session::Session;
 use self::stages::Stage;
-use crate::event::Event;
+use crate::event::{Event, StationEvent};
 use crate::faults::{self, Faults};
 use crate::forger::{Channel, Forger};
 use crate::host::{CAPABLE_SPEED, Clock, Host};
@@ -25,6 +25,7 @@ use crate::network::{End, Network, Topic};
 use crate::plan::Plan;
 use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
 use crate::rng::{Rng, ms};
+use crate::station::{STATIONS, Station};
 use crate::terminal::{ClientKind, Terminal};
 use crate::trace::{Trace, trace};
 
@@ -38,6 +39,7 @@ pub struct World {
     pub(crate) sky: Sky,
     pub(crate) network: Network,
     pub(crate) hosts: Vec<Host>,
+    pub(crate) stations: [Station; STATIONS],
     pub(crate) terminals: Vec<Terminal>,
     pub(crate) sessions: Vec<Session>,
     pub(crate) faults: Faults,
@@ -86,6 +88,7 @@ impl World {
             rng,
             sky,
             hosts,
+            stations: Default::default(),
             terminals: Vec::new(),
             sessions: Vec::new(),
             faults,
@@ -152,6 +155,7 @@ impl World {
             match event {
                 Event::Host { host, boot, event } => self.on_host_event(host, boot, event)?,
                 Event::Terminal { terminal, event } => self.on_terminal_event(terminal, event)?,
+                Event::Station { station, event } => self.on_station_event(station, event)?,
                 Event::Sink(request) => self.on_request(request)?,
                 Event::Fault(event) => self.on_fault_event(event)?,
                 Event::Incident(event) => self.on_incident_event(event)?,
@@ -167,6 +171,7 @@ impl World {
     fn begin(&mut self) -> Checked {
         trace!(self, Story, "{:?}", self.plan);
         self.sky.hosts().try_for_each(|host| self.start(host))?;
+        (0..STATIONS).try_for_each(|station| self.on_station_event(station, StationEvent::Look))?;
         for number in 0..self.plan.sessions {
             let spec = self.draw_spec(number)?;
             self.sessions.push(Session::new(&spec, self.terminals.len(), &self.plan));

@@ -39,6 +39,8 @@ pub(crate) struct Session {
     /// Until when it is excused for a fault that began within two seconds of another.
     pub excused_until: Duration,
     pub has_burst: bool,
+    /// Former members have come back with disks from when they were members.
+    pub has_stale_disks: bool,
     pub may_be_recovering_until: Duration,
     /// The furthest that the disks could rebuild its history since one was last damaged.
     pub to_keep: Position,
@@ -68,6 +70,7 @@ impl Session {
             awaits_second_host_until: Duration::ZERO,
             excused_until: Duration::ZERO,
             has_burst: false,
+            has_stale_disks: false,
             may_be_recovering_until: Duration::ZERO,
             to_keep: Position::GENESIS,
             suspended_at: None,
