@@ -64,7 +64,7 @@ fn answer(request: Request, sources: &Mutex<Sources>) -> io::Result<()> {
 
 fn page(request: &Request, sources: &Sources) -> Response {
     match [request.method(), request.path()] {
-        ["GET", "/metrics"] => {
+        ["GET" | "HEAD", "/metrics"] => {
             let (live_stats, log_bytes) = (live_stats(sources), sources.log.disk_bytes());
             Response::new(
                 StatusCode::OK,
@@ -72,12 +72,13 @@ fn page(request: &Request, sources: &Sources) -> Response {
                 sources.telemetry.metrics.render(sources.process, live_stats.as_ref(), log_bytes),
             )
         }
-        ["GET", "/health"] => match health_problem(live_stats(sources).as_ref()) {
+        ["GET" | "HEAD", "/health"] => match health_problem(live_stats(sources).as_ref()) {
             None => Response::text(StatusCode::OK, "ok\n"),
             Some(health_problem) => {
                 Response::text(StatusCode::SERVICE_UNAVAILABLE, format!("{health_problem}\n"))
             }
         },
+        [_, "/metrics" | "/health"] => Response::method_not_allowed("GET, HEAD"),
         _ => Response::text(StatusCode::NOT_FOUND, "try GET /metrics or GET /health\n"),
     }
 }

@@ -40,6 +40,19 @@ fn metrics_and_health_follow_what_a_host_does() {
 }
 
 #[test]
+fn health_answers_head_and_names_its_methods() {
+    let fleet = Fleet::start(still_sky(3));
+    let ask = |method: &str| {
+        let mut stream = TcpStream::connect(fleet.host(HostId(0)).metrics_address().unwrap()).unwrap();
+        stream.write_all(format!("{method} /health HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+        std::io::read_to_string(stream).unwrap()
+    };
+    let (head, delete) = (ask("HEAD"), ask("DELETE"));
+    assert!(head.starts_with("HTTP/1.1 200") && head.ends_with("\r\n\r\n"), "{head}");
+    assert!(delete.starts_with("HTTP/1.1 405") && delete.contains("allow: GET, HEAD"), "{delete}");
+}
+
+#[test]
 fn health_is_served_beside_a_request_that_never_ends() {
     let fleet = Fleet::start(still_sky(3));
     let mut slow = TcpStream::connect(fleet.host(HostId(0)).metrics_address().unwrap()).unwrap();

@@ -1,7 +1,7 @@
 //! A socket, and the bytes that have been read from it and not yet parsed.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,11 +32,26 @@ impl Connection {
         let mut piece = [0; 2048];
         match (&*self.stream).read(&mut piece)? {
             0 => Err(ErrorKind::UnexpectedEof.into()),
-            _ if self.unparsed.len() > MAX_UNPARSED => Err(ErrorKind::InvalidData.into()),
+            _ if self.is_full() => Err(ErrorKind::InvalidData.into()),
             count => {
                 self.unparsed.extend_from_slice(&piece[..count]);
                 Ok(())
             }
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unparsed.len() > MAX_UNPARSED
+    }
+
+    /// Discards what the caller is still sending. To close with that unread would reset the connection, and the caller
+    /// could lose its answer.
+    pub fn drain(mut self) {
+        let deadline = Instant::now() + TIMEOUT;
+        let _ = self.stream.shutdown(Shutdown::Write);
+        self.unparsed.clear();
+        while self.read_more(Some(deadline)).is_ok() {
+            self.unparsed.clear();
         }
     }
 

@@ -4,15 +4,13 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpStream};
 use std::time::Instant;
 
+use ureq_proto::Error;
 use ureq_proto::http::{self, StatusCode};
 use ureq_proto::server::state::{ProvideResponse, RecvBody};
 use ureq_proto::server::{RecvRequestResult as Stage, Reply, SendResponseResult};
 
 use crate::Slot;
 use crate::connection::{Connection, TIMEOUT};
-
-/// The library answers only requests that it could parse.
-const BAD_REQUEST: &[u8] = b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
 
 pub struct Request {
     head: http::Request<()>,
@@ -45,6 +43,12 @@ impl Response {
         Self::new(status, "text/plain", body)
     }
 
+    /// `allowed` is a list such as `GET, HEAD`.
+    pub fn method_not_allowed(allowed: &str) -> Self {
+        Self::text(StatusCode::METHOD_NOT_ALLOWED, format!("This address takes only {allowed}.\n"))
+            .with_headers(&[("Allow", allowed)])
+    }
+
     pub fn with_headers(self, headers: &[(&str, &str)]) -> Self {
         Self { head: headers.iter().fold(self.head, |head, &(name, value)| head.header(name, value)), ..self }
     }
@@ -55,6 +59,9 @@ impl Request {
         let (mut reply, deadline) = (Reply::new().map_err(invalid)?, Instant::now() + TIMEOUT);
         loop {
             match reply.try_request(&connection.unparsed) {
+                Ok((_, None)) if connection.is_full() => {
+                    return Err(refuse(connection, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE));
+                }
                 Ok((_, None)) => connection.read_more(Some(deadline))?,
                 Ok((used, Some(head))) => {
                     connection.unparsed.drain(..used);
@@ -64,9 +71,13 @@ impl Request {
                         connection,
                     });
                 }
-                Err(error) => return connection.write(BAD_REQUEST).and(Err(invalid(error))),
+                Err(error) => return Err(refuse(connection, status_for(error))),
             }
         }
+    }
+
+    pub fn head(&self) -> &http::Request<()> {
+        &self.head
     }
 
     pub fn method(&self) -> &str {
@@ -98,13 +109,20 @@ impl Request {
                 self.connection.write(&line[..length]).map(|()| reply)?
             }
         };
-        let (reply, body) = receive_body(reply, &mut self.connection, limit)?;
-        Ok((Self { stage: Stage::ProvideResponse(reply), ..self }, body))
+        match receive_body(reply, &mut self.connection, limit) {
+            Ok((reply, body)) => Ok((Self { stage: Stage::ProvideResponse(reply), ..self }, body)),
+            Err(status) => Err(refuse(self.connection, status)),
+        }
     }
 
     /// Answers, and closes the connection.
     pub fn respond(self, response: Response) -> io::Result<()> {
-        self.send(response.with_headers(&[("Connection", "close")])).map(drop)
+        let is_body_unread = !matches!(self.stage, Stage::ProvideResponse(_));
+        let (connection, _) = self.send(response.with_headers(&[("Connection", "close")]))?;
+        if is_body_unread {
+            connection.drain();
+        }
+        Ok(())
     }
 
     /// Answers, and waits for the connection's next request for as long as the server has room for it.
@@ -166,20 +184,37 @@ fn receive_body(
     mut reply: Reply<RecvBody>,
     connection: &mut Connection,
     limit: usize,
-) -> io::Result<(Reply<ProvideResponse>, Vec<u8>)> {
+) -> Result<(Reply<ProvideResponse>, Vec<u8>), StatusCode> {
     let (mut body, mut piece, deadline) = (Vec::new(), [0; 2048], Instant::now() + TIMEOUT);
     while !reply.is_ended() {
-        let (used, length) = reply.read(&connection.unparsed, &mut piece).map_err(invalid)?;
+        let (used, length) = reply.read(&connection.unparsed, &mut piece).map_err(status_for)?;
         connection.unparsed.drain(..used);
         body.extend_from_slice(&piece[..length]);
         if body.len() > limit {
-            return Err(invalid(format!("the body has more than {limit} bytes")));
+            return Err(StatusCode::PAYLOAD_TOO_LARGE);
         }
         if used == 0 && !reply.is_ended() {
-            connection.read_more(Some(deadline))?;
+            connection.read_more(Some(deadline)).or(Err(StatusCode::BAD_REQUEST))?;
         }
     }
-    Ok((reply.proceed().map_err(invalid)?, body))
+    Ok((reply.proceed().map_err(status_for)?, body))
+}
+
+fn status_for(error: Error) -> StatusCode {
+    match error {
+        Error::HttpParseTooManyHeaders => StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+        Error::UnsupportedTransferCoding => StatusCode::NOT_IMPLEMENTED,
+        _ => StatusCode::BAD_REQUEST,
+    }
+}
+
+/// The library answers only requests that it could parse.
+fn refuse(connection: Connection, status: StatusCode) -> io::Error {
+    let answer = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+    if connection.write(answer.as_bytes()).is_ok() {
+        connection.drain();
+    }
+    invalid(status.to_string())
 }
 
 fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {

@@ -51,8 +51,11 @@ fn an_origin_that_is_not_text_is_not_taken_for_a_missing_one() {
 fn what_is_malformed_or_too_long_is_not_served() {
     assert!(exchange(b"\x16\x03\x01 hello\r\n\r\n").starts_with("HTTP/1.1 400"));
     assert!(exchange(b"POST / HTTP/1.1\r\nContent-Length: x\r\n\r\n").starts_with("HTTP/1.1 400"));
-    assert_eq!(exchange(b"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n123456789"), "");
-    assert_eq!(exchange(format!("GET / HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(20_000)).as_bytes()), "");
+    assert!(exchange(b"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n123456789").starts_with("HTTP/1.1 413"));
+    for value in ["x".repeat(20_000), "x".repeat(8 << 20), "x\r\nX: x".repeat(500)] {
+        let answer = exchange(format!("GET / HTTP/1.1\r\nX: {value}\r\n\r\n").as_bytes());
+        assert!(answer.starts_with("HTTP/1.1 431") && answer.ends_with("\r\n\r\n"), "{answer}");
+    }
 }
 
 #[test]

@@ -213,7 +213,7 @@ impl<'a> Bridge<'a> {
                 Some(FromHeadset::Open { .. }) => {
                     return Err(Code::BadMessage.because("a connection opens only once").into());
                 }
-                None => {}
+                Some(FromHeadset::Unknown) | None => {}
             }
         }
         Ok(true)

@@ -2,10 +2,13 @@
 
 use std::io;
 
+use data_encoding::BASE64;
 use statite_http::{Request, Response, StatusCode, Upgraded};
 use statite_protocol::MAX_PAYLOAD;
 use tungstenite::WebSocket;
+use tungstenite::error::ProtocolError;
 use tungstenite::handshake::derive_accept_key;
+use tungstenite::handshake::server::create_response;
 use tungstenite::protocol::{Role, WebSocketConfig};
 
 use crate::{Shared, bridge, origin};
@@ -35,30 +38,55 @@ const FILES: &[(&str, &str)] = &page_files![
 ];
 
 pub(crate) fn answer(request: Request, shared: &Shared) -> io::Result<()> {
-    let (page, host) = (request.header("origin"), request.header("host"));
-    let (status, problem) = match (request.method(), request.path(), request.header("sec-websocket-key")) {
-        ("GET", SOCKET_PATH, Some(key)) if origin::is_allowed(page, host, &shared.settings.origins) => {
-            let accept = derive_accept_key(key.as_bytes());
-            return serve_socket(request.upgrade("websocket", &[("Sec-WebSocket-Accept", &accept)])?, shared);
-        }
-        ("GET", SOCKET_PATH, Some(_)) => {
-            // A browser does not show a page why its WebSocket failed.
-            tracing::info!(origin = page, "refused a page; if it is yours, name it with --allow-origin");
-            (
-                StatusCode::FORBIDDEN,
-                "Pages of this origin may not connect. See `statite terminal --allow-origin`.\n",
-            )
-        }
-        ("GET", SOCKET_PATH, None) => (StatusCode::UPGRADE_REQUIRED, "Open this address as a WebSocket.\n"),
-        ("GET", path, _) => match file(path) {
-            Some((kind, body)) => {
-                return request.respond(Response::new(StatusCode::OK, kind, body).with_headers(HEADERS));
+    let response = match (request.method(), request.path()) {
+        ("GET", SOCKET_PATH) => match accept_key(&request, shared) {
+            Ok(key) => {
+                return serve_socket(
+                    request.upgrade("websocket", &[("Sec-WebSocket-Accept", &key)])?,
+                    shared,
+                );
             }
-            None => (StatusCode::NOT_FOUND, "The headset page is at /.\n"),
+            Err(refusal) => *refusal,
         },
-        _ => (StatusCode::METHOD_NOT_ALLOWED, "Only GET is served.\n"),
+        ("HEAD", SOCKET_PATH) => upgrade_required(),
+        ("GET" | "HEAD", path) => match file(path) {
+            Some((kind, body)) => Response::new(StatusCode::OK, kind, body),
+            None => Response::text(StatusCode::NOT_FOUND, "The headset page is at /.\n"),
+        },
+        _ => Response::method_not_allowed("GET, HEAD"),
     };
-    request.respond(Response::text(status, problem).with_headers(HEADERS))
+    request.respond(response.with_headers(HEADERS))
+}
+
+/// The value of `Sec-WebSocket-Accept`, or the answer that refuses the handshake.
+fn accept_key(request: &Request, shared: &Shared) -> Result<String, Box<Response>> {
+    use ProtocolError::{MissingSecWebSocketKey, WrongHttpVersion};
+
+    let bad_request = |problem: String| Response::text(StatusCode::BAD_REQUEST, problem + "\n");
+    create_response(request.head()).map_err(|error| match error {
+        tungstenite::Error::Protocol(WrongHttpVersion | MissingSecWebSocketKey) => {
+            bad_request(error.to_string())
+        }
+        _ => upgrade_required(),
+    })?;
+    let key = request.header("sec-websocket-key").unwrap_or_default().as_bytes();
+    if !BASE64.decode(key).is_ok_and(|nonce| nonce.len() == 16) {
+        return Err(bad_request("Sec-WebSocket-Key must be 16 bytes in base64.".into()).into());
+    }
+    let page = request.header("origin");
+    if !origin::is_allowed(page, request.header("host"), &shared.settings.origins) {
+        // A browser does not show a page why its WebSocket failed.
+        tracing::info!(origin = page, "refused a page; if it is yours, name it with --allow-origin");
+        let problem = "Pages of this origin may not connect. See `statite terminal --allow-origin`.\n";
+        return Err(Response::text(StatusCode::FORBIDDEN, problem).into());
+    }
+    Ok(derive_accept_key(key))
+}
+
+fn upgrade_required() -> Response {
+    let headers = [("Connection", "Upgrade"), ("Upgrade", "websocket"), ("Sec-WebSocket-Version", "13")];
+    Response::text(StatusCode::UPGRADE_REQUIRED, "Open this address as a WebSocket, of version 13.\n")
+        .with_headers(&headers)
 }
 
 fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Shared) -> io::Result<()> {

@@ -7,7 +7,7 @@ use statite_protocol::{Digest, Ending, HostId, Removal, Seq, Term};
 use tungstenite::Message;
 
 #[derive(Debug, PartialEq, Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+#[serde(tag = "type", rename_all = "snake_case")]
 pub(crate) enum FromHeadset {
     Open {
         token: String,
@@ -24,10 +24,11 @@ pub(crate) enum FromHeadset {
         number: Seq,
         payload: Bytes,
     },
+    #[serde(other)]
+    Unknown,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub(crate) struct Resume {
     pub acknowledged: Seq,
     pub outputs: Seq,
@@ -78,11 +79,12 @@ impl Code {
 }
 
 impl FromHeadset {
-    /// `None` for the WebSocket's own control frames.
+    /// `None` for the WebSocket's own control frames, and for a message of an unknown type.
     pub fn parse(message: Message) -> Result<Option<Self>, Fault> {
         match message {
             Message::Text(text) => {
-                serde_json::from_str(&text).map(Some).map_err(|e| Code::BadMessage.because(e))
+                let message = serde_json::from_str(&text).map_err(|e| Code::BadMessage.because(e))?;
+                Ok(Some(message).filter(|it| *it != Self::Unknown))
             }
             Message::Binary(mut payload) => match payload.try_get_u64() {
                 Ok(number) => Ok(Some(Self::Input { number: Seq(number), payload })),

@@ -55,8 +55,8 @@ impl Server {
             );
         }
         match (request.method(), request.path()) {
-            ("GET", "/") => Response::new(StatusCode::OK, "text/html", page::live()),
-            ("GET", "/view") => {
+            ("GET" | "HEAD", "/") => Response::new(StatusCode::OK, "text/html", page::live()),
+            ("GET" | "HEAD", "/view") => {
                 let site = request.query().strip_prefix("site=").and_then(|number| number.parse().ok());
                 let view = self.view(site.filter(|&site| site < self.lab.sky.site_count()).map(SiteId));
                 Response::new(
@@ -72,6 +72,8 @@ impl Server {
                 Ok(host) => Response::text(StatusCode::OK, format!("Killed {host} and wiped its disk.")),
                 Err(problem) => Response::text(StatusCode::CONFLICT, problem),
             },
+            (_, "/" | "/view") => Response::method_not_allowed("GET, HEAD"),
+            (_, "/kill") => Response::method_not_allowed("POST"),
             _ => Response::text(StatusCode::NOT_FOUND, "The console is at /."),
         }
     }

@@ -14,7 +14,9 @@ const CROWD: usize = 300;
 fn upgrade(host: &str, more: &str) -> String {
     let websocket =
         "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==";
-    format!("GET /v1/session HTTP/1.1\r\nHost: {host}\r\n{websocket}\r\n{more}\r\n")
+    format!(
+        "GET /v1/session HTTP/1.1\r\nHost: {host}\r\n{websocket}\r\nSec-WebSocket-Version: 13\r\n{more}\r\n"
+    )
 }
 
 fn send(terminal: SocketAddr, text: &str) -> TcpStream {
@@ -36,6 +38,28 @@ fn a_page_from_elsewhere_cannot_open_a_websocket() {
         let stream = send(cluster.terminal_address, &upgrade(host, &format!("Origin: {origin}\r\n")));
         let answer = BufReader::new(stream).lines().next().unwrap().unwrap();
         assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{origin}: {answer}");
+    }
+}
+
+#[test]
+fn a_request_that_cannot_be_served_is_told_what_would_be() {
+    let cluster = Cluster::start();
+    let good = upgrade(&cluster.terminal_address.to_string(), "");
+    for (from, to, status, header) in [
+        ("Version: 13", "Version: 8", 426, "sec-websocket-version: 13"),
+        ("Upgrade: websocket", "Upgrade: h2c", 426, "upgrade: websocket"),
+        ("Connection: Upgrade\r\n", "", 426, "upgrade: websocket"),
+        ("GET", "HEAD", 426, "upgrade: websocket"),
+        ("HTTP/1.1", "HTTP/1.0", 400, "connection: close"),
+        ("dGhl", "", 400, "connection: close"),
+        ("GET", "DELETE", 405, "allow: get, head"),
+        ("GET /v1/session", "HEAD /", 200, "content-type: text/html"),
+    ] {
+        let lines = BufReader::new(send(cluster.terminal_address, &good.replace(from, to))).lines();
+        let head: Vec<_> =
+            lines.map(|it| it.unwrap().to_lowercase()).take_while(|it| !it.is_empty()).collect();
+        assert!(head[0].contains(&format!(" {status} ")), "{to}: {head:?}");
+        assert!(head.iter().any(|line| line.starts_with(header)), "{to}: {head:?}");
     }
 }
 

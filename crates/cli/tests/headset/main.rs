@@ -44,6 +44,17 @@ fn killing_the_terminal_loses_nothing_even_together_with_the_source() {
 }
 
 #[test]
+fn unknown_types_and_fields_are_ignored() {
+    let cluster = Cluster::start();
+    let mut connection = Connection::open(cluster.terminal_address, &cluster.token(0), Value::Null);
+    connection.expect("moved");
+    connection.control(json!({ "type": "battery", "percent": 40 }));
+    connection.control(json!({ "type": "confirm", "through": 0, "at": "noon" }));
+    connection.input(1, b"still connected");
+    assert_eq!(connection.expect("acknowledged")["through"], 1);
+}
+
+#[test]
 fn the_terminal_says_why_it_turns_a_client_away() {
     let cluster = Cluster::start();
     let open = |token: &str| Connection::open(cluster.terminal_address, token, Value::Null);
