@@ -121,7 +121,7 @@ impl Bundle {
         let assets = encoded.assets.iter().map(|(name, data)| (name.to_string(), bytes.slice_ref(data)));
         Ok(Self(Arc::new(Decoded {
             hash: blake3::hash(&bytes).into(),
-            manifest: Manifest::parse(encoded.manifest)?,
+            manifest: Manifest::parse_stored(encoded.manifest)?,
             module: bytes.slice_ref(encoded.module),
             assets: assets.collect(),
             bytes: bytes.clone(),

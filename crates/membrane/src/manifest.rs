@@ -1,10 +1,11 @@
 //! The manifest: what an app may do and how much it may use. Nothing is granted by default.
 
-use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use statite_protocol::Policy;
+use url::Url;
 
 /// An app's `statite.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -198,6 +199,19 @@ impl Manifest {
     pub const FILE_NAME: &str = "statite.toml";
 
     pub fn parse(text: &str) -> Result<Self, ManifestError> {
+        let manifest = Self::parse_stored(text)?;
+        match &manifest.capabilities.service {
+            Some(address) if !is_service_url(address) => Err(ManifestError::Value {
+                key: "capabilities.service",
+                value: format!("{address:?}"),
+                expected: "a valid URL, with a port from 1 to 65535 if it has one",
+            }),
+            _ => Ok(manifest),
+        }
+    }
+
+    /// A session's bundle must open even if its service's address is no URL. Hosts never call such an address.
+    pub(crate) fn parse_stored(text: &str) -> Result<Self, ManifestError> {
         let manifest: Self = toml::from_str(text)?;
         manifest.validate()?;
         Ok(manifest)
@@ -261,6 +275,14 @@ fn is_service_address(address: &str) -> bool {
     plain && !rest.is_empty() && !rest.starts_with('/') && !rest.ends_with('/')
 }
 
+/// The HTTP client is lax: it takes a port that it cannot read for the scheme's default.
+pub fn is_service_url(address: &str) -> bool {
+    let is_exact = Cell::new(true);
+    let url = Url::options().syntax_violation_callback(Some(&|_| is_exact.set(false))).parse(address);
+    let lacks_its_port = address.split('/').nth(2).is_some_and(|authority| authority.ends_with(':'));
+    url.is_ok_and(|url| url.port() != Some(0)) && is_exact.get() && !lacks_its_port
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -275,6 +297,20 @@ mod tests {
         let granted = parse("").unwrap().capabilities;
         for capability in [Clock, WallClock, Random, Timers, Output, Log, Probe, Assets, Service] {
             assert!(!granted.grants(capability), "{capability}");
+        }
+    }
+
+    #[test]
+    fn a_service_must_be_a_valid_url_unless_it_is_already_stored() {
+        let text = |rest| format!("name = 'a'\nmodule = 'a'\n[capabilities]\nservice = 'http://{rest}'");
+        let ports = ["h:80800", "h:8080x", "h:", "h:0", "h:-1", "h:+80", "h:80:80", "h:/a"];
+        for bad in ports.into_iter().chain([":80", "[::1", "[::1]80", "::1", "10.0.0.256", "h/<a>", "h/%zz"])
+        {
+            assert!(Manifest::parse(&text(bad)).expect_err(bad).to_string().contains("capabilities.service"));
+            assert!(Manifest::parse_stored(&text(bad)).is_ok(), "{bad}");
+        }
+        for good in ["h", "my_host:80", "[::1]:8080/a%20b", "10.0.0.7:65535/v1/a:b"] {
+            assert!(Manifest::parse(&text(good)).is_ok(), "{good}");
         }
     }
 
