@@ -55,7 +55,9 @@ STATITE_CALL(payload) size_t statite_payload(void *into, size_t capacity);
 /* Fails the turn, with the message as the reason. */
 STATITE_CALL(abort) __attribute__((noreturn)) void statite_abort(const char *message, size_t len);
 
-/* output: sends to one client, or to all that have joined. Returns 0, or why not. */
+/* output: sends to one client, or to all that have joined. Returns 0, or why not. `send` returns STATITE_GONE if
+ * the client never joined, or has expired or been removed. */
+enum { STATITE_GONE = 1 };
 STATITE_CALL(send) int32_t statite_send(uint32_t client, const void *payload, size_t len);
 STATITE_CALL(broadcast) int32_t statite_broadcast(const void *payload, size_t len);
 
@@ -83,6 +85,8 @@ int32_t statite_asset_read(const char *name, size_t name_len, size_t offset, voi
 /* service: posts `body` to `path` once this turn is safe. Returns the effect's number, or why not. */
 STATITE_CALL(effect)
 int64_t statite_effect(const char *path, size_t path_len, const void *body, size_t body_len);
+/* In `statite_answer`, 1 if the payload is only the start of the service's body. The status is the true one. */
+STATITE_CALL(answer_is_cut) uint32_t statite_answer_is_cut(void);
 
 /* During statite_export: appends to the data that the new version gets. Returns 0, or why not. */
 STATITE_CALL(export_data) int32_t statite_export_data(const void *bytes, size_t len);

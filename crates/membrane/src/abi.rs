@@ -57,6 +57,7 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("log", &[I32, I32, I32], &[], Some(Log)),
     function("asset_read", &[I32, I32, I32, I32, I32], &[I32], Some(Assets)),
     function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
+    function("answer_is_cut", &[], &[I32], None),
     function("export_data", &[I32, I32], &[I32], None),
     function("hold_inputs", &[I32], &[], None),
     function("inputs_held", &[], &[I32], None),

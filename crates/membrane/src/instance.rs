@@ -81,7 +81,8 @@ impl Instance {
                 self.call(store, &self.input, (client.0, payload.len() as u32))
             }
             Event::Timer { id } => self.call(store, &self.timer, *id),
-            Event::Answer { effect, status, body } => {
+            Event::Answer { effect, status, body } | Event::CutAnswer { effect, status, body } => {
+                store.data_mut().turn.is_answer_cut = matches!(event, Event::CutAnswer { .. });
                 self.call(store, &self.answer, (effect.0, u32::from(*status), body.len() as u32))
             }
             // Both versions are called: the old one to export its data, and then the new one to import it, in place of its start.
@@ -103,7 +104,7 @@ impl Instance {
     pub fn retry(&self, store: &mut Store<Membrane>) -> Result<()> {
         let has_steps = match store.data().state.unfinished.next_turn() {
             Retry::Begin(event) => {
-                if let Event::Answer { body, .. } = &event {
+                if let Event::Answer { body, .. } | Event::CutAnswer { body, .. } = &event {
                     store.data_mut().turn.payload = body.clone();
                 }
                 self.call(store, &self.retry, -1)?;

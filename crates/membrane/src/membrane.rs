@@ -34,6 +34,8 @@ pub(crate) struct Membrane {
     /// The operating system refused this turn memory that the host had granted.
     pub machine_lacks_memory: bool,
     pub reading: Reading,
+    /// Those for which outputs are kept, if the host has said. Only recording reads it.
+    pub clients: Option<Vec<ClientId>>,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
     line: Vec<u8>,
@@ -44,6 +46,7 @@ pub(crate) struct Membrane {
 #[derive(Default)]
 pub(crate) struct Turn {
     pub payload: Bytes,
+    pub is_answer_cut: bool,
     /// In an input's turn, until the app has said that it continues.
     pub input_from: Option<ClientId>,
     /// The app has left work for the steps of a [retry](crate::unfinished).
@@ -81,6 +84,7 @@ impl Membrane {
             lacks_memory: false,
             machine_lacks_memory: false,
             reading: Reading::Nothing,
+            clients: None,
             bindings,
             line: Vec::new(),
             line_level: LogLevel::Info,
@@ -90,6 +94,7 @@ impl Membrane {
     /// Exchanges what belongs to the host and not to the app's state, with an instance that this one replaces.
     pub fn trade_host_side(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.bindings, &mut other.bindings);
+        std::mem::swap(&mut self.clients, &mut other.clients);
         std::mem::swap(&mut self.clock_estimate, &mut other.clock_estimate);
         std::mem::swap(&mut self.lacks_memory, &mut other.lacks_memory);
         std::mem::swap(&mut self.machine_lacks_memory, &mut other.machine_lacks_memory);

@@ -3,6 +3,8 @@
 //! An item is a byte for its kind, then eight bytes of result, or a length and the bytes that the call
 //! wrote into the app's memory. Most turns make no such call, and their tape is empty.
 
+use statite_protocol::ClientId;
+
 use crate::{failure::Failure, limits};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,6 +13,8 @@ pub(crate) enum Kind {
     WallClock = 2,
     Probe = 3,
     Random = 4,
+    /// An output was for this client, and nobody will get it. Other outputs have no item.
+    Gone = 16,
 }
 
 /// A change in what an app sees, made since logs were first kept. A turn that depends on one has it as an item of one
@@ -25,6 +29,8 @@ pub(crate) enum Revision {
     RoomToWake = 7,
     /// A poll's timeout does not put off the turn in which a command can write again.
     EarliestWake = 8,
+    /// Any descriptor can be closed, a poll checks its descriptors, and a path leads only through directories.
+    Descriptors = 17,
 }
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
@@ -55,15 +61,16 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
     let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
     std::iter::from_fn(move || {
         while let [tag, rest @ ..] = tape
-            && (Revision::Inodes as u8..=Revision::EarliestWake as u8).contains(tag)
+            && (Revision::Inodes as u8..=Revision::Descriptors as u8).contains(tag)
         {
-            tape = rest;
+            tape = if *tag == Kind::Gone as u8 { rest.get(size_of::<u64>()..)? } else { rest };
         }
         let [tag] = take(&mut tape)?;
         let reading = match kinds.into_iter().find(|&kind| kind as u8 == tag)? {
             Kind::Clock => Reading::Clock,
             Kind::WallClock => Reading::WallClock,
             Kind::Probe => Reading::Probe,
+            Kind::Gone => return None,
             Kind::Random => {
                 let length = u32::from_le_bytes(take(&mut tape)?) as usize;
                 return tape.split_off(..length).map(Reading::Random);
@@ -146,6 +153,19 @@ impl Tape {
             append_bytes(&mut self.bytes, kind, target);
         }
         Ok(())
+    }
+
+    /// `is_gone` counts only while recording. It is the same for a client throughout a turn.
+    pub fn is_gone(&mut self, client: ClientId, is_gone: bool) -> Result<bool, Failure> {
+        let number = u64::from(client.0);
+        let is_gone = self.played.map_or(is_gone, |played| {
+            let item = self.bytes.get(played..).and_then(|rest| rest.strip_prefix(&[Kind::Gone as u8]));
+            item.is_some_and(|item| item.starts_with(&number.to_le_bytes()))
+        });
+        if is_gone {
+            self.number(Kind::Gone, || number)?;
+        }
+        Ok(is_gone)
     }
 
     /// Always true while recording.

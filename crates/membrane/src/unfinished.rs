@@ -51,7 +51,10 @@ impl Unfinished {
 
     /// Inputs that come later may wait for the event too. But an app that held them back for it fails them itself.
     pub fn on_failure(&mut self, event: &Event, held_inputs: bool) {
-        let is_awaited = matches!(event, Event::Joined { .. } | Event::Timer { .. } | Event::Answer { .. });
+        let is_awaited = matches!(
+            event,
+            Event::Joined { .. } | Event::Timer { .. } | Event::Answer { .. } | Event::CutAnswer { .. }
+        );
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);
         } else if is_awaited && (self.inputs > 0 || !held_inputs) {

@@ -176,3 +176,20 @@ fn a_sweep_of_slices_sees_one_wrong_bit_anywhere() {
         assert_ne!(sweep(&wasm), clean, "{address}");
     }
 }
+
+#[test]
+fn a_send_to_nobody_says_so_except_in_turns_that_were_recorded_without() {
+    let import = r#"(import "statite_v1" "send" (func $send (param i32 i32 i32) (result i32))) (memory 1)"#;
+    let sends = [4, 5, 4, 5].map(|to| {
+        format!("(call $say (i64.extend_i32_s (call $send (i32.const {to}) (i32.const 0) (i32.const 8))))")
+    });
+    let app = app("", import, &sends.concat());
+    let results = |turn: &Turn| turn.said().into_iter().skip(1).step_by(2).collect::<Vec<_>>();
+    let (mut source, mut projection) = (started(&app, Engine::Winch), started(&app, Engine::Winch));
+    source.set_clients(&mut [statite_protocol::ClientId(4)].into_iter());
+    let turn = record(&mut source, &input(0)).unwrap();
+    assert_eq!(results(&turn), [0, 1, 0, 1]);
+    assert_eq!(replay(&mut projection, &input(0), &turn.tape).unwrap(), turn.emitted);
+    let emitted = replay(&mut source, &input(0), &[]).unwrap();
+    assert_eq!(results(&Turn { tape: Vec::new(), emitted }), [0; 4]);
+}

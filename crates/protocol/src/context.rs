@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::attempts::Attempts;
 use crate::bookings::KnownBookings;
 use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
@@ -72,6 +73,8 @@ pub(crate) struct Host {
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
     pub bookings: KnownBookings,
+    /// These are the host's, since a call can outlast the term in which it was made.
+    pub attempts: BTreeMap<SessionId, Attempts>,
     /// By session and receiver, with when each closes.
     forwarding: BTreeMap<(SessionId, HostId), (SiteRoute, Time)>,
     /// When the last booked slot for sending old entries to a follower ends.
@@ -110,6 +113,7 @@ impl Host {
             speed: None,
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),
+            attempts: BTreeMap::new(),
             forwarding: BTreeMap::new(),
             old_log_booked: Time::ZERO,
             random: seed,
@@ -180,6 +184,14 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    pub fn attempts(&mut self) -> &mut Attempts {
+        self.host.attempts.entry(self.session).or_default()
+    }
+
+    pub fn call_state(&self) -> Option<Box<crate::wire::CallState>> {
+        self.host.attempts.get(&self.session)?.state(self.now, self.host.id)
+    }
+
     /// Whether the log's disk is full or failing, and has stopped syncing. Its members can acknowledge nothing.
     pub fn cannot_write(&self) -> bool {
         self.host.draining && self.host.sync_times.is_stalled(self.now)

@@ -91,7 +91,7 @@ impl TurnFault {
         match (self.target, event) {
             (Target::Input, Event::Input { .. })
             | (Target::Timer, Event::Timer { .. })
-            | (Target::Answer, Event::Answer { .. })
+            | (Target::Answer, Event::Answer { .. } | Event::CutAnswer { .. })
             | (Target::Join, Event::Joined { .. }) => {
                 if self.depends_on_host {
                     STALLS
@@ -176,7 +176,7 @@ impl SimulatedApp {
                 state.digest = state.digest.chain(bundle);
                 emitted.push(Emission::Output { to: None, payload: state.show(0) });
             }
-            Event::Answer { body, .. } => {
+            Event::Answer { body, .. } | Event::CutAnswer { body, .. } => {
                 state.unanswered = state.unanswered.checked_sub(1).ok_or(Trap::new("nothing was asked"))?;
                 state.digest = state.digest.chain(body);
             }
@@ -218,7 +218,9 @@ impl App for SimulatedApp {
     fn discard(&mut self, event: &Event) {
         match event {
             Event::Timer { id } => _ = self.state.timers.remove(id),
-            Event::Answer { .. } => self.state.unanswered = self.state.unanswered.saturating_sub(1),
+            Event::Answer { .. } | Event::CutAnswer { .. } => {
+                self.state.unanswered = self.state.unanswered.saturating_sub(1)
+            }
             _ => {}
         }
     }

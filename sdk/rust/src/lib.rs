@@ -51,7 +51,7 @@ pub trait App: Sized + 'static {
     /// A timer set with [`set_timer`] is due.
     fn timer(&mut self, _id: u64) {}
 
-    /// The service answered the [`effect`] with this number. Answers arrive in order.
+    /// The service answered the [`effect`] with this number. Answers arrive in order. See also [`answer_is_cut`].
     fn answer(&mut self, _effect: u64, _status: u16, _body: &[u8]) {}
 }
 
@@ -59,11 +59,17 @@ pub trait App: Sized + 'static {
 pub struct Client(pub u32);
 
 impl Client {
-    /// Sends an output of up to 64 KiB to this client. Needs `output`.
+    /// Sends an output of up to 64 KiB to this client. It is dropped if the client is gone, which
+    /// [`try_send`](Self::try_send) tells. Needs `output`.
     pub fn send(self, payload: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.try_send(payload).map(drop)
+    }
+
+    /// The same, but gives `false` if the client never joined, or has expired or been removed.
+    pub fn try_send(self, payload: impl AsRef<[u8]>) -> Result<bool, Error> {
         let payload = payload.as_ref();
         // SAFETY: the host only reads the slice.
-        checked(unsafe { sys::send(self.0, payload.as_ptr(), payload.len()) }).map(drop)
+        checked(unsafe { sys::send(self.0, payload.as_ptr(), payload.len()) }).map(|outcome| outcome == 0)
     }
 }
 
@@ -171,6 +177,12 @@ pub fn effect(path: &str, body: impl AsRef<[u8]>) -> Result<u64, Error> {
     let body = body.as_ref();
     // SAFETY: the host only reads the path and the body.
     checked(unsafe { sys::effect(path.as_ptr(), path.len(), body.as_ptr(), body.len()) })
+}
+
+/// In [`App::answer`], whether the body is only the start of the service's: it was over 64 KiB, broke off, or was not kept.
+pub fn answer_is_cut() -> bool {
+    // SAFETY: the call touches no memory.
+    unsafe { sys::answer_is_cut() != 0 }
 }
 
 /// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import` or both for an app that

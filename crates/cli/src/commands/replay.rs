@@ -95,7 +95,8 @@ fn payload(event: &Event) -> Option<&[u8]> {
     match event {
         Event::Start { args: bytes }
         | Event::Input { payload: bytes, .. }
-        | Event::Answer { body: bytes, .. } => Some(bytes),
+        | Event::Answer { body: bytes, .. }
+        | Event::CutAnswer { body: bytes, .. } => Some(bytes),
         Event::Joined { .. } | Event::Timer { .. } | Event::Upgrade { .. } => None,
     }
 }

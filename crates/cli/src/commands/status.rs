@@ -23,7 +23,7 @@ use crate::output::{list, mib};
 /// Show every host, and whether every session is serving
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 1 if an open session is not serving, or if enough hosts are down to hide one.
+    after_help = "Exits with 1 if an open session is not serving or has a stuck call to its service, or if enough hosts are down to hide one.
 
 Examples:
   statite status
@@ -108,16 +108,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (id, waits_for) = (it.id().to_string(), condition::waits_for(it));
         json!({ "id": id, "name": it.status().name, "state": it.state_name(), "waits_for": waits_for })
     };
+    let stuck: Vec<_> = open.iter().filter(|session| session.status().stuck_call.is_some()).collect();
     let behind = versions.rows.iter().filter(|row| row.configuration == "behind");
     let json = json!({
         "hosts": rows, "open_sessions": open.len() + unheld.len(), "without_source": without_source,
         "version": versions.newest, "behind": behind.map(|row| row.process().to_string()).collect::<Vec<_>>(),
         "not_serving": unserved.iter().map(halt).chain(unheld.iter().map(|it| describe::unheld_json(sky, it))).collect::<Vec<_>>(),
         "stale_elements": stale_elements,
+        "stuck_calls": stuck.iter().map(halt).collect::<Vec<_>>(),
         "cells_unseen": hiding.keys().collect::<Vec<_>>(),
     });
     args.operator.print(json, &text);
-    Ok(exit::verdict(unserved.is_empty() && unheld.is_empty() && hiding.is_empty()))
+    Ok(exit::verdict(unserved.is_empty() && unheld.is_empty() && stuck.is_empty() && hiding.is_empty()))
 }
 
 /// With how many of their hosts are down. Only its own crew knows of a session, and one of those may have lost its disk.

@@ -3,6 +3,7 @@
 //! A timeout is not enough. Connecting to a distant service can take longer than a whole lease, so a connection
 //! that is ready too late is kept for the next attempt.
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -37,31 +38,27 @@ impl LeaseEnd {
     }
 }
 
-#[derive(Clone, Debug)]
-pub(super) struct LeaseGate(Arc<Mutex<LeaseEnd>>);
+thread_local! {
+    /// That of the request which this thread is making. One that was left behind must not leave under a later lease.
+    static LEASE: RefCell<Option<LeaseEnd>> = const { RefCell::new(None) };
+}
 
-impl LeaseGate {
-    pub fn closed() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now().into())))
-    }
+pub(super) fn open_until(end: LeaseEnd) {
+    LEASE.set(Some(end));
+}
 
-    pub fn open_until(&self, end: LeaseEnd) {
-        *self.0.lock() = end;
-    }
+/// For an agent that calls one service only.
+pub(super) fn connector() -> impl Connector {
+    GatedConnector { inner: DefaultConnector::new(), spare: Mutex::new(None) }
+}
 
-    /// For an agent that calls one service only.
-    pub fn connector(&self) -> impl Connector + use<> {
-        GatedConnector { gate: self.clone(), inner: DefaultConnector::new(), spare: Mutex::new(None) }
-    }
-
-    fn pass(&self) -> Result<(), Error> {
-        if self.0.lock().has_come() { Err(io::Error::other("the lease ended").into()) } else { Ok(()) }
-    }
+fn pass() -> Result<(), Error> {
+    let has_ended = LEASE.with_borrow(|lease| lease.as_ref().is_none_or(LeaseEnd::has_come));
+    if has_ended { Err(io::Error::other("the lease ended").into()) } else { Ok(()) }
 }
 
 #[derive(Debug)]
 struct GatedConnector {
-    gate: LeaseGate,
     inner: DefaultConnector,
     spare: Mutex<Option<Box<dyn Transport>>>,
 }
@@ -75,11 +72,11 @@ impl Connector for GatedConnector {
             Some(spare) => spare,
             None => self.inner.connect(details, None)?.ok_or(Error::ConnectionFailed)?,
         };
-        if let Err(too_late) = self.gate.pass() {
+        if let Err(too_late) = pass() {
             *self.spare.lock() = Some(inner);
             return Err(too_late);
         }
-        Ok(Some(Gated { gate: self.gate.clone(), inner: Trimmed::new(inner) }))
+        Ok(Some(Gated { inner: Trimmed::new(inner) }))
     }
 }
 
@@ -92,7 +89,6 @@ fn is_idle(connection: &mut dyn Transport) -> bool {
 
 #[derive(Debug)]
 struct Gated {
-    gate: LeaseGate,
     inner: Trimmed,
 }
 
@@ -102,7 +98,7 @@ impl Transport for Gated {
     }
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
-        self.gate.pass()?;
+        pass()?;
         self.inner.transmit_output(amount, timeout)
     }
 

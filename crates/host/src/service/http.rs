@@ -4,37 +4,30 @@ use std::collections::HashMap;
 use std::sync::Once;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Deserialize;
+use serde_json::Value;
+use statite_membrane::is_service_url;
 use statite_protocol::{
-    Ancestor, Call, Digest, Effect, EffectKey, MAX_PAYLOAD, Seq, ServiceAnswer, ServicePosition, SessionId,
-    Term, inherited_effects,
+    Ancestor, Call, Digest, Effect, EffectKey, Seq, ServiceAnswer, ServicePosition, SessionId, Term,
+    inherited_effects,
 };
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::resolver::{DefaultResolver, Resolver};
 use ureq::{Agent, Body, RequestBuilder, Timeout};
 
-use super::gate::{LeaseEnd, LeaseGate};
+use super::answer;
+use super::gate::{self, LeaseEnd};
 use super::resolver::RememberingResolver;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 /// Each attempt that runs out of time to connect doubles it for the next, up to this. Then it begins again, since a
 /// service that has been out of reach is found sooner by short attempts.
 const LONGEST_CONNECT_TIME: Duration = Duration::from_secs(32);
-const ANSWER_TIME: Duration = Duration::from_secs(5);
-// `ANSWER_TIME` covers the whole call, so it must leave time after connecting.
-const _: () = assert!(CONNECT_TIME.as_micros() < ANSWER_TIME.as_micros());
-
-/// These say that the request was not handled, so it is made again and the app never sees them.
-const TRY_AGAIN: [StatusCode; 5] = [
-    StatusCode::REQUEST_TIMEOUT,
-    StatusCode::TOO_MANY_REQUESTS,
-    StatusCode::BAD_GATEWAY,
-    StatusCode::SERVICE_UNAVAILABLE,
-    StatusCode::GATEWAY_TIMEOUT,
-];
+pub(super) const LONGEST_REQUEST: Duration = Duration::from_secs(300);
+/// When this many answers to one effect have broken off, the next would too, so the app is given what there is.
+const MOST_BROKEN_ANSWERS: u32 = 4;
 
 /// Why a call has no answer that may be logged.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +36,8 @@ pub(super) enum Unanswered {
     Http(#[from] ureq::Error),
     #[error("the service answered {0}")]
     Status(StatusCode),
+    #[error("the service has not answered yet")]
+    Silent,
     #[error("the service has seen a later term")]
     Stale,
     #[error("the service's position is malformed: {0}")]
@@ -64,7 +59,8 @@ pub(super) struct ServiceClient {
     inherited_terms: Mutex<HashMap<SessionId, Term>>,
     address: String,
     agent: Mutex<Agent>,
-    gate: LeaseGate,
+    /// The last effect whose answer broke off, and how often.
+    broken: Mutex<(Seq, u32)>,
     /// For the next attempt.
     connect_time: Mutex<Duration>,
 }
@@ -80,8 +76,7 @@ impl ServiceClient {
         session: SessionId,
         address: &str,
     ) -> Self {
-        let gate = LeaseGate::closed();
-        let agent = Mutex::new(agent(roots, resolver, address, &gate));
+        let agent = Mutex::new(agent(roots, resolver, address));
         let (ancestors, inherited_terms) = Default::default();
         Self {
             session,
@@ -89,7 +84,7 @@ impl ServiceClient {
             inherited_terms,
             address: address.to_owned(),
             agent,
-            gate,
+            broken: Mutex::default(),
             connect_time: CONNECT_TIME.into(),
         }
     }
@@ -105,14 +100,14 @@ impl ServiceClient {
         call: &Call,
         not_after: impl Into<LeaseEnd>,
     ) -> Result<ServiceAnswer, Unanswered> {
-        self.gate.open_until(not_after.into());
+        gate::open_until(not_after.into());
         let outcome = match call {
             Call::Effect { number, effect } => self.post(term, *number, effect),
-            Call::Position => self.position(self.session, term).map(ServiceAnswer::Position),
+            Call::Position => self.position(self.session, term),
         };
         // The service's authority may have been unreadable, or not yet installed.
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
-            *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address, &self.gate);
+            *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address);
         }
         let mut connect_time = self.connect_time.lock();
         let has_run_out = matches!(outcome, Err(Unanswered::Http(ureq::Error::Timeout(Timeout::Connect))));
@@ -124,58 +119,66 @@ impl ServiceClient {
         outcome
     }
 
+    pub fn connect_time(&self) -> Duration {
+        *self.connect_time.lock()
+    }
+
     fn with_timeouts<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
-        let connect_time = *self.connect_time.lock();
+        let connect_time = self.connect_time();
         // A request with settings of its own cannot resume an earlier TLS session.
         if connect_time == CONNECT_TIME {
             return request;
         }
-        let in_all = connect_time + (ANSWER_TIME - CONNECT_TIME);
-        request.config().timeout_connect(Some(connect_time)).timeout_global(Some(in_all)).build()
+        request.config().timeout_connect(Some(connect_time)).build()
     }
 
     fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
-        let substitute = |status: StatusCode, why: String, original| ServiceAnswer::Substitute {
-            number,
-            status: status.as_u16(),
-            body: why.into(),
-            original,
-        };
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
+        let refusal = |why: &'static str| ServiceAnswer::Substitute {
+            number,
+            status: StatusCode::FORBIDDEN.as_u16(),
+            body: why.into(),
+            original: None,
+        };
+        if !is_service_url(&self.address) {
+            return Ok(refusal("the service's address is not a valid URL"));
+        }
         let Some(target) = self.target(&effect.path) else {
-            return Ok(substitute(
-                StatusCode::FORBIDDEN,
-                "the path leads outside the granted service".into(),
-                None,
-            ));
+            return Ok(refusal("the path leads outside the granted service"));
         };
         let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let request = self.with_timeouts(self.agent.lock().post(target));
-        let response = request
+        let mut response = request
             .header("Idempotency-Key", format!("{session}/{key}"))
             .header("Statite-Session", session.to_string())
             .header("Statite-Effect", key.0)
             .header("Statite-Term", term.0)
             .content_type("application/octet-stream")
             .send(&effect.body[..])?;
-        match response.status() {
-            StatusCode::CONFLICT if response.headers().contains_key("Statite-Stale-Term") => {
-                if session != self.session {
-                    self.follow_ancestor(session, term, &response);
-                }
-                Err(Unanswered::Stale)
+        if response.status() == StatusCode::CONFLICT && response.headers().contains_key("Statite-Stale-Term")
+        {
+            if session != self.session {
+                self.follow_ancestor(session, term, &response);
             }
-            status if TRY_AGAIN.contains(&status) => Err(Unanswered::Status(status)),
-            status => Ok(match bounded_body(response)? {
-                Some(body) => ServiceAnswer::Effect { number, status: status.as_u16(), body },
-                None => substitute(
-                    StatusCode::BAD_GATEWAY,
-                    format!("the answer exceeds {MAX_PAYLOAD} bytes"),
-                    Some(status.as_u16()),
-                ),
-            }),
+            return Err(Unanswered::Stale);
         }
+        if let Some(postponed) = answer::postponement(&response) {
+            return Ok(postponed);
+        }
+        let mut body = Vec::new();
+        match answer::read_body(&mut response, &mut body) {
+            Err(error) if self.count_broken(number) < MOST_BROKEN_ANSWERS => {
+                Err(ureq::Error::from(error).into())
+            }
+            read => Ok(answer::to_effect(number, &response, body, read.is_err())),
+        }
+    }
+
+    fn count_broken(&self, number: Seq) -> u32 {
+        let mut broken = self.broken.lock();
+        *broken = (number, if broken.0 == number { broken.1 + 1 } else { 1 });
+        broken.1
     }
 
     /// An ancestor's term has risen past `rejected`. The next attempt must not go beyond the term that the service has
@@ -184,7 +187,10 @@ impl ServiceClient {
         let stated = rejection.headers().get("Statite-Stale-Term");
         let stated = stated.and_then(|value| value.to_str().ok()?.parse().ok()).map(Term);
         let is_later = |seen: &Term| *seen > rejected;
-        let asked = || Some(self.position(ancestor, rejected).ok()??.term).filter(is_later);
+        let asked = || match self.position(ancestor, rejected) {
+            Ok(ServiceAnswer::Position(Some(position))) => Some(position.term).filter(is_later),
+            _ => None,
+        };
         let next = stated.filter(is_later).or_else(asked).unwrap_or(rejected.next());
         self.note_term(ancestor, next);
     }
@@ -194,7 +200,7 @@ impl ServiceClient {
         self.inherited_terms.lock().entry(ancestor).and_modify(|known| *known = term.max(*known));
     }
 
-    fn position(&self, session: SessionId, term: Term) -> Result<Option<ServicePosition>, Unanswered> {
+    fn position(&self, session: SessionId, term: Term) -> Result<ServiceAnswer, Unanswered> {
         #[derive(Deserialize)]
         struct Stated {
             effects: Seq,
@@ -202,25 +208,38 @@ impl ServiceClient {
             term: Term,
         }
 
+        if !is_service_url(&self.address) {
+            return Ok(ServiceAnswer::Position(None));
+        }
         let request =
             self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position", self.address)));
-        let response =
+        let mut response =
             request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()?;
+        if let Some(postponed) = answer::postponement(&response) {
+            return Ok(postponed);
+        }
         match response.status() {
             StatusCode::OK => {}
-            // Each of these is how some server says that it has no such resource.
-            StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED | StatusCode::NOT_IMPLEMENTED => {
-                return Ok(None);
+            status if status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED => {
+                return Err(Unanswered::Status(status));
             }
-            status => return Err(Unanswered::Status(status)),
+            _ if response.headers().contains_key("Statite-Stale-Term") => return Err(Unanswered::Stale),
+            // Gateways refuse or redirect a path that they do not know, in many ways.
+            _ => return Ok(ServiceAnswer::Position(None)),
         }
-        let body = bounded_body(response)?.unwrap_or_default();
+        let mut body = Vec::new();
+        answer::read_body(&mut response, &mut body).map_err(ureq::Error::from)?;
+        // Others answer every path with the same page or object.
+        let stated: Value = serde_json::from_slice(&body).unwrap_or_default();
+        if stated.get("effects").or(stated.get("digest")).is_none() {
+            return Ok(ServiceAnswer::Position(None));
+        }
         let Stated { effects, digest, term } =
-            serde_json::from_slice(&body).map_err(|error| Unanswered::Position(error.to_string()))?;
+            serde_json::from_value(stated).map_err(|error| Unanswered::Position(error.to_string()))?;
         let digest = u64::from_str_radix(&digest, 16).map_err(|_| Unanswered::Position(digest))?;
         // The service counts this session's own effects, and the ledger counts all of the app's.
         let effects = Seq(effects.0.saturating_add(inherited_effects(&self.ancestors).0));
-        Ok(Some(ServicePosition { effects, digest: Digest(digest), term }))
+        Ok(ServiceAnswer::Position(Some(ServicePosition { effects, digest: Digest(digest), term })))
     }
 
     /// The address of `path`, unless a server could read it as lying outside the service.
@@ -232,12 +251,7 @@ impl ServiceClient {
     }
 }
 
-fn agent(
-    roots: impl FnOnce() -> RootCerts,
-    resolver: impl Resolver,
-    address: &str,
-    gate: &LeaseGate,
-) -> Agent {
+fn agent(roots: impl FnOnce() -> RootCerts, resolver: impl Resolver, address: &str) -> Agent {
     let mut config = Agent::config_builder()
         .http_status_as_error(false)
         // A redirect or a proxy would lead somewhere that the manifest does not grant.
@@ -247,21 +261,12 @@ fn agent(
         // Without this a service may compress its answer, and the app sees no header that would say so.
         .accept_encoding("identity")
         .timeout_connect(Some(CONNECT_TIME))
-        .timeout_global(Some(ANSWER_TIME));
+        .timeout_global(Some(LONGEST_REQUEST));
     if address.starts_with("https:") {
         let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography().into());
         config = config.tls_config(tls.root_certs(roots()).build());
     }
-    Agent::with_parts(config.build(), gate.connector(), RememberingResolver::new(resolver))
-}
-
-/// `None` if the body is larger than an app can be given.
-fn bounded_body(mut response: Response<Body>) -> Result<Option<Bytes>, ureq::Error> {
-    match response.body_mut().with_config().limit(MAX_PAYLOAD as u64 + 1).read_to_vec() {
-        Ok(body) => Ok((body.len() <= MAX_PAYLOAD).then(|| body.into())),
-        Err(ureq::Error::BodyExceedsLimit(_)) => Ok(None),
-        Err(error) => Err(error),
-    }
+    Agent::with_parts(config.build(), gate::connector(), RememberingResolver::new(resolver))
 }
 
 #[allow(deprecated, reason = "the post-quantum provider is a second, much larger C library")]

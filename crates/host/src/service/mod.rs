@@ -1,8 +1,10 @@
 //! Calls to the outside service. Each session has its own thread and connection, so one slow
 //! service holds up nobody else.
 
+mod answer;
 mod gate;
 mod http;
+mod requests;
 mod resolver;
 mod trim;
 
@@ -11,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use statite_protocol::{
     BundleHash, Call, Input, ServiceAnswer, ServicePosition, SessionId, SessionSpec, Term,
 };
@@ -18,6 +21,7 @@ use statite_store::Bundles;
 
 use self::gate::LeaseEnd;
 use self::http::ServiceClient;
+use self::requests::Requests;
 use crate::bundles;
 use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
@@ -37,7 +41,9 @@ struct SessionCaller {
     spec: Arc<SessionSpec>,
     bundles: Bundles,
     /// Holds `None` if the manifest grants no service.
-    service: OnceLock<Option<ServiceClient>>,
+    service: OnceLock<Option<Arc<ServiceClient>>>,
+    /// Those of the latest call.
+    requests: Mutex<Option<Requests>>,
     /// Only the first of a run of failures is logged.
     failing: AtomicBool,
 }
@@ -51,7 +57,13 @@ impl ServiceCallers {
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
         self.sessions.entry(session).or_insert_with(|| {
             let (spec, bundles) = (spec.clone(), self.bundles.clone());
-            let caller = SessionCaller { spec, bundles, service: OnceLock::new(), failing: false.into() };
+            let caller = SessionCaller {
+                spec,
+                bundles,
+                service: OnceLock::new(),
+                requests: None.into(),
+                failing: false.into(),
+            };
             (caller.into(), Worker::new("service", &self.spawner))
         });
     }
@@ -61,9 +73,19 @@ impl ServiceCallers {
         self.sessions.remove(&session);
     }
 
-    /// This host is no longer the source, so a request that is still waiting for its connection must not leave.
+    /// This host is no longer the source, so a request that is still waiting for its connection must not leave. One that has
+    /// left is reported as unanswered while it is open, so that the next source does not take a conflict for its answer.
     pub fn end_lease(&mut self, session: SessionId) {
-        self.leases.remove(&session).inspect(LeaseEnd::make_now);
+        let lease = self.leases.remove(&session).inspect(LeaseEnd::make_now);
+        let Some((caller, worker)) = lease.and(self.sessions.get_mut(&session)) else { return };
+        let (caller, mailbox, spawner) = (caller.clone(), self.mailbox.clone(), self.spawner.clone());
+        let remind =
+            move |term| mailbox.input(Input::Service { session, term, answer: ServiceAnswer::Failed });
+        worker.run(move || {
+            if let Some(requests) = caller.requests.lock().take().filter(Requests::any_is_open) {
+                spawner.spawn("requests", move || requests.outlast(remind));
+            }
+        });
     }
 
     pub fn note_term(&self, session: SessionId, ancestor: SessionId, term: Term) {
@@ -91,16 +113,19 @@ impl ServiceCallers {
         self.leases.insert(session, not_after.clone());
         worker.run(move || {
             let outcome = caller.call(&bundle, term, &call, not_after);
-            let was_failing = caller.failing.swap(outcome.is_err(), Ordering::Relaxed);
-            let answer = outcome.unwrap_or_else(|why| {
+            let failure = match &outcome {
+                Ok(ServiceAnswer::Postponed { status, .. }) => Some(format!("the service answered {status}")),
+                other => other.as_ref().err().cloned(),
+            };
+            let was_failing = caller.failing.swap(failure.is_some(), Ordering::Relaxed);
+            if let Some(why) = failure {
                 if !was_failing {
                     tracing::warn!(%session, %term, why, "a call to the app's service failed, and is retried until it is answered");
                 }
                 telemetry.metrics.failed_calls.inc();
-                ServiceAnswer::Failed
-            });
+            }
             telemetry.metrics.calls.inc();
-            report(answer);
+            report(outcome.unwrap_or(ServiceAnswer::Failed));
         });
     }
 }
@@ -112,7 +137,9 @@ pub(crate) fn position_of_ended(
     term: Term,
 ) -> Result<Option<ServicePosition>, String> {
     let not_after = Instant::now() + Duration::from_secs(60);
-    match ServiceClient::new(session, address).call(term, &Call::Position, not_after) {
+    let service = Arc::new(ServiceClient::new(session, address));
+    match Requests::new(term, Call::Position).attempt(&service, not_after.into()) {
+        Ok(ServiceAnswer::Postponed { status, .. }) => Err(format!("the service answered {status}")),
         Ok(ServiceAnswer::Position(position)) => Ok(position),
         Ok(_) => unreachable!("only an effect has any other answer"),
         Err(why) => Err(why.to_string()),
@@ -128,14 +155,19 @@ impl SessionCaller {
         not_after: LeaseEnd,
     ) -> Result<ServiceAnswer, String> {
         match (self.service(bundle)?, call) {
-            (Some(service), _) => service.call(term, call, not_after).map_err(|why| why.to_string()),
+            (Some(service), _) => {
+                let mut latest = self.requests.lock();
+                latest.take_if(|requests| !requests.are_for(term, call));
+                let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone()));
+                requests.attempt(service, not_after).map_err(|why| why.to_string())
+            }
             (None, Call::Position) => Ok(ServiceAnswer::Position(None)),
             (None, Call::Effect { .. }) => Err("the manifest grants no service".into()),
         }
     }
 
     /// No upgrade changes the service, so whichever version is current will do.
-    fn service(&self, bundle: &BundleHash) -> Result<Option<&ServiceClient>, String> {
+    fn service(&self, bundle: &BundleHash) -> Result<Option<&Arc<ServiceClient>>, String> {
         if let Some(known) = self.service.get() {
             return Ok(known.as_ref());
         }
@@ -143,6 +175,6 @@ impl SessionCaller {
         let address = bundle.manifest().capabilities.service.as_deref();
         let connect =
             |address| ServiceClient::new(self.spec.id(), address).restored_from(&self.spec.ancestors);
-        Ok(self.service.get_or_init(|| address.map(connect)).as_ref())
+        Ok(self.service.get_or_init(|| address.map(connect).map(Arc::new)).as_ref())
     }
 }

@@ -2,13 +2,16 @@
 //!
 //! The HTTP client rejects an answer with too much of those, or with forms that are old but legal. The call would then be repeated for ever.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use ureq::Error;
 use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
 
-/// These are kept, besides a `transfer-encoding` that has any effect.
-const NEEDED_HEADERS: [&str; 4] = ["connection", "content-encoding", "content-length", "statite-stale-term"];
+/// The first of each is kept, besides the length and a `transfer-encoding` that has any effect.
+const NEEDED_HEADERS: [&str; 4] = ["connection", "date", "retry-after", "statite-stale-term"];
+/// Stands in for a `content-length` that is not one number. The body is then not read.
+pub(super) const UNKNOWN_LENGTH: &str = "statite-unknown-length";
 /// The rest of a longer line is dropped.
 const LONGEST_LINE: usize = 4096;
 
@@ -82,6 +85,9 @@ struct Answer {
     /// A header's line has ended, unless the next one is indented.
     may_be_folded: bool,
     kept: Vec<u8>,
+    /// At most two of the lengths that the head states. `None` is one that is no number.
+    lengths: BTreeSet<Option<u64>>,
+    seen: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,8 +99,9 @@ enum Part {
         is_chunked: bool,
     },
     ChunkSize,
-    /// This many bytes are left of it, with the end of its line.
+    /// This many bytes are left of it.
     Chunk(usize),
+    ChunkEnd,
     Trailers,
     Rest,
 }
@@ -108,7 +115,7 @@ impl Answer {
             Part::Rest => self.kept.push(byte),
             Part::Chunk(left) => {
                 self.kept.push(byte);
-                self.part = if left > 1 { Part::Chunk(left - 1) } else { Part::ChunkSize };
+                self.part = if left > 1 { Part::Chunk(left - 1) } else { Part::ChunkEnd };
             }
             // An indented line is not the empty one that ends the headers, even if it has nothing else.
             Part::Headers { .. } if byte == b'\n' && is_only_an_indent(&self.line) => self.line.clear(),
@@ -129,31 +136,47 @@ impl Answer {
         }
     }
 
-    /// Returns what is kept of a line. A malformed one is kept, for the HTTP client to judge.
+    /// Returns what is kept of a line.
     fn trim(&mut self, line: String) -> Option<String> {
         match &mut self.part {
             Part::StatusLine if line.is_empty() => {}
             Part::StatusLine => {
-                let is_interim = line.split(' ').nth(1).is_some_and(|status| status.starts_with('1'));
-                self.part = Part::Headers { is_interim, is_chunked: false };
-                // A later minor version is to be read as the latest that is known.
-                let is_later = |minor: char| ('2'..='9').contains(&minor);
-                if let Some(rest) = line.strip_prefix("HTTP/1.").and_then(|it| it.strip_prefix(is_later)) {
-                    return Some(format!("HTTP/1.1{rest}"));
-                }
+                // Anything before it is left over from the last answer, or a script's stray output.
+                let upper = line.to_ascii_uppercase();
+                let mut words = upper.split_once("HTTP/")?.1.split_ascii_whitespace();
+                let (version, status) = (words.next()?, words.next()?);
+                self.part = Part::Headers { is_interim: status.starts_with('1'), is_chunked: false };
+                (self.lengths, self.seen) = Default::default();
+                // A later version is to be read as the latest that is known.
+                return Some(format!("HTTP/1.{} {status} ", u8::from(version != "1.0")));
             }
             Part::Headers { is_interim: true, .. } if line.is_empty() => self.part = Part::StatusLine,
             Part::Headers { is_chunked: true, .. } if line.is_empty() => self.part = Part::ChunkSize,
-            Part::Headers { .. } | Part::Trailers if line.is_empty() => self.part = Part::Rest,
+            Part::Headers { .. } if line.is_empty() => {
+                self.part = Part::Rest;
+                match Vec::from_iter(&self.lengths)[..] {
+                    [] => {}
+                    [Some(length)] => return Some(format!("content-length: {length}\r\n")),
+                    _ => return Some(format!("{UNKNOWN_LENGTH}: 1\r\n")),
+                }
+            }
+            Part::Trailers if line.is_empty() => self.part = Part::Rest,
+            Part::ChunkEnd => self.part = Part::ChunkSize,
             // It follows the status line, so it continues no header, and must not be taken for one.
             Part::Headers { .. } if line.starts_with([' ', '\t']) => return None,
             Part::Headers { is_chunked, .. } => {
-                let text = line.to_ascii_lowercase();
-                let Some((name, value)) = text.split_once(':') else { return Some(line) };
-                let (name, value) = (name.trim(), value.trim());
-                if name != "transfer-encoding" {
-                    return NEEDED_HEADERS.contains(&name).then(|| format!("{name}: {value}"));
+                let (name, value) = line.split_once(':')?;
+                let (name, value) = (name.trim().to_ascii_lowercase(), value.replace(char::is_control, " "));
+                if name == "content-length" {
+                    self.lengths.extend(value.split(',').map(|length| length.trim().parse().ok()));
+                    self.lengths = self.lengths.iter().copied().take(2).collect();
+                    return None;
                 }
+                if name != "transfer-encoding" {
+                    let is_kept = NEEDED_HEADERS.contains(&&*name) && self.seen.insert(name.clone());
+                    return is_kept.then(|| format!("{name}: {}", value.trim()));
+                }
+                let value = value.to_ascii_lowercase();
                 let has_effect = |coding: &&str| !["", "identity"].contains(coding);
                 let mut codings: Vec<_> = value.split(',').map(str::trim).filter(has_effect).collect();
                 // No body may be chunked twice, so a second `chunked` is a proxy's repetition.
@@ -164,10 +187,10 @@ impl Answer {
             }
             Part::Trailers => return None,
             _ => {
-                let size = usize::from_str_radix(line.split(';').next()?.trim_end(), 16).ok();
+                let size = usize::from_str_radix(line.split(';').next()?.trim(), 16).ok();
                 self.part = match size {
                     Some(0) => Part::Trailers,
-                    Some(length) => Part::Chunk(length.saturating_add(2)),
+                    Some(length) => Part::Chunk(length),
                     None => Part::Rest,
                 };
                 return Some(size.map_or(line, |size| format!("{size:x}")));

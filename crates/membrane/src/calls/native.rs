@@ -17,7 +17,7 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
     linker
         .func_wrap(MODULE, "payload", payload)?
         .func_wrap(MODULE, "abort", abort)?
-        .func_wrap(MODULE, "send", |caller: Caller, to, at, len| output(caller, Some(ClientId(to)), at, len))?
+        .func_wrap(MODULE, "send", send)?
         .func_wrap(MODULE, "broadcast", |caller: Caller, at, len| output(caller, None, at, len))?
         .func_wrap(MODULE, "clock", |mut caller: Caller| Result::<u64>::Ok(caller.data_mut().clock()?))?
         .func_wrap(MODULE, "wall_clock", |mut caller: Caller| {
@@ -30,6 +30,7 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "log", log)?
         .func_wrap(MODULE, "asset_read", asset_read)?
         .func_wrap(MODULE, "effect", effect)?
+        .func_wrap(MODULE, "answer_is_cut", |caller: Caller| u32::from(caller.data().turn.is_answer_cut))?
         .func_wrap(MODULE, "export_data", export_data)?
         .func_wrap(MODULE, "hold_inputs", hold_inputs)?
         .func_wrap(MODULE, "inputs_held", inputs_held)?
@@ -55,6 +56,16 @@ fn abort(mut caller: Caller, at: u32, len: u32) -> Result<()> {
     let (guest, _) = reading(&mut caller);
     let message = String::from_utf8_lossy(guest.read(at, len.min(LONGEST_ABORT_MESSAGE))?);
     Err(Failure::Aborted(message.replace(char::is_control, " ")).into())
+}
+
+/// Returns 1 if nobody will get the output. That is not an error, for which many apps would fail their turn.
+fn send(mut caller: Caller, to: u32, at: u32, len: u32) -> Result<i32> {
+    let (guest, membrane) = reading(&mut caller);
+    if let Err(declined) = membrane.output(Some(ClientId(to)), guest.read(at, len)?) {
+        return Ok(declined as i32);
+    }
+    let is_gone = membrane.clients.as_ref().is_some_and(|clients| !clients.contains(&ClientId(to)));
+    Ok(membrane.tape.is_gone(ClientId(to), is_gone)?.into())
 }
 
 fn output(mut caller: Caller, to: Option<ClientId>, at: u32, len: u32) -> Result<i32> {

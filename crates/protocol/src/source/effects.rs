@@ -11,9 +11,12 @@ use bytes::Bytes;
 
 use crate::context::Context;
 use crate::ledger::{REJECTED_FROM, UNSENT};
-use crate::{Action, Call, Event, Ledger, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time};
+use crate::{
+    Action, Call, Event, Ledger, MAX_PAYLOAD, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time,
+};
 
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A rejection whose body was not kept has some status other than its original.
+const NO_STATUS: u16 = 0;
 
 pub(super) struct Effects {
     /// The last effect whose answer is logged or queued to be.
@@ -60,9 +63,14 @@ impl Effects {
     /// The next effect's answer, if it is a rejection that is `committed`. Take them all before issuing a call.
     pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
         let effect = self.answered.next();
-        let Rejected { status, body, .. } = committed.rejected.get(&effect)?.clone();
+        let Rejected { status, body, original } = committed.rejected.get(&effect)?.clone();
         (self.answered, self.awaits_note, self.failures) = (effect, false, None);
-        Some(Event::Answer { effect, status, body })
+        Some(match original {
+            // The service's body was not kept.
+            _ if original != status && original != UNSENT => cut_answer(effect, original, Bytes::new()),
+            _ if body.len() > MAX_PAYLOAD => cut_answer(effect, status, body),
+            _ => Event::Answer { effect, status, body },
+        })
     }
 
     /// `committed` holds only effects whose entries are committed.
@@ -70,7 +78,7 @@ impl Effects {
         let number = self.answered.next();
         if number <= committed.effects.last()
             && !self.awaits_note
-            && ctx.is_due(self.call_at)
+            && self.is_due(ctx)
             && let Some(effect) = committed.effect(number)
         {
             self.call(ctx, term, lease, Call::Effect { number, effect });
@@ -78,13 +86,20 @@ impl Effects {
     }
 
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
-        if self.position.is_none() && ctx.is_due(self.call_at) {
+        if self.position.is_none() && self.is_due(ctx) {
             self.call(ctx, term, lease, Call::Position);
         }
     }
 
+    fn is_due(&self, ctx: &mut Context) -> bool {
+        let at = self.call_at.max(ctx.attempts().next_at());
+        ctx.is_due(at)
+    }
+
     fn call(&mut self, ctx: &mut Context, term: Term, not_after: Time, call: Call) {
         self.call_at = Time::NEVER;
+        let now = ctx.now;
+        ctx.attempts().on_call(now, term, &call);
         ctx.act(Action::Call { session: ctx.session, term, call, not_after });
     }
 
@@ -101,10 +116,24 @@ impl Effects {
             ServiceAnswer::Substitute { number, status, body, original } if number == awaited => {
                 return Some(self.take(status, body, original.unwrap_or(UNSENT)));
             }
+            ServiceAnswer::Cut { number, status, body } if number == awaited => {
+                return Some(self.take_cut(status, body));
+            }
             ServiceAnswer::Position(position) => self.position = Some(position),
-            _ => self.call_at = now + RETRY_AFTER,
+            _ => {}
         }
         None
+    }
+
+    fn take_cut(&mut self, status: u16, body: Bytes) -> Answered {
+        if status < REJECTED_FROM {
+            self.answered = self.answered.next();
+            Answered::Success(cut_answer(self.answered, status, body))
+        } else if body.len() > MAX_PAYLOAD {
+            self.take(status, body, status)
+        } else {
+            self.take(NO_STATUS, Bytes::new(), status)
+        }
     }
 
     fn take(&mut self, status: u16, body: Bytes, original: u16) -> Answered {
@@ -119,4 +148,9 @@ impl Effects {
         self.answered = effect;
         Answered::Success(Event::Answer { effect, status, body })
     }
+}
+
+fn cut_answer(effect: Seq, status: u16, mut body: Bytes) -> Event {
+    body.truncate(MAX_PAYLOAD);
+    Event::CutAnswer { effect, status, body }
 }

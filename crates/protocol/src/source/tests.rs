@@ -470,15 +470,20 @@ fn calls_have_been_failing_only_from_the_first_failure_to_the_last() {
 #[test]
 fn the_service_is_asked_its_position_one_call_at_a_time_until_it_answers() {
     let (mut it, mut effects) = (Harness::new(), Effects::after(Seq(0)));
-    let mut asks = |effects: &mut Effects, now| {
+    let asks = |it: &mut Harness, effects: &mut Effects, now| {
         effects.ask_position(&mut it.host.at(ms(now), SessionId::default()), Term(1), Time::NEVER);
         !it.actions().is_empty()
     };
-    assert!(asks(&mut effects, 0) && !asks(&mut effects, 1000));
-    effects.on_answer(ms(1000), ServiceAnswer::Failed);
-    assert!(!asks(&mut effects, 1099) && asks(&mut effects, 1100));
-    effects.on_answer(ms(1100), ServiceAnswer::Position(None));
-    assert!(!asks(&mut effects, 2000));
+    let answer = |it: &mut Harness, effects: &mut Effects, now, answer| {
+        let answer = it.host.at(ms(now), SessionId::default()).attempts().on_answer(ms(now), Term(1), answer);
+        effects.on_answer(ms(now), answer);
+    };
+    let (it, effects) = (&mut it, &mut effects);
+    assert!(asks(it, effects, 0) && !asks(it, effects, 1000));
+    answer(it, effects, 1000, ServiceAnswer::Failed);
+    assert!(!asks(it, effects, 1099) && asks(it, effects, 1100));
+    answer(it, effects, 1100, ServiceAnswer::Position(None));
+    assert!(!asks(it, effects, 2000));
 }
 
 #[test]

@@ -241,7 +241,7 @@ impl History {
                     "entry {index} runs input {number:?} of {client:?} where {due:?} is due"
                 );
             }
-            Event::Answer { effect, body, .. } => {
+            Event::Answer { effect, body, .. } | Event::CutAnswer { effect, body, .. } => {
                 self.answered = self.answered.next();
                 ensure!(
                     *effect == self.answered && *body == Sink::answer_to(*effect),

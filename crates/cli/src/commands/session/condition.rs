@@ -4,12 +4,13 @@ use statite_admin::SessionSurvey;
 use statite_protocol::wire::{State, TAKEN_OVER};
 use statite_protocol::{ClientId, Dispute, StationId};
 
-use crate::output::{count, list, printable};
+use crate::output::{count, list, printable, span};
 
 /// `None` if it waits for nothing.
 pub fn waits_for(session: &SessionSurvey) -> Option<String> {
     Some(match session.state() {
-        Some(State::Serving | State::Closed) => return None,
+        Some(State::Serving) => return stuck_call(session),
+        Some(State::Closed) => return None,
         Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
         Some(State::Overloaded) => format!("processor time on a host in range of {}", session.status().site),
         Some(State::Stalled) => {
@@ -111,6 +112,17 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         None if session.source().is_some() => "its source to load its state".into(),
         None => "a majority of its crew to elect a source".into(),
     })
+}
+
+/// What its effects wait for, if that has taken long.
+pub fn stuck_call(session: &SessionSurvey) -> Option<String> {
+    let stuck = session.status().stuck_call?;
+    let last = match stuck.status {
+        Some(status) => format!("it last answered {status}, and is called again in {}", span(stuck.retry_in)),
+        None => "no answer has come".into(),
+    };
+    let (effect, age) = (stuck.effect, span(stuck.age));
+    Some(format!("the outside service, where effect {effect} has been stuck for {age}: {last}"))
 }
 
 pub fn advice(session: &SessionSurvey) -> Option<&'static str> {

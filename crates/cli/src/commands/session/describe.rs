@@ -116,6 +116,9 @@ pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
         "state": session.state_name(),
         "waits_for": waits_for(session),
         "unanswered_effects": status.unanswered_effects,
+        "stuck_call": status.stuck_call.map(|it| json!({
+            "effect": it.effect, "for_ms": millis(it.age), "status": it.status, "retry_in_ms": millis(it.retry_in),
+        })),
         "term": status.term,
         "source": session.source(),
         "successor": successor,

@@ -4,11 +4,13 @@ use std::thread;
 use std::time::Instant;
 
 use crossbeam_channel::Receiver;
+use statite_protocol::MAX_PAYLOAD;
 use ureq::config::Config;
 use ureq::unversioned::resolver::ResolvedSocketAddrs;
 use ureq::unversioned::transport::NextTimeout;
 
 use super::*;
+use crate::service::requests::Requests;
 
 const SESSION: SessionId = SessionId([0xab; 16]);
 
@@ -69,8 +71,11 @@ fn a_rejection_for_an_old_term_or_for_now_is_not_an_answer() {
     let stale = "409 Conflict\r\nStatite-Stale-Term: 9";
     let (service, _) = service_answering(&[(stale, ""), ("503 Busy", ""), ("409 Conflict", "")]);
     assert!(matches!(call(&service, &effect("/")), Err(Unanswered::Stale)));
-    assert!(matches!(call(&service, &effect("/")), Err(Unanswered::Status(_))));
-    assert_eq!(status(call(&service, &effect("/"))), 409);
+    assert!(matches!(call(&service, &effect("/")), Ok(ServiceAnswer::Postponed { status: 503, .. })));
+    let Ok(ServiceAnswer::Conflict { answer, says_running: false, .. }) = call(&service, &effect("/")) else {
+        panic!("a plain 409 is for the protocol to judge")
+    };
+    assert_eq!(status(Ok(*answer)), 409);
 }
 
 #[test]
@@ -134,18 +139,20 @@ fn an_app_reaches_only_the_granted_service() {
 }
 
 #[test]
-fn an_answer_is_whole_or_replaced() {
+fn an_answer_is_whole_or_marked_as_cut() {
     let (fits, too_long) = ("x".repeat(MAX_PAYLOAD), "x".repeat(MAX_PAYLOAD + 1));
     let (service, _) = service_answering(&[("200 OK", &fits), ("200 OK", &too_long)]);
     let answer = call(&service, &effect("/")).unwrap();
     assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: fits.into() });
-    assert_eq!(status(call(&service, &effect("/"))), 502);
+    let answer = call(&service, &effect("/")).unwrap();
+    assert_eq!(answer, ServiceAnswer::Cut { number: Seq(7), status: 200, body: too_long.into() });
 }
 
 #[test]
-fn only_a_404_means_that_the_service_keeps_no_position() {
+fn a_malformed_position_or_a_failure_does_not_mean_that_the_service_keeps_none() {
     let stated = r#"{"effects": 5, "digest": "00000000000000ff", "term": 2}"#;
-    let answers = [("200 OK", stated), ("200 OK", "{}"), ("500 Oops", ""), ("404 Not Found", "")];
+    let answers =
+        [("200 OK", stated), ("200 OK", r#"{"effects": 5}"#), ("500 Oops", ""), ("404 Not Found", "")];
     let (service, _) = service_answering(&answers);
     let position = ServicePosition { effects: Seq(5), digest: Digest(0xff), term: Term(2) };
     assert_eq!(call(&service, &Call::Position).unwrap(), ServiceAnswer::Position(Some(position)));
@@ -235,4 +242,96 @@ fn an_answer_is_taken_in_forms_that_are_old_but_legal() {
         let answer = call(&service, &effect("/")).unwrap_or_else(|why| panic!("{head}: {why}"));
         assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: "ok".into() });
     }
+}
+
+#[test]
+fn a_gateways_answer_to_an_unknown_path_means_that_there_is_no_position() {
+    let refusals =
+        ["400 No", "401 No", "403 No", "302 Found\r\nLocation: /login", "204 Empty"].map(|it| (it, ""));
+    for answer in refusals.into_iter().chain(["<html>", r#"{"ok": true}"#, ""].map(|it| ("200 OK", it))) {
+        let (service, _) = service_answering(&[answer]);
+        assert_eq!(call(&service, &Call::Position).unwrap(), ServiceAnswer::Position(None), "{answer:?}");
+    }
+}
+
+/// Gives each connection the answer for its number, and closes it.
+fn service_sending(answer: impl Fn(usize) -> &'static str + Copy + Send + 'static) -> ServiceClient {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for (number, mut stream) in listener.incoming().flatten().enumerate() {
+            thread::spawn(move || {
+                let mut request = BufReader::new(&stream);
+                while request.read_line(&mut String::new()).unwrap() > 2 {}
+                request.read_exact(&mut [0; 4]).unwrap();
+                stream.write_all(answer(number).as_bytes())
+            });
+        }
+    });
+    ServiceClient::new(SESSION, &address)
+}
+
+#[test]
+fn a_malformed_answer_is_taken_if_its_meaning_is_plain() {
+    for sent in [
+        "HTTP/1.1 200 OK\r\nno colon\r\nContent-Length: 2\r\n\r\nok",
+        "http/1.1  200  O\x01K\r\nContent-Length: +2\r\n\r\nok",
+        "\u{feff}HTTP/2 200\r\nContent-Length: 2, 2\r\nConnection: \0\r\n\r\nok",
+        "HTTP/1.1 200 OK\nContent-Length: x\nTransfer-Encoding: chunked\n\n 2\nok\n0\n\n",
+    ] {
+        let answer = call(&service_sending(move |_| sent), &effect("/")).expect(sent);
+        assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: "ok".into() });
+    }
+}
+
+#[test]
+fn an_answer_whose_body_never_comes_whole_ends_as_a_cut_one() {
+    for (sent, body) in [
+        ("HTTP/1.1 201 Made\r\nContent-Length: 9\r\n\r\nok", "ok"),
+        ("HTTP/1.1 201 Made\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nok", ""),
+        ("HTTP/1.1 201 Made\r\nContent-Length: -1\r\n\r\nok", ""),
+        ("HTTP/1.1 201 Made\r\nTransfer-Encoding: chunked\r\n\r\nnot chunks\r\n", ""),
+    ] {
+        let service = service_sending(move |_| sent);
+        (1..MOST_BROKEN_ANSWERS).for_each(|_| assert!(call(&service, &effect("/")).is_err(), "{sent}"));
+        let answer = call(&service, &effect("/")).expect(sent);
+        assert_eq!(answer, ServiceAnswer::Cut { number: Seq(7), status: 201, body: body.into() });
+    }
+}
+
+#[test]
+fn retry_after_is_read_as_seconds_or_as_a_date() {
+    let dated = "Sun, 06 Nov 1994 08:50:37 GMT\r\nDate: Sun, 06 Nov 1994 08:49:37 GMT";
+    for (value, seconds) in [("60", Some(60)), (dated, Some(60)), ("soon", None), ("-1", None)] {
+        let (service, _) = service_answering(&[(&format!("429 Slow down\r\nRetry-After: {value}"), "")]);
+        let expected =
+            ServiceAnswer::Postponed { status: 429, retry_after: seconds.map(Duration::from_secs) };
+        assert_eq!(call(&service, &effect("/")).unwrap(), expected);
+    }
+}
+
+#[test]
+fn services_say_in_several_ways_that_a_request_is_still_running() {
+    for sent in [
+        ("409 Conflict\r\nRetry-After: 1", ""),
+        ("409 Conflict", r#"{"title": "A request is outstanding for this Idempotency-Key"}"#),
+        ("422 No", r#"{"code": "REQUEST_IN_PROGRESS"}"#),
+    ] {
+        let answer = call(&service_answering(&[sent]).0, &effect("/"));
+        assert!(matches!(answer, Ok(ServiceAnswer::Conflict { says_running: true, .. })), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_slow_request_is_heard_out_whatever_its_repeat_is_told() {
+    static REPEATED: std::sync::Barrier = std::sync::Barrier::new(2);
+    let service = std::sync::Arc::new(service_sending(|number| {
+        REPEATED.wait();
+        thread::sleep(Duration::from_millis([300, 0][number]));
+        ["HTTP/1.0 201 Made\r\n\r\n", "HTTP/1.0 500 Duplicate key\r\n\r\n"][number]
+    }));
+    let mut requests = Requests::new(Term(3), effect("/"));
+    let mut attempt = || requests.attempt(&service, (Instant::now() + Duration::from_secs(60)).into());
+    assert!(matches!(attempt(), Err(Unanswered::Silent)));
+    assert_eq!(status(attempt()), 201);
 }

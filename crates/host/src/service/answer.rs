@@ -1,0 +1,79 @@
+//! What a service's answer says. `docs/operating.md` describes it from the service's end.
+
+use std::io::{self, Read};
+use std::time::{Duration, SystemTime};
+
+use statite_protocol::{MAX_PAYLOAD, Seq, ServiceAnswer};
+use ureq::Body;
+use ureq::http::Response;
+
+use super::trim::UNKNOWN_LENGTH;
+
+/// These say that the request was not handled, so it is made again and the app never sees them.
+const TRY_AGAIN: [u16; 6] = [408, 425, 429, 502, 503, 504];
+/// With these a service may mean that the key's first request is still running, whatever else it says.
+const CONFLICTS: [u16; 2] = [409, 423];
+/// How services put that in words, with only the letters kept.
+const RUNNING: [&str; 9] = [
+    "inprogress",
+    "inflight",
+    "outstanding",
+    "beingprocessed",
+    "stillprocessing",
+    "alreadyprocessing",
+    "stillrunning",
+    "concurrentrequest",
+    "keyinuse",
+];
+
+pub(super) fn postponement(response: &Response<Body>) -> Option<ServiceAnswer> {
+    let status = response.status().as_u16();
+    TRY_AGAIN
+        .contains(&status)
+        .then(|| ServiceAnswer::Postponed { status, retry_after: retry_after(response) })
+}
+
+/// Reads at most one byte more than an app can be given. After an error, `body` has what came before it.
+pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io::Result<()> {
+    if response.headers().contains_key(UNKNOWN_LENGTH) {
+        return Err(io::Error::other("the answer's Content-Length is not one number"));
+    }
+    response.body_mut().as_reader().take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
+}
+
+pub(super) fn to_effect(
+    number: Seq,
+    response: &Response<Body>,
+    body: Vec<u8>,
+    is_broken: bool,
+) -> ServiceAnswer {
+    let (status, retry_after) = (response.status().as_u16(), retry_after(response));
+    let says_running = status >= 400 && (retry_after.is_some() || has_words_for_running(&body));
+    let answer = match is_broken || body.len() > MAX_PAYLOAD {
+        true => ServiceAnswer::Cut { number, status, body: body.into() },
+        false => ServiceAnswer::Effect { number, status, body: body.into() },
+    };
+    match says_running || CONFLICTS.contains(&status) {
+        true => ServiceAnswer::Conflict { answer: answer.into(), status, says_running, retry_after },
+        false => answer,
+    }
+}
+
+fn has_words_for_running(body: &[u8]) -> bool {
+    let letters = body.iter().filter(|byte| byte.is_ascii_alphabetic());
+    let letters: String = letters.map(|byte| char::from(byte.to_ascii_lowercase())).collect();
+    RUNNING.iter().any(|words| letters.contains(words))
+}
+
+/// A date is read by the service's own clock, if it gives that.
+fn retry_after(response: &Response<Body>) -> Option<Duration> {
+    let header = |name| response.headers().get(name)?.to_str().ok();
+    let date = |name| httpdate::parse_http_date(header(name)?).ok();
+    match header("retry-after")?.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => {
+            let now = date("date").unwrap_or_else(SystemTime::now);
+            Some(date("retry-after")?.duration_since(now).unwrap_or_default())
+        }
+    }
+}

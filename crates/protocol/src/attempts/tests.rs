@@ -1,0 +1,110 @@
+use bytes::Bytes;
+
+use super::*;
+use crate::Effect;
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+
+fn at(seconds: u64) -> Time {
+    Time::ZERO + Duration::from_secs(seconds)
+}
+
+/// The source of term 1, which has found this many effects in its log.
+fn elected(effects: u64) -> Attempts {
+    let mut source = Attempts::default();
+    source.begin_term(at(0), Term(1), || Seq(effects));
+    source
+}
+
+impl Attempts {
+    fn call(&mut self, now: u64, number: u64) {
+        let effect = Effect { path: "/".into(), body: Bytes::new() };
+        self.on_call(at(now), self.term, &Call::Effect { number: Seq(number), effect });
+    }
+
+    fn believes_conflict(&mut self, now: u64, number: u64, says_running: bool) -> bool {
+        self.call(now, number);
+        let real = ServiceAnswer::Effect { number: Seq(number), status: 409, body: Bytes::new() };
+        let answer = Box::new(real.clone());
+        let conflict = ServiceAnswer::Conflict { answer, status: 409, says_running, retry_after: None };
+        self.on_answer(at(now), self.term, conflict) == real
+    }
+
+    fn hand_over(&self, now: u64, from: HostId, to: HostId) -> Self {
+        let mut next = Self::default();
+        next.on_fence(at(now), to, self.term, &self.state(at(now), from).unwrap());
+        next.begin_term(at(now), self.term.next(), || Seq(9));
+        next
+    }
+}
+
+#[test]
+fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
+    assert!(elected(0).believes_conflict(1, 1, true));
+    assert!(elected(0).hand_over(1, A, B).believes_conflict(1, 1, true));
+    assert!(!elected(1).believes_conflict(1, 1, false));
+    assert!(!elected(1).hand_over(1, A, B).believes_conflict(1, 1, false));
+    let postponed = |status| ServiceAnswer::Postponed { status, retry_after: None };
+    for (first, is_believed) in
+        [(ServiceAnswer::Failed, false), (postponed(504), false), (postponed(429), true)]
+    {
+        let mut source = elected(0);
+        source.call(1000, 1);
+        source.on_answer(at(1005), Term(1), first);
+        assert_eq!(source.believes_conflict(1006, 1, false), is_believed);
+    }
+}
+
+#[test]
+fn a_true_conflict_is_believed_in_the_end() {
+    assert_eq!([24, 25].map(|now| elected(1).believes_conflict(now, 1, false)), [false, true]);
+    assert_eq!([299, 300].map(|now| elected(1).believes_conflict(now, 1, true)), [false, true]);
+    let mut source = elected(1);
+    assert!(!source.believes_conflict(1, 1, true) && source.believes_conflict(2, 1, false));
+}
+
+#[test]
+fn successors_wait_for_a_call_for_as_long_as_its_host_reports_it() {
+    let mut first = elected(0);
+    first.call(0, 1);
+    let mut third = first.hand_over(1, A, B).hand_over(2, B, C);
+    assert_eq!(third.next_at(), at(4));
+    third.on_report(at(3), A, &first.state(at(3), A).unwrap());
+    assert_eq!(third.next_at(), at(5));
+    assert!(!third.hand_over(3, C, B).believes_conflict(5, 1, false), "the first host has gone silent");
+
+    first.on_answer(
+        at(4),
+        Term(1),
+        ServiceAnswer::Effect { number: Seq(1), status: 409, body: Bytes::new() },
+    );
+    third.on_report(at(4), A, &first.state(at(4), A).unwrap());
+    assert!(third.next_at() <= at(4) && third.believes_conflict(4, 1, false));
+}
+
+#[test]
+fn a_wait_that_the_service_asks_for_holds_whichever_side_of_a_fence_it_arrives() {
+    let mut first = elected(0);
+    first.call(0, 1);
+    let mut early = first.hand_over(0, A, B);
+    let retry_after = Some(Duration::from_secs(60));
+    first.on_answer(at(1), Term(1), ServiceAnswer::Postponed { status: 429, retry_after });
+    early.on_report(at(1), A, &first.state(at(1), A).unwrap());
+    let late = first.hand_over(20, A, B);
+    assert_eq!([first.next_at(), early.next_at(), late.next_at()], [at(61); 3]);
+    let stuck = late.stuck(at(30)).unwrap();
+    assert_eq!((stuck.age.as_secs(), stuck.status, stuck.retry_in.as_secs()), (30, Some(429), 31));
+}
+
+#[test]
+fn waits_double_up_to_a_limit() {
+    let mut source = elected(0);
+    let waits = [0, 10, 20, 30, 40, 50, 60, 70].map(|now| {
+        source.call(now, 1);
+        source.on_answer(at(now), Term(1), ServiceAnswer::Postponed { status: 503, retry_after: None });
+        source.next_at().since(at(now)).as_millis()
+    });
+    assert_eq!(waits, [100, 200, 400, 800, 1600, 3200, 5000, 5000]);
+}

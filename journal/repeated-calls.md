@@ -1,0 +1,50 @@
+# Repeating a call to a service
+
+## The problem
+Effects had been tried only against sinks that answer at once. Against ordinary services, three rules were wrong: a 409 was final ([O149](bugs/o149-conflict-for-an-applied-effect.md)),
+a request was dropped after 5 s ([O152](bugs/o152-slow-call-repeated-for-ever.md)), and every failure was repeated after 100 ms ([O156](bugs/o156-no-backoff.md)).
+All three are about what a caller knows of its earlier requests, so they have one design.
+
+## Whether a 409 is the real answer
+| Option | Verdict |
+|---|---|
+| Repeat every 409 | A true conflict never arrives |
+| Repeat a 409 that has `Retry-After` | A service need not send it, and may send it with a true conflict |
+| Repeat every 409 for a fixed time | Every true conflict is late, and holds up later effects |
+| Put off the fence until the call ends | The sky sets a fence's time, and a call may take minutes |
+| Forward the old source's answer | Up to 64 KiB, reliably, from a host that is leaving. The service repeats its answer anyway |
+| **Follow the requests** | Chosen. The others were reasoned about, not built |
+
+The fence says whether a call is running, and the old source's reports say when it has ended. Reports repeat, so a lost one needs no care. The successor then asks again and gets the stored answer.
+For an attempt that ends within its 5 s, the service never sees two requests at once, so it does not matter how it would have answered them. A conflict on a first attempt is believed at once.
+
+Only when an answer was lost is there doubt, and then time decides: 25 s for a plain 409, and 5 minutes if the service says that the request is running. Neither number is measured.
+25 s is five times the longest call that used to work. What remains is [O175](bugs/o175-plain-conflict-outlasts-the-doubt.md).
+
+The first version let the old source fall silent after its 5 s. By reading, a call of over 30 s and a planned move then still gave the wrong answer, with no fault. Now the old host renews the doubt while its request is open.
+
+This state belongs to the host, and not to the source or the log. A call outlasts its term, and a logged note would cost a commit for each attempt and a change of format.
+The price is that a `Retry-After` is forgotten when a source is lost, which costs the service one early call.
+
+## Slow calls
+A limit that doubles hangs up on a request whose answer is on its way. That makes doubt with no fault, and a service that stops work when its caller leaves would need 5 + 10 + 20 + 40 + 60 s for a call of 60.
+One long limit makes a dead connection cost minutes. So the call is repeated after 5 s, as it always was, and the first request stays open on its own thread. A call of 6 s is answered in 6 s.
+Waits are half of the silence so far, so about a dozen requests are open at most. Each has its own lease. With the one shared gate, a request left behind while connecting could have gone out under a later call's lease.
+
+## The key stays without quotes
+The Idempotency-Key draft makes the value a quoted string. Statite's documents give it as `SESSION/NUMBER`, and all three services written from them here (the lab's, the audit's and the commands' tests') compare or parse exactly that.
+A service that treats the key as opaque would take `"k"` and `k` for two keys, and apply twice any effect that was unanswered at an upgrade, or is in an older save. Sending both makes a list, which neither kind accepts.
+Quoting only new sessions' keys avoids the second problem and not the first. A strict service refuses the plain key with 400, which is seen at once and applies nothing.
+So the form stays ([O176](bugs/o176-key-without-quotes.md)). Named services have no old keys, and can quote theirs from the start.
+
+## Malformed answers
+The client is `ureq`, and `trim.rs` only tidies what it would reject. A stricter library would reject more. No record says which forms were last seen to be repeated for ever, so the fix is a general one:
+the status line is rewritten, no header can fail an answer, and a body that breaks four times ends as a cut one with the true status. Only an answer with no status is still repeated, and that is reported as stuck.
+
+## For several services
+`Attempts` and `Requests` each describe one queue, and would be kept by service. A deadline is an event beside them, and need not end a request.
+
+## Left alone
+- Waits have no jitter, so sessions that fail together repeat together.
+- A service that does not store its answers, and takes over 75 s, is called again by each source.
+- An old source that leaves the crew stops reporting, and the doubt then runs from its last report.
