@@ -9,6 +9,8 @@ use crate::{
 };
 
 const VERSION: u8 = 2;
+/// Followed by [`State::closed`], and then the same. A header is digested, so it has this form only if it needs to.
+const VERSION_WITH_CLOSED: u8 = 3;
 
 /// The capability table's changing part. Its grants are in the bundle, and its bindings stay on the host.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -24,9 +26,18 @@ pub(crate) struct State {
     pub unfinished: Unfinished,
     /// Assets open through WASI, by descriptor.
     pub files: BTreeMap<u32, OpenFile>,
+    /// A bit for each descriptor that was open from the start, and has been closed.
+    #[serde(skip)]
+    pub closed: u8,
     /// The state of a WASI command, if the app is one. It follows the rest of the header.
     #[serde(skip)]
     pub process: Option<Process>,
+}
+
+impl State {
+    pub fn has_closed(&self, fd: u32) -> bool {
+        self.closed.checked_shr(fd).is_some_and(|bits| bits & 1 == 1)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,20 +105,27 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn encode(&self) -> Vec<u8> {
+        let start = match self.state.closed {
+            0 => vec![VERSION],
+            closed => vec![VERSION_WITH_CLOSED, closed],
+        };
         let bytes = match &self.state.process {
-            None => postcard::to_extend(self, vec![VERSION]),
-            Some(process) if process.stdin.parts.is_empty() => {
-                postcard::to_extend(&(self, process), vec![VERSION])
-            }
-            Some(process) => postcard::to_extend(&(self, process, &process.stdin.parts), vec![VERSION]),
+            None => postcard::to_extend(self, start),
+            Some(process) if process.stdin.parts.is_empty() => postcard::to_extend(&(self, process), start),
+            Some(process) => postcard::to_extend(&(self, process, &process.stdin.parts), start),
         };
         bytes.expect("a Vec accepts any bytes")
     }
 
     /// Accepts only a header that `program` could have written beside `memory_len` bytes of memory.
     pub fn decode(bytes: &[u8], program: &Program, memory_len: usize) -> Result<Self, ImageError> {
-        let body = bytes.strip_prefix(&[VERSION]).ok_or(ImageError::Header)?;
+        let (closed, body) = match bytes {
+            [VERSION, body @ ..] => (0, body),
+            [VERSION_WITH_CLOSED, closed @ 1..16, body @ ..] => (*closed, body),
+            _ => return Err(ImageError::Header),
+        };
         let (mut header, mut rest) = postcard::take_from_bytes::<Self>(body).or(Err(ImageError::Header))?;
+        header.state.closed = closed;
         if header.bundle != program.bundle().hash() {
             return Err(ImageError::OtherApp);
         }

@@ -454,3 +454,11 @@ fn a_module_that_unwinds_wrongly_fails_its_own_turn_on_every_engine() {
         }
     }
 }
+
+#[test]
+fn a_poll_of_a_descriptor_that_is_not_open_fails() {
+    let main = "(i32.store8 (i32.const 108) (i32.const 1)) (i32.store (i32.const 116) (i32.const 9))
+        (call $say (i64.extend_i32_u (call $poll (i32.const 100) (i32.const 200) (i32.const 1) (i32.const 8))))
+        (drop (call $argument))";
+    assert_eq!(Moving::new(command(EVERYTHING, "", main)).turn(&JOINED), 8u64.to_le_bytes());
+}

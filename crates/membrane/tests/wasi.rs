@@ -26,7 +26,8 @@ fn caller(manifest: &str, calls: &[&str]) -> Bundle {
         (import "wasi_snapshot_preview1" "path_open" (func $path_open (param i32 i32 i32 i32 i32 i64 i64 i32 i32) (result i32)))
         (import "wasi_snapshot_preview1" "path_filestat_get" (func $stat (param i32 i32 i32 i32 i32) (result i32)))
         (import "wasi_snapshot_preview1" "fd_filestat_get" (func $fstat (param i32 i32) (result i32)))
-        (memory 1)
+        (import "wasi_snapshot_preview1" "fd_close" (func $close (param i32) (result i32)))
+        (memory 1) (data (i32.const 160) "notes/a.txt/../a.txt") (data (i32.const 192) "no/../notes")
         (data (i32.const 64) "notes/a.txt") (data (i32.const 80) "../secret") (data (i32.const 96) "one\ntwo\1b")
         (data (i32.const 128) "\00\02\00\00\04\00\00\00") (data (i32.const 136) "\60\00\00\00\08\00\00\00")
         (func $open (param i32 i32 i32) (result i32)
@@ -125,4 +126,29 @@ fn assets_have_inodes_of_their_own_except_in_turns_that_were_recorded_without() 
 
     let emitted = replay(&mut projection, &input(0), &[]).unwrap();
     assert_eq!(Turn { tape: Vec::new(), emitted }.said(), [0, 0]);
+}
+
+fn errno_as_recorded_before(app: &Bundle, call: u64) -> i64 {
+    let emitted = replay(&mut started(app, Engine::Winch), &input(call), &[]).unwrap();
+    Turn { tape: Vec::new(), emitted }.said()[0]
+}
+
+#[test]
+fn a_standard_stream_can_be_closed_and_stays_closed_across_a_move() {
+    let app = caller(EVERYTHING, &["(call $close (i32.const 1))", PRINT]);
+    let mut wasm = started(&app, Engine::Winch);
+    assert_eq!(said(&mut wasm, 0)[0], 0);
+    let mut wasm = restored(&app, Engine::Winch, &wasm.image().unwrap());
+    assert_eq!([0, 1].map(|call| said(&mut wasm, call)[0]), [8, 8]);
+    assert_eq!(errno_as_recorded_before(&app, 0), 8);
+}
+
+#[test]
+fn a_path_leads_only_through_directories() {
+    let calls = [(160, 12), (160, 13), (160, 20), (192, 11), (160, 6)]
+        .map(|(at, len)| format!("(call $open (i32.const {at}) (i32.const {len}) (i32.const 0))"));
+    let app = caller(EVERYTHING, &calls.each_ref().map(String::as_str));
+    let mut wasm = started(&app, Engine::Winch);
+    assert_eq!([0, 1, 2, 3, 4].map(|call| said(&mut wasm, call)[0]), [54, 54, 54, 44, 0]);
+    assert_eq!(errno_as_recorded_before(&app, 0), 0);
 }

@@ -98,6 +98,7 @@ impl Wasm {
             )));
         }
         state.files.clear();
+        state.closed = 0;
         (state.holds_inputs, state.unfinished) = Default::default();
         if !new.membrane().grants(Capability::Timers) {
             state.timers = Default::default();

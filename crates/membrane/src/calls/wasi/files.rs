@@ -4,7 +4,7 @@ use bytes::Bytes;
 use wasmtime::{Linker, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{STDERR, STDIN, buffers, errno, streams, succeed};
+use super::{STDERR, STDIN, STDOUT, buffers, errno, streams, succeed};
 use crate::{
     Assets, Capability,
     abi::WASI_MODULE,
@@ -60,7 +60,7 @@ impl Node {
 
     fn open_as(membrane: &Membrane, fd: u32) -> Option<Self> {
         if fd <= STDERR {
-            Some(Self::Stream)
+            (!membrane.state.has_closed(fd)).then_some(Self::Stream)
         } else {
             Self::at(membrane.bundle.assets(), path_of(membrane, fd)?)
         }
@@ -85,8 +85,17 @@ impl Node {
     }
 }
 
+pub(super) fn can_read(membrane: &Membrane, fd: u32) -> bool {
+    matches!((Node::open_as(membrane, fd), fd), (Some(Node::File(_)), _) | (Some(Node::Stream), STDIN))
+}
+
+/// A file is always ready, as in POSIX, although a write to it fails.
+pub(super) fn can_write(membrane: &Membrane, fd: u32) -> bool {
+    matches!((Node::open_as(membrane, fd), fd), (Some(Node::File(_) | Node::Stream), STDOUT..))
+}
+
 fn is_root(membrane: &Membrane, fd: u32) -> bool {
-    fd == ROOT && membrane.grants(Capability::Assets)
+    fd == ROOT && membrane.grants(Capability::Assets) && !membrane.state.has_closed(fd)
 }
 
 fn path_of(membrane: &Membrane, fd: u32) -> Option<&str> {
@@ -106,7 +115,13 @@ fn resolve(caller: &mut Caller, directory: u32, at: u32, len: u32) -> Result<Res
     let Some(base) = path_of(membrane, directory) else { return Ok(Err(errno::BADF)) };
     let Ok(relative) = str::from_utf8(guest.read(at, len)?) else { return Ok(Err(errno::NOENT)) };
     let mut parts = Vec::new();
+    let mut obstacle = relative.is_empty().then_some(errno::NOENT);
     for part in base.split('/').chain(relative.split('/')) {
+        obstacle = obstacle.or_else(|| match Node::at(membrane.bundle.assets(), &parts.join("/")) {
+            Some(Node::Directory) => None,
+            Some(_) => Some(errno::NOTDIR),
+            None => Some(errno::NOENT),
+        });
         match part {
             "" | "." => {}
             ".." if parts.is_empty() => return Ok(Err(errno::NOTCAPABLE)),
@@ -117,6 +132,11 @@ fn resolve(caller: &mut Caller, directory: u32, at: u32, len: u32) -> Result<Res
     let path = parts.join("/");
     if path.len() > limits::PATH_BYTES {
         return Ok(Err(errno::NAMETOOLONG));
+    }
+    if let Some(errno) = obstacle
+        && membrane.tape.has(Revision::Descriptors)?
+    {
+        return Ok(Err(errno));
     }
     Ok(Node::at(membrane.bundle.assets(), &path).map(|node| (path, node)).ok_or(errno::NOENT))
 }
@@ -204,8 +224,13 @@ fn path_open(
     succeed(&mut caller, result, &fd.to_le_bytes())
 }
 
-fn fd_close(mut caller: Caller, fd: u32) -> i32 {
-    if caller.data_mut().state.files.remove(&fd).is_some() { errno::SUCCESS } else { errno::BADF }
+fn fd_close(mut caller: Caller, fd: u32) -> Result<i32> {
+    let membrane = caller.data_mut();
+    if fd <= ROOT && Node::open_as(membrane, fd).is_some() && membrane.tape.has(Revision::Descriptors)? {
+        membrane.state.closed |= 1 << fd;
+        return Ok(errno::SUCCESS);
+    }
+    Ok(if membrane.state.files.remove(&fd).is_some() { errno::SUCCESS } else { errno::BADF })
 }
 
 /// Returns how many bytes were read. A reactor's standard input is always at its end.
@@ -213,7 +238,8 @@ fn read_at(caller: &mut Caller, fd: u32, at: u32, count: u32, offset: u64) -> Re
     let asset = match Node::open_as(caller.data(), fd) {
         Some(Node::File(asset)) => asset,
         Some(Node::Directory) => return Ok(Err(errno::ISDIR)),
-        _ => return Ok(if fd == STDIN { Ok(0) } else { Err(errno::BADF) }),
+        Some(Node::Stream) if fd == STDIN => return Ok(Ok(0)),
+        _ => return Ok(Err(errno::BADF)),
     };
     let mut read = 0;
     for (at, capacity) in buffers(caller, at, count)? {
@@ -230,7 +256,7 @@ fn fd_pread(mut caller: Caller, fd: u32, at: u32, count: u32, offset: u64, resul
 }
 
 fn fd_read(mut caller: Caller, fd: u32, at: u32, count: u32, result: u32) -> Result<i32> {
-    if fd == STDIN && caller.data().is_command() {
+    if fd == STDIN && caller.data().is_command() && can_read(caller.data(), fd) {
         return streams::read(caller, at, count, result);
     }
     let offset = caller.data().state.files.get(&fd).map_or(0, |file| file.offset);

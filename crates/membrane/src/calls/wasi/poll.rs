@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use wasmtime::Result;
 
-use super::{CLOCK_MONOTONIC, CLOCK_REALTIME, STDIN, errno, streams};
+use super::{CLOCK_MONOTONIC, CLOCK_REALTIME, STDIN, errno, files, streams};
 use crate::{
     Capability,
     calls::{Caller, reading, write},
@@ -31,6 +31,7 @@ enum Readiness {
     Ready { errno: i32, bytes: usize },
     At(u64),
     Waiting,
+    BadDescriptor,
 }
 
 pub(super) fn poll_oneoff(mut caller: Caller, at: u32, events: u32, count: u32, result: u32) -> Result<i32> {
@@ -41,9 +42,10 @@ pub(super) fn poll_oneoff(mut caller: Caller, at: u32, events: u32, count: u32, 
         return Ok(errno::INVAL);
     }
     let ready = blocking(&mut caller, |caller| attempt(caller, at, events, count))?;
-    streams::report(&mut caller, result, ready)
+    if ready == Some(0) { Ok(errno::BADF) } else { streams::report(&mut caller, result, ready) }
 }
 
+/// Gives the number of events. That is 0 if a descriptor is bad, which fails the whole call, as it does in Wasmtime.
 fn attempt(caller: &mut Caller, at: u32, events_at: u32, count: u32) -> Result<Poll<u32>> {
     let (guest, membrane) = reading(caller);
     let (subscriptions, _) = guest.read(at, count * SUBSCRIPTION_BYTES as u32)?.as_chunks();
@@ -53,6 +55,10 @@ fn attempt(caller: &mut Caller, at: u32, events_at: u32, count: u32) -> Result<P
             Readiness::Ready { errno, bytes } => events.push(subscription.event(errno, bytes)),
             Readiness::At(time) => deadline = Some(time.min(deadline.unwrap_or(time))),
             Readiness::Waiting => {}
+            Readiness::BadDescriptor => {
+                membrane.process().polling_since = None;
+                return Ok(Poll::Ready(0));
+            }
         }
     }
     if events.is_empty() {
@@ -76,6 +82,11 @@ impl Subscription {
 
     fn readiness(&self, membrane: &mut Membrane) -> Result<Readiness, Failure> {
         let ([kind], subject) = (self.field(8), u32::from_le_bytes(self.field(16)));
+        let is_bad = (kind == READ && !files::can_read(membrane, subject))
+            || (kind == WRITE && !files::can_write(membrane, subject));
+        if is_bad && membrane.tape.has(Revision::Descriptors)? {
+            return Ok(Readiness::BadDescriptor);
+        }
         let bytes = match kind {
             CLOCK => return self.timeout(membrane, subject),
             READ if subject == STDIN => {

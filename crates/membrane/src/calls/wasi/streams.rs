@@ -40,6 +40,7 @@ pub(super) fn read(mut caller: Caller, at: u32, count: u32, result: u32) -> Resu
 
 pub(super) fn fd_write(mut caller: Caller, fd: u32, at: u32, count: u32, result: u32) -> Result<i32> {
     let level = match fd {
+        _ if caller.data().state.has_closed(fd) => return Ok(errno::BADF),
         STDOUT => LogLevel::Info,
         STDERR => LogLevel::Warn,
         _ => return Ok(errno::BADF),
