@@ -43,6 +43,8 @@ pub fn message(data: &[u8]) {
     let mut endpoint = Endpoint::bind(config).expect("a port is free");
     for message in pieces(data).filter_map(|piece| Message::decode(piece).or_else(|| signed_offer(piece))) {
         match message {
+            Message::Challenge(_) => {}
+            Message::Proof(proof) => _ = proof.answers(HostId(0), [0; 16]),
             Message::Have(stamp) => _ = (known.stamp.may_lack(&stamp), known.may_trust_more_than(&stamp)),
             Message::Want => _ = Configuration::unsigned(first_file()).recall(known.offer()),
             Message::Offer(offer) => known = known.merge(&offer).unwrap_or(known),

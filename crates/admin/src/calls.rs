@@ -116,6 +116,8 @@ pub enum Reply {
     /// `None` if the service keeps none.
     ServicePosition(Option<ServicePosition>),
     Reservation(Reservation),
+    /// The answer to every call while the host cannot tell whether the operator's key has been retired.
+    OutOfTouch,
     ConnectedStations(Vec<StationId>),
     Station(StationReply),
 }

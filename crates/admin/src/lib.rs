@@ -58,6 +58,11 @@ pub enum OperatorError {
     Unreachable(ProcessId),
     #[error("station {0} does not answer; check that it runs, and that a host in range of its site does")]
     SilentStation(StationId),
+    #[error(
+        "host {} reaches no host that it knows, so it cannot tell whether this key has been retired. Start another host, \
+         or give this one the current cluster file and send it SIGHUP", .0.number()
+    )]
+    OutOfTouch(ProcessId),
     #[error("no host answers; check that the cluster runs, and that this is its cluster file")]
     NoHostAnswers,
     #[error("host {} {reason}", host.number())]

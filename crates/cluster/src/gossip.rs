@@ -3,7 +3,7 @@
 //! A host states what it has when a connection opens, and again when that changes. Whoever lacks something asks for it.
 
 use serde::{Deserialize, Serialize};
-use statite_net::{HostId, Lane};
+use statite_net::{HostId, Lane, LastingKey, LastingPublicKey};
 
 use crate::{Signed, Stamp};
 
@@ -19,6 +19,9 @@ pub enum Message {
     Have(Stamp),
     Want,
     Offer(Vec<Signed>),
+    /// Between the hosts of a cell. It is answered with `Proof`, after any `Have` that is due.
+    Challenge(Challenge),
+    Proof(Proof),
     /// Between the hosts of a cell: a hash of the disks that the sender has heard of. One that has heard otherwise
     /// answers with all of its own.
     HaveDisks(u64),
@@ -31,6 +34,37 @@ pub struct DiskVersion {
     /// Only the host itself raises this, when it hears that it is said to have another disk.
     pub generation: u64,
     pub disk: u64,
+}
+
+/// Asks a host to show, with its lasting key, that it is the one that had that name before.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Challenge {
+    pub from: HostId,
+    pub nonce: [u8; 16],
+    /// How many other hosts' keys the sender would like to be told.
+    pub wanted_keys: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proof {
+    pub key: LastingPublicKey,
+    pub others: Vec<(HostId, LastingPublicKey)>,
+    signature: Vec<u8>,
+}
+
+impl Proof {
+    pub fn new(challenge: &Challenge, others: Vec<(HostId, LastingPublicKey)>, key: &LastingKey) -> Self {
+        let unsigned = Self { key: key.public(), others, signature: Vec::new() };
+        Self { signature: key.sign(&unsigned.signed_bytes(challenge.from, challenge.nonce)), ..unsigned }
+    }
+
+    pub fn answers(&self, challenger: HostId, nonce: [u8; 16]) -> bool {
+        self.key.has_signed(&self.signed_bytes(challenger, nonce), &self.signature)
+    }
+
+    fn signed_bytes(&self, challenger: HostId, nonce: [u8; 16]) -> Vec<u8> {
+        postcard::to_stdvec(&(challenger, nonce, &self.others)).expect("a vector knows its length")
+    }
 }
 
 impl Message {

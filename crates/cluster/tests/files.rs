@@ -249,18 +249,6 @@ fn nothing_that_a_leaked_key_has_signed_outlasts_its_retirement() {
     assert!(honest.merge(&[vec![takeover], misled.offer()].concat()).is_err());
 }
 
-/// Known issue S2: keeping it would also keep what the holder of the leaked key signs after the retirement.
-#[test]
-#[should_panic(expected = "the revocation is lost")]
-fn a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it() {
-    let [old, new] = keys();
-    let start = loaded(&adding(&old, &new, 2), &old, |text| text);
-    let silent = after(&start, &[(&revoking(7, adding(&old, &new, 3)), &old)]);
-    let retired = after(&silent, &[(&retiring(&[&old], &new, 3), &new)]);
-    assert_eq!(retired.file.authority, new.authority());
-    assert!(retired.file.revoked.hosts.contains(&HostId(7)), "the revocation is lost");
-}
-
 #[test]
 fn what_the_operator_installs_takes_a_host_back_from_the_holder_of_a_leaked_key() {
     let [old, new, thief] = keys();

@@ -242,9 +242,10 @@ fn a_version_spreads_from_any_host_to_those_that_are_idle_away_or_wiped() {
     assert_eq!(ClusterFile::load(&fleet.path("cluster.toml")).unwrap(), file);
     load.finish();
 
-    // A host remembers the version even when no peer is reachable, and still answers.
+    // A host remembers the version even when no peer is reachable, and answers once it has been sent SIGHUP.
     (0..HOSTS).for_each(|host| fleet.kill(host));
     fleet.hosts[idle as usize] = fleet.spawn(idle);
+    fleet.vouch_for(idle);
     eventually("it answers", || fleet.output("status").1.contains("1 of 4"));
     assert_eq!(fleet.version_of(idle), 2);
 }

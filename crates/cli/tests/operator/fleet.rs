@@ -112,6 +112,12 @@ impl Fleet {
         child.kill().and_then(|()| child.wait()).unwrap();
     }
 
+    /// Does what a host that has started alone asks for.
+    pub fn vouch_for(&self, host: u32) {
+        eventually("it asks for SIGHUP", || self.output("status").1.contains("SIGHUP"));
+        self.signal(host, Signal::SIGHUP);
+    }
+
     /// Kills a host and empties its disk.
     pub fn wipe(&mut self, host: u32) {
         self.kill(host);

@@ -335,9 +335,7 @@ fn a_peer_that_has_been_revoked_does_not_count_among_those_that_shut_a_host_out(
     assert!(fleet.operator().status_of(&[statite_net::HostId(0)])[0].is_ok(), "one peer has shut it out");
 }
 
-/// Known issue S2: what this host sees is just what it would see if the key had never been replaced.
 #[test]
-#[should_panic(expected = "the retired key was served")]
 fn a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key() {
     let mut fleet = Fleet::start();
     fleet.copy_keys("leaked");

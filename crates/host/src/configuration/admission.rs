@@ -4,9 +4,9 @@
 //! So it waits on evidence. One host's word holds it for a bounded time, since that host may be faulty or revoked.
 //! The word of two holds it until it has caught up.
 //!
-//! A host that starts also waits a second for its neighbours. If it has no peer by then, it admits everybody, which
-//! lets an operator save its sessions. Serving a client takes a majority, and therefore a peer, so when the first peer
-//! connects the host waits for that one's version.
+//! A host that starts also waits a second for its neighbours. If it has no peer by then, it stops waiting.
+//! Serving a client takes a majority, and therefore a peer, so when the first peer connects the host waits for that
+//! one's version. Operators are served only while the host is also [in touch](super::contact).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -66,6 +66,10 @@ impl Admission {
 
     pub fn is_starting(&self) -> bool {
         self.neighbours.is_some()
+    }
+
+    pub fn is_behind(&self, peer: ProcessId) -> bool {
+        self.ahead.contains(&peer)
     }
 
     pub fn is_refused_by(&self, peer: ProcessId) -> bool {

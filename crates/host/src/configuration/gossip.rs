@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 
 use statite_cluster::gossip::{LANE, Message};
 use statite_cluster::{Cluster, ClusterFile, Signed, Stamp};
-use statite_net::{CellId, Endpoint, Invalid, Peer, ProcessId, Rejection};
+use statite_net::{CellId, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection};
 
 use super::Configurator;
 use super::admission::{Admission, Admits};
+use super::challenges::{Search, challenge, challenge_everybody};
+use super::contact::Contact;
 use crate::mail::{Mail, Mailbox};
 use crate::threads::{Spawner, Worker};
 
@@ -43,6 +45,11 @@ pub(crate) struct Gossip {
     mailbox: Mailbox,
     worker: Worker,
     admission: Admission,
+    contact: Contact,
+    needs_contact: bool,
+    search: Search,
+    /// Offers that came while this host was out of touch, from peers that have not shown who they are.
+    unproven_offers: BTreeMap<Peer, Vec<Signed>>,
     /// What is wrong with this host's credential by its own configuration.
     credential_problem: Option<Invalid>,
     holds_bulk: bool,
@@ -80,6 +87,10 @@ impl Gossip {
         }
         Self {
             admission: Admission::new(neighbours.clone(), now),
+            contact: Contact::new(own.host, configurator.lasting_key(), configurator.known_peers(), now),
+            search: Search::new(now),
+            unproven_offers: BTreeMap::new(),
+            needs_contact: needs_contact(&cluster, own),
             credential_problem: configurator.own_credential_problem(),
             holds_bulk: true,
             logged_need: None,
@@ -99,6 +110,16 @@ impl Gossip {
             call_neighbours_at: now + CALL_NEIGHBOURS_EVERY,
             remind_neighbours_at: now,
         }
+    }
+
+    /// Otherwise its key may have been retired, so it serves no operator, and takes offers only from proven peers.
+    pub fn is_in_touch(&self) -> bool {
+        !self.needs_contact || self.contact.is_in_touch(Instant::now())
+    }
+
+    /// A host knows the keys of its crews' members, so nobody can pass for one while it is out of touch.
+    pub fn awaits_proof_from(&self, host: HostId) -> bool {
+        self.needs_contact && self.contact.awaits_proof_from(host, Instant::now())
     }
 
     /// The same goes for operators.
@@ -140,16 +161,24 @@ impl Gossip {
     pub fn on_connected(&mut self, peer: Peer, endpoint: &mut Endpoint) {
         self.offered.remove(&peer);
         self.tell(peer, endpoint);
-        if matches!(peer, Peer::Host(_)) {
+        if let Peer::Host(host) = peer {
             self.admission.on_connected(Instant::now());
+            self.contact.forget_proof_of(host);
+            self.unproven_offers.remove(&peer);
+            challenge(&self.contact, peer, endpoint);
         }
     }
 
     pub fn on_disconnected(&mut self, peer: Peer, endpoint: &mut Endpoint) {
         self.offered.remove(&peer);
+        self.unproven_offers.remove(&peer);
+        if let Peer::Host(host) = peer {
+            self.contact.forget_proof_of(host);
+        }
         if endpoint.is_connected(peer) {
             // The peer had two connections, and whatever was queued on the closed one is lost.
             self.tell(peer, endpoint);
+            challenge(&self.contact, peer, endpoint);
             self.ahead.entry(peer).and_modify(|claim| claim.ask_at = Some(Instant::now()));
         } else if let Some(claim) = self.ahead.remove(&peer) {
             self.admission.on_caught_up_with(claim.process);
@@ -182,12 +211,31 @@ impl Gossip {
                         .post(Mail::Offer { to: from, offer: Message::Offer(configuration.offer()).encode() })
                 });
             }
-            (Message::Offer(offer), Some(_)) => match self.checking.get_mut(&from) {
-                Some(next) => *next = Some(offer),
-                None => self.check(from, offer),
-            },
+            (Message::Offer(offer), Some(_)) => self.on_offer(from, offer),
+            (Message::Challenge(asked), _) if from == Peer::Host(asked.from) => {
+                let _ = endpoint.send(from, LANE, Message::Proof(self.contact.answer(&asked)).encode());
+            }
+            (Message::Proof(proof), _) if let Peer::Host(host) = from => {
+                self.contact.on_proof(host, proof, Instant::now())
+            }
             _ => {}
         }
+    }
+
+    fn on_offer(&mut self, from: Peer, offer: Vec<Signed>) {
+        let is_proven = matches!(from, Peer::Host(host) if self.contact.is_proven(host, Instant::now()));
+        if !is_proven && !self.is_in_touch() {
+            self.unproven_offers.insert(from, offer);
+        } else if let Some(next) = self.checking.get_mut(&from) {
+            *next = Some(offer);
+        } else {
+            self.check(from, offer);
+        }
+    }
+
+    pub fn on_reloaded(&mut self, endpoint: &mut Endpoint) {
+        self.contact.on_reloaded(self.configurator.lasting_key(), Instant::now());
+        challenge_everybody(&self.contact, endpoint);
     }
 
     fn on_report(&mut self, from: Peer, process: ProcessId, stamp: Stamp, endpoint: &mut Endpoint) {
@@ -237,7 +285,11 @@ impl Gossip {
 
     /// Takes the newest version into use, and tells everybody who is connected.
     pub fn on_reconfigured(&mut self, endpoint: &mut Endpoint) {
+        if !self.needs_contact {
+            self.contact.assume_in_touch(Instant::now());
+        }
         self.cluster = self.cluster.newest();
+        self.needs_contact = needs_contact(&self.cluster, self.own);
         self.credential_problem = self.configurator.own_credential_problem();
         self.offered.clear();
         let configuration = &self.cluster.configuration;
@@ -262,6 +314,7 @@ impl Gossip {
 
     pub fn poll(&mut self, now: Instant, endpoint: &mut Endpoint) {
         self.follow_time(now, endpoint);
+        self.keep_in_touch(now, endpoint);
         for (&peer, claim) in &mut self.ahead {
             if claim.ask_at.take_if(|at| *at <= now).is_some() {
                 let _ = endpoint.send(peer, LANE, Message::Want.encode());
@@ -282,6 +335,23 @@ impl Gossip {
         }
     }
 
+    fn keep_in_touch(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        let before = (self.contact.is_in_touch(now), self.contact.challenge().nonce);
+        self.contact.poll(now, |host| !self.admission.is_behind(host.in_cell(self.own.cell)));
+        // A host that was frozen needs new answers, and one that is back in touch can store the keys that it had ignored.
+        if self.needs_contact && before != (self.contact.is_in_touch(now), self.contact.challenge().nonce) {
+            challenge_everybody(&self.contact, endpoint);
+        }
+        self.search.poll(now, &self.contact, &self.cluster.file, self.own, endpoint);
+        std::mem::take(&mut self.unproven_offers)
+            .into_iter()
+            .for_each(|(from, offer)| self.on_offer(from, offer));
+        if let Some(peers) = self.contact.take_unstored() {
+            let configurator = self.configurator.clone();
+            self.worker.run(move || configurator.store_known_peers(&peers));
+        }
+    }
+
     /// No disk has an older version than the first.
     fn reminder_at(&self) -> Option<Instant> {
         (self.stamp().version > 1).then_some(self.remind_neighbours_at)
@@ -298,9 +368,11 @@ impl Gossip {
             let is_due = was_frozen || self.call_neighbours_at <= now || self.configurator.doubts_time();
             if self.stamp().is_versioned() && is_due {
                 self.call_neighbours_at = now + CALL_NEIGHBOURS_EVERY;
+                self.contact.renew_challenge(now);
                 for neighbour in neighbours(&self.cluster.file, self.own) {
                     let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
                     endpoint.check_address(neighbour);
+                    challenge(&self.contact, endpoint.peer_for(neighbour), endpoint);
                 }
             }
         }
@@ -322,7 +394,7 @@ impl Gossip {
                 self.notify_neighbours(endpoint);
             }
         }
-        let holds_bulk = self.admission.is_starting() || !self.admits_hosts();
+        let holds_bulk = self.admission.is_starting() || !self.admits_hosts() || !self.is_in_touch();
         if std::mem::replace(&mut self.holds_bulk, holds_bulk) != holds_bulk {
             self.configurator.hold_bulk(holds_bulk);
         }
@@ -338,7 +410,10 @@ impl Gossip {
         let ask = self.ahead.values().filter_map(|claim| claim.ask_at).min();
         let dial = (!self.to_notify.is_empty()).then_some(self.dial_at);
         let store = self.stamp().is_versioned().then_some(self.store_time_at.min(self.check_time_at));
-        [ask, dial, store, self.reminder_at(), self.admission.deadline()].into_iter().flatten().min()
+        [ask, dial, store, self.reminder_at(), self.admission.deadline(), self.search.deadline(&self.contact)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Sends this host's stamp. Hosts of this cell always get it, because a host that is starting waits for it.
@@ -358,6 +433,11 @@ impl Gossip {
     fn stamp(&self) -> Stamp {
         self.cluster.configuration.stamp
     }
+}
+
+/// A cluster whose file has never been signed has no gossip, and the only host of a cell has nobody to ask.
+fn needs_contact(Cluster { configuration, file, .. }: &Cluster, own: ProcessId) -> bool {
+    configuration.stamp.is_versioned() && neighbours(file, own).iter().any(|it| it.cell == own.cell)
 }
 
 /// The processes that this one compares stamps with, from its start and after each change: the previous host, the

@@ -5,6 +5,8 @@
 //! host knows enough to serve anybody.
 
 mod admission;
+mod challenges;
+mod contact;
 mod gossip;
 mod notices;
 mod stored;
@@ -16,11 +18,12 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 use statite_admin::{HostInfo, Removal, Reservation};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Signed, Unusable, read_secret};
-use statite_net::{Credential, Identity, Invalid, Shared, Trust, Versions};
+use statite_net::{Credential, Identity, Invalid, LastingKey, Shared, Trust, Versions};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::Layout;
 use statite_protocol::{Input, StationList};
 
+use self::contact::KnownPeers;
 pub(crate) use self::gossip::{Gossip, neighbours};
 use self::notices::Notices;
 pub(crate) use self::stored::Stored;
@@ -223,10 +226,26 @@ impl Configurator {
 
     /// Reads the cluster file and the credential again. A problem with one does not prevent reloading the other.
     pub fn reload(&self) {
-        for problem in
-            [self.reload_cluster_file(), self.reload_credential()].into_iter().filter_map(Result::err)
-        {
+        let results = [self.reload_cluster_file(), self.reload_credential()];
+        if results[0].is_ok() {
+            self.mailbox.post(Mail::Reloaded);
+        }
+        for problem in results.into_iter().filter_map(Result::err) {
             tracing::error!(%problem, "cannot reload; the previous version stays in use");
+        }
+    }
+
+    fn lasting_key(&self) -> LastingKey {
+        LastingKey::of(&self.credential.lock())
+    }
+
+    fn known_peers(&self) -> Option<KnownPeers> {
+        self.stored.lock().known_peers()
+    }
+
+    fn store_known_peers(&self, peers: &KnownPeers) {
+        if let Err(error) = self.stored.lock().save_known_peers(peers) {
+            tracing::warn!(%error, "cannot record the keys of this host's peers");
         }
     }
 

@@ -1,5 +1,5 @@
-//! The configuration, the reserved layout, operators' notices and the agreed time, as stored on a host's disk. Other
-//! hosts have them too, so an unreadable file is passed over.
+//! The configuration, the reserved layout, operators' notices, peers' keys and the agreed time, as stored on a host's
+//! disk. Other hosts have them too, so an unreadable file is passed over.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -11,11 +11,13 @@ use statite_cluster::gossip::Message;
 use statite_cluster::{Configuration, FileError, LayoutOrigin, Signed, replace_file};
 use statite_net::Fingerprint;
 
+use super::contact::KnownPeers;
 use super::notices::Notices;
 
 const CONFIGURATION: &str = "configuration";
 const RESERVATION: &str = "reserved-layout";
 const NOTICES: &str = "notices";
+const KNOWN_PEERS: &str = "known-peers";
 const TIME: &str = "agreed-time";
 
 pub(crate) struct Stored {
@@ -84,6 +86,14 @@ impl Stored {
 
     pub fn save_notices(&self, notices: &Notices) -> Result<(), FileError> {
         self.save_json(NOTICES, notices)
+    }
+
+    pub fn known_peers(&self) -> Option<KnownPeers> {
+        self.json_copies(KNOWN_PEERS).next()
+    }
+
+    pub fn save_known_peers(&self, peers: &KnownPeers) -> Result<(), FileError> {
+        self.save_json(KNOWN_PEERS, peers)
     }
 
     fn save_json(&self, name: &str, value: &impl Serialize) -> Result<(), FileError> {

@@ -1,9 +1,9 @@
 //! What the live thread does about the cluster's configuration.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_admin::Call;
+use statite_admin::{Call, LANE, Reply};
 use statite_cluster::RevokedClient;
 use statite_net::{Grant, Peer};
 use statite_protocol::wire::{self, ClientMessage, HostMessage, Reason, Refusal, Request};
@@ -13,6 +13,9 @@ use super::Live;
 use super::receive::named_by;
 
 const MOST_EARLY_CALLS: usize = 64;
+const MOST_EARLY_MESSAGES: usize = 1024;
+/// How long a call waits for the host to get in touch with another.
+const REFUSE_AFTER: Duration = Duration::from_secs(1);
 
 impl Live {
     pub(super) fn follow_configuration(&mut self, now: Instant) {
@@ -23,10 +26,19 @@ impl Live {
                 .into_iter()
                 .for_each(|it| self.drop_client(self.clock.now(), it));
         }
-        if !self.early_calls.is_empty() && self.gossip.admits_clients() {
+        if !self.gossip.is_in_touch() {
+            for (operator, ..) in self.early_calls.extract_if(.., |(.., at)| *at + REFUSE_AFTER <= now) {
+                let _ = self.endpoint.send(operator, LANE, wire::encode(&Reply::OutOfTouch));
+            }
+            return;
+        }
+        for (host, message) in std::mem::take(&mut self.early_messages) {
+            self.on_message(self.clock.now(), host, &message);
+        }
+        if self.early_calls.iter().any(|(_, call, _)| !self.must_defer(call)) {
             // This closes the connections of those that are revoked.
             self.endpoint.flush();
-            for (operator, call) in std::mem::take(&mut self.early_calls) {
+            for (operator, call, _) in std::mem::take(&mut self.early_calls) {
                 if self.endpoint.is_connected(operator) {
                     self.on_message(self.clock.now(), operator, &call);
                 }
@@ -36,6 +48,9 @@ impl Live {
 
     /// A configuration holds no secret and is checked by its signature, and may be just what this host waits for.
     pub(super) fn must_defer(&self, call: &[u8]) -> bool {
+        if !self.gossip.is_in_touch() {
+            return true;
+        }
         !self.gossip.admits_clients()
             && !matches!(
                 wire::decode(call),
@@ -49,15 +64,24 @@ impl Live {
     }
 
     pub(super) fn defer_call(&mut self, operator: Peer, call: &Bytes) {
-        self.early_calls.retain(|(earlier, _)| self.endpoint.is_connected(*earlier));
+        self.early_calls.retain(|(earlier, ..)| self.endpoint.is_connected(*earlier));
         if self.early_calls.len() < MOST_EARLY_CALLS {
-            self.early_calls.push((operator, call.clone()));
+            self.early_calls.push((operator, call.clone(), Instant::now()));
         } else {
             self.endpoint.disconnect(operator);
         }
     }
 
+    pub(super) fn defer_message(&mut self, host: Peer, message: &Bytes) {
+        if self.early_messages.len() == MOST_EARLY_MESSAGES {
+            self.early_messages.pop_front();
+        }
+        self.early_messages.push_back((host, message.clone()));
+    }
+
     pub(super) fn reconfigure(&mut self, now: Time) {
+        // Their senders' key may just have been retired.
+        self.early_messages.clear();
         self.gossip.on_reconfigured(&mut self.endpoint);
         self.disk_gossip.on_reconfigured(&mut self.endpoint);
         let cluster = self.gossip.cluster.clone();

@@ -104,7 +104,13 @@ impl<'a> Change<'a> {
             Ok(survey) => survey,
             // Hosts that reject this operator will reject the change too, and that says why.
             Err(error) => {
-                return Ok(Self { may_publish: !matches!(error, OperatorError::NoHostAnswers), ..change });
+                return Ok(Self {
+                    may_publish: !matches!(
+                        error,
+                        OperatorError::NoHostAnswers | OperatorError::OutOfTouch(_)
+                    ),
+                    ..change
+                });
             }
         };
         let theirs = operator.in_force_on(&survey.answering_in(None)).into_diagnostic()?;
@@ -402,7 +408,9 @@ impl Outcome {
         for (host, result) in told.into_iter().filter(|&(host, _)| file.is_usable(host)) {
             match result {
                 Ok(()) => outcome.confirmed.push(host),
-                Err(OperatorError::Unreachable(_)) => outcome.silent.push(host),
+                Err(OperatorError::Unreachable(_) | OperatorError::OutOfTouch(_)) => {
+                    outcome.silent.push(host)
+                }
                 Err(error) => outcome.problems.push(error.to_string()),
             }
         }
