@@ -1,4 +1,4 @@
-Open, and fixed in part. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0. It still can after a change of the hosts themselves that no majority has taken.
+Fixed. **O82: another operator's version could replace a sky or addresses that `apply` had confirmed.** Both commands exited with 0.
 
 ## How it showed
 Found by a tester of the fix of [O64](o64-apply-undoes-a-rivals-change.md). One operator revoked a credential while two of four hosts were up, and another added a site while the other two were.
@@ -22,10 +22,23 @@ Nobody hands out version numbers, and the higher number or hash won. A version d
 - `retire` drops whatever only the old key has signed, so it needs a majority to answer, even with `--force`. This form was found by reading.
 - A tester then had a layout confirmed while `retire` was waiting for a silent host, and it was dropped. [S2](s2-retired-key-after-empty-disk.md) has that fix, its tests and its limit.
 
-`--without-majority` overrules the count, for a cluster that has lost half of its hosts. Merging rival layouts instead would put one in force that nobody has checked for stranded sessions.
+Merging rival layouts instead would put one in force that nobody has checked for stranded sessions.
 
-**Still open:** the majority is of the hosts in the layout that is being replaced, and nothing records whether that one was confirmed. An `apply` that removes hosts can lose its majority between its rounds, and exits with 1.
-The few that took it may be a majority of the hosts that it keeps, and confirm the next change, while a majority of the former hosts confirms another. Closing this needs the former hosts to count until a third round has said that the change was confirmed. That has not been built.
+### Changes of the hosts, and `--without-majority`
+
+The majority was of the hosts in the layout being replaced, and nothing recorded whether that one was confirmed. After an `apply` that removed hosts had lost its majority between its rounds, the few that took it could be a majority of those that it kept. Each side could then confirm a change.
+
+- A version names the hosts of every layout back to the last that was known to be confirmed, and a change needs a majority of each set (`cluster/src/quorum.rs`). Only the differences are written, with the removed hosts' addresses, so 1,600 hosts cost one short line.
+- After a change of the hosts, a third round records on them that it was confirmed. One host's record is enough, and a lost one only makes the former hosts count until the next `apply`. Signing a further version for this would have spread by gossip, but made every other copy of the file out of date twice.
+- Why that is enough: take a confirmed layout C and a later one X, each with its last ancestor that was known to be confirmed. The later of those two ancestors is in both chains, so one of its hosts both took C and reserved X. It declines whichever came second, unless X was made from C.
+- Exiting with 1 was not enough for `--without-majority`: its version still replaced a confirmed one by having a higher number. Such a change now keeps the rank of the last reserved layout, and its own number only breaks ties. An `apply` with a majority signs it again.
+- `apply` exits with 0 only if the layout in force is confirmed. It used to succeed whenever its version merely carried an unconfirmed layout along.
+- Any refusal counted as a reservation, for the sake of earlier builds. "The host is busy" is a refusal too. That rule is gone.
+
+A cluster that has lost half of its hosts cannot tell that from a partition, so it confirms nothing until it has replaced its key with `retire --without-majority`. That shuts the others out, and says that it drops what only they have.
+
+**Noticed and left alone:** a host that has lost its disk counts towards a majority at once. Suppose hosts 0 and 1 of three confirm a change, 1 loses its disk, 0 falls silent before 2 has heard, and another operator has the older file. What 1, 2 and that operator see is just what they would see if 0 had died before any change.
+Refusing both would stop every new cluster that has one host down. This has no test.
 
 ## Cost
 One line in a signed file, and one call of an operator's. Earlier builds read the line as a comment, and are given the change without the condition. They follow the newest version's layout until the next `apply`, and a revocation that they have signed counts as a change of layout.
@@ -33,18 +46,19 @@ An `apply` that reached no host can be put in force by its operator's next revoc
 
 With half of the hosts silent, a change of layout or a forced retirement needs a flag, and an `apply` with no changes exits with 1. Hosts that have been added and not started count as silent.
 So do hosts that are `away`. On a train or written passes that keep half of the hosts out of reach, the flag is therefore always needed, and the majority protects nothing. Leaving those out would let two operators count different hosts at different times. In orbit no host is ever `away`. An `apply` that is abandoned uses up a version number.
-There is a second call and a small file, `reserved-layout`, which earlier builds ignore. Their hosts count as having reserved, and their `apply` needs no majority, so the fix holds only among this build's. One kind of revocation is refused.
+There are two small files, `reserved-layout` and `notices`. Every command asks the hosts that took its change what else they have, which is one more round. One kind of revocation is refused.
 
 ## Tests
 In `audit/cases/revocation_undoes_a_layout.py`, `made_on_other_hosts`, `with_a_higher_number_and_then_applied`, `made_by_the_same_operator` and `overlapping_applies` each failed without the fix.
 `a_version_that_reached_no_host_does_not_replace_another_with_its_number` has the third form, and `a_version_that_only_carries_a_layout_does_not_replace_a_later_one` the rule.
 
 So did `applies_on_other_hosts`, `made_after_such_a_change_while_a_key_is_replaced`, `made_after_such_a_change_and_a_new_key_that_the_hosts_lack` and `a_key_is_retired_through_a_host_that_lacks_the_change`, in the same file.
-`half_of_the_hosts_confirm_a_layout_only_with_a_flag` has the flag. `a_change_that_was_held_up_before_it_was_sent_cannot_replace_one_that_was_confirmed_meanwhile` and
+`half_of_the_hosts_take_a_layout_only_with_a_flag_and_only_a_majority_confirms_it` has the flag. `a_change_that_was_held_up_before_it_was_sent_cannot_replace_one_that_was_confirmed_meanwhile` and
 `hosts_decline_a_layout_that_a_reserved_one_could_replace_and_apply_then_signs_it_again` fail if hosts forget what they have reserved.
 The cases that apply through two hosts of four now give `--without-majority` in their set-up, as does O44's, which retires a key with no host up. Their demands are the same.
 
-Expected to fail: `applies_after_a_removal_of_hosts_that_few_have`.
+`applies_after_a_removal_of_hosts_that_few_have` and `changes_without_a_majority_that_have_higher_numbers` fail at `bf8c219`. `a_removed_host_counts_until_its_removal_is_confirmed_and_can_help_to_confirm_it` stops an `apply` between its rounds, with no flag.
+`removed_hosts_stop_counting_once_that_is_confirmed` and `hosts_that_are_lost_for_good_stop_counting_once_the_key_is_replaced` show that former hosts do not count for ever.
 
 ## Attacks
 A tester of the build before this fix found two more routes from unsent revocations: `apply` with the cluster file named by another path, and with an edited copy of it. Both of those cases pass with it.

@@ -1,4 +1,4 @@
-Open. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, but a host that cannot hear of the retirement still accepts the old key.
+Open, and fixed in part. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach only each other, still accept the old key.
 
 ## How it showed
 
@@ -26,25 +26,32 @@ Only the stored configuration knew of the new key. And a version signed by the o
 - A tester found that it still dropped revocations and layouts that were confirmed after it had asked the hosts, while it waited for a silent one. It now announces itself (`Call::AnnounceRetirement`), and then asks again.
   From then on a host takes what the old key signs, but does not confirm it. Declining the retirement instead would let the holder of a leaked key put it off for ever.
 
-These remain:
+- **A host serves no operator until it has compared versions with a peer that it knew before,** after a start, a freeze or a minute alone (`host/src/configuration/contact.rs`). Until then it also takes offers only from such a peer, holds its bulk port, and sets aside messages in a known peer's name.
+  So the holder can no longer read a session through it, or move its peers away. SIGHUP stands in for a peer for an hour, so the last host's sessions can still be saved.
+- A peer is known by a key that follows from the half of its seed that renewals keep. Its certificate's key would not do: after every credential had been renewed during a power cut, no host would know any other. Nor would the fingerprint in its certificate, which the issuer chooses.
+  A host also learns up to 64 keys from its peers, and dials those while its neighbours are silent. Otherwise the one survivor of a plane would need a person.
+- Every revocation exits with 1 unless a majority has it, whichever key signs it. That replaced two special rules. The announcement of a retirement is now on disk. A change of the hosts hands the former hosts' revocations on before those stop counting.
+- Letting only the added key sign was considered. `retire` would still need a round to make sure that a majority knows of that key, which is the announcement, and commands that work today would fail.
 
-1. **A host that missed the retirement accepts the old key until others have told it:** one if it has the new key, and otherwise two. No fix is possible while it reaches nobody. Its disk, its clock and the holder's packets are exactly those of a cluster
-   whose key was never replaced, and in which the operator calls. To refuse in both, it would have to serve nobody whenever it is alone, and the holder could still pose as its peers. Only the expiry of that key itself would end this, and keys do not expire.
-2. **A holder who reaches it in that time can make that last,** by moving or revoking its peers. The same signed bytes come from an operator who revokes two hosts with foreign keys, and that must not shut the host out.
-   Also, a host that has a credential of the new key learns of the retirement only from a peer's offer, and a holder who keeps reconnecting in every peer's name may take the requests for it. Both were found by reading, and have no test of their own.
-   If a new key's certificate were signed by the old key, a host could tell its renewed peers from foreign ones, and believe them although they are revoked. That changes the formats of keys and credentials, and has not been built.
-3. **Another operator's revocation that only the old key has signed is lost** if no host that has it answers `retire --force`. One that was confirmed can now be lost only if it was made through a minority before the new key was added,
-   or if `retire` is given `--without-majority`. By reading, so can a revocation or a layout that hosts confirm after restarting between the announcement and the retirement, since they keep that in memory. One that the new key has signed, or that is in the retiring operator's file, is kept.
-   The host that returns has the same bytes whether that operator or the holder signed them. If it kept them in both cases, the holder could revoke every host for good through any that missed the retirement,
-   which `nothing_that_a_leaked_key_has_signed_outlasts_its_retirement` forbids. The host logs what it drops, so that a person can decide.
+These remain. In each, the host sees the same in two histories, and must serve in one of them.
+
+| What remains | The history in which that is wrong | The history in which it is needed |
+|---|---|---|
+| Two hosts that missed the retirement, and reach only each other, accept the old key. So does one whose peer's own credential was stolen too | The key was retired through the others | The others are dead, the key is good, and these two are a crew that has to reopen within 5 s |
+| A host that knows no keys believes the first peer that answers | It has an empty disk and an old credential, and the holder poses as a peer | The first start of a cluster |
+| A holder who reaches a host while it is in touch can make that last, by having their own keys stored. That includes its first minute alone | The key has leaked, and is about to be retired elsewhere | The operator has issued a host a new credential |
+| An unconfirmed revocation is dropped if no host that has it answers `retire`. With `--without-majority` a confirmed one can be. The command that is at risk exits with 1, and the host logs what it drops | Another operator signed it | The holder signed it, to revoke every host for good (`nothing_that_a_leaked_key_has_signed_outlasts_its_retirement`) |
+
+The first could be narrowed to clients by serving operators only in touch with a majority. But no revocation, save or `status` would then work on the smaller side of a partition, and each of 1,600 hosts would have to hear from 800.
 
 ## Cost
 
+A host that is alone needs SIGHUP before it serves any command. Each host signs and checks about three challenges every 5 s.
 While two keys are trusted, a renewed host that starts refuses the older for up to 1 s. A host's bulk port opens only once it has compared versions, which takes 1 s if a neighbour is down.
 A host keeps a connection open to each of its three or four neighbours. One that is shut out and has also missed a change of hosts needs the cluster file and SIGHUP.
 An operator whose file is out of date must choose at `retire`, even if nothing has leaked. A neighbour behind address translation costs a handshake every 5 s.
 With half of the hosts silent, retiring a leaked key takes a second flag. A revocation that is repeated with the new key takes a version number.
-A retirement takes two more rounds of calls, one of which earlier builds do not know, and is done without. If it stops after its announcement, commands with the old key exit with 1 until it is finished or the hosts restart.
+A retirement takes two more rounds of calls. If it stops after its announcement, commands with the old key exit with 1 until it is finished.
 
 ## Tests
 
@@ -62,7 +69,8 @@ In `cli/tests/operator/leak.rs`:
 Both cases in `audit/cases/retirement_drops_a_revocation.py` printed "was confirmed, and the retirement dropped it" without their fixes. The finder's race of twelve revocations failed before and passed three times after. It is not kept, since a copy of it passed twice without the fix.
 `once_its_retirement_is_announced_the_old_key_has_no_change_confirmed` has the hosts' part. O82's case of a revocation with the old key through two hosts of four now expects it to exit with 1.
 
-Expected to fail, for 1 and 3: `a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key` and `a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it`.
+`a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key` was expected to fail, and now passes. `audit/cases/host_misses_a_retirement.py` has a host that was down, one that was frozen, a holder who runs hosts at its peers' addresses, and a host whose neighbours stay dead.
+`made_through_such_a_host_before_the_key_was_added` replaces `a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it`, which demanded what the last row above rules out.
 
 ## Attacks
 
