@@ -220,6 +220,7 @@ fn effects_that_may_never_have_been_committed_are_not_restored_unless_that_is_ac
     client.ask("EE");
     [first, survivor].into_iter().for_each(|host| fleet.kill(host));
     fleet.restart(survivor);
+    fleet.vouch_for(survivor);
     fleet.await_state("job", "recovering");
     fleet.json("session save job --out saved");
     fleet.failed_json("session close job --force --wait 0s");
@@ -239,6 +240,7 @@ fn used_after_a_save_without_a_source() -> (Fleet, Service) {
     let [survivor, ..] = fleet.crew("job");
     (0..HOSTS).for_each(|host| fleet.kill(host));
     fleet.restart(survivor);
+    fleet.vouch_for(survivor);
     fleet.await_state("job", "recovering");
     assert_eq!(fleet.json("session save job --out saved")["confirmed"], false);
     (0..HOSTS).filter(|&host| host != survivor).for_each(|host| fleet.restart(host));

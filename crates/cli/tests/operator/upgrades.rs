@@ -170,6 +170,7 @@ fn an_upgrade_mends_a_suspended_session_and_a_save_from_either_side_of_it_replay
     (0..HOSTS).for_each(|host| fleet.kill(host));
     fs::rename(&hidden, &bases).unwrap();
     fleet.restart(laggard);
+    fleet.vouch_for(laggard);
     eventually("the replica is found", || !fleet.show("job").is_null());
     let short = fleet.failure(1, "session save job --out short");
     assert!(short.contains("The rest is left out"), "{short}");
