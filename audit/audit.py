@@ -20,7 +20,7 @@ from cells import CellFaults
 from changes import Changes
 from deployment import Deployment, Program
 from faults import LARGE_MIB
-from forwarder import FIRST_HOST, FIRST_TERMINAL, Forwarder
+from forwarder import FIRST_HOST, FIRST_STATION, FIRST_TERMINAL, Forwarder
 from load import Ground, clock_for
 from machines import MachineFaults
 from paths import PathFaults, start_forwarder
@@ -90,7 +90,8 @@ def local(options):
     windows = [(first + host, *window) for first in firsts for host, *window in deployment.windows()]
     forwarder = Forwarder(net, PORT, windows, options.seed, sky.delays)
     options.sink, options.listen = (f"127.{net}.2.1", 7200), (f"127.{net}.2.1", 7300)
-    ground = Ground(deployment, out, options, [f"127.{net}.0.{FIRST_TERMINAL + index}" for index in range(3)])
+    terminal_binds = [f"127.{net}.0.{FIRST_TERMINAL + index}" for index in range(3)]
+    ground = Ground(deployment, out, options, terminal_binds, [f"127.{net}.0.{FIRST_STATION + index}" for index in range(2)])
     ground.hosts = hosts = [start_host(deployment, process, options) for process in range(len(parties))]
     if options.plan == "crossings":
         ground.programs["forwarder"] = start_forwarder(deployment, net, out)

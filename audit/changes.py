@@ -48,10 +48,10 @@ class Changes:
     def renew(self):
         with self.renewing:
             if self.ground.hosts:
-                credentials = sorted(self.deployment.directory.glob("host-*.credential"))
+                credentials = sorted(self.deployment.directory.glob("*-*.credential"))
                 self.deployment.run("keys", "renew", *credentials, "--key", self.key, "--expires", LIFETIME)
-            for host in self.ground.hosts:
-                host.reload()
+            for program in [*self.ground.hosts, *self.ground.stations]:
+                program.reload()
             self.ground.issue_tokens("--key", self.key, "--expires", LIFETIME)
         self.ground.faults.add("reached", "renewal")
 

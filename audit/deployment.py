@@ -49,6 +49,12 @@ class Deployment:
         shutil.copy(self.cluster, self.directory / "installing.toml")
         (self.directory / "installing.toml").rename(self.installed)
 
+    def start_station(self, number, listen, bind, out):
+        """One of the two that `keys new` has made. Its records and its log go in `out`."""
+        command = [self.statite, "station", self.directory / f"station-farm-{number}.credential", "--cluster", self.installed]
+        command += ["--directory", out / f"station-{number}", "--listen", "%s:%d" % listen, *["--bind", bind] * bool(bind)]
+        return Program(command, out / f"station-{number}.log")
+
     def use_large_packets(self):
         """The audit's network cannot carry full-size bases in small ones. A file of version 0 needs no signature."""
         text = re.sub(r"(?m)^signature = .*\n", "", self.cluster.read_text())

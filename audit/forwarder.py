@@ -1,7 +1,7 @@
 """The network of a one-machine audit: it cuts, drops, repeats, reorders and holds UDP packets.
 
 Party N listens on 127.NET.0.N and is known to the others as 127.NET.1.N. This process owns the
-second set of addresses, so nothing gets round it. Hosts are parties 1 up, and terminals 101 up.
+second set of addresses, so nothing gets round it. Hosts are parties 1 up, terminals 101 up, and stations 111 up.
 Operators call from 127.0.0.1, and reach every host at all times.
 """
 
@@ -19,7 +19,7 @@ import time
 
 from deployment import in_range
 
-FIRST_HOST, FIRST_TERMINAL, SITE_FORWARDER, OPERATOR = 1, 101, 110, 120
+FIRST_HOST, FIRST_TERMINAL, SITE_FORWARDER, FIRST_STATION, OPERATOR = 1, 101, 110, 111, 120
 LIVE, BULK, PARTIES = 0, 1, 128
 SIOCGSTAMP, BEHIND_S, LONGEST_RUN_S = 0x8906, 0.1, 3600
 

@@ -36,7 +36,7 @@ def clock_for(deployment, options, name, wrong_by):
 
 
 class Ground:
-    def __init__(self, deployment, out, options, terminal_binds):
+    def __init__(self, deployment, out, options, terminal_binds, station_binds=(None, None)):
         """`terminal_binds` are the addresses of two terminals, and one to spare."""
         self.deployment, self.out, self.options = deployment, out, options
         self.spare_bind, self.pages, self.service = terminal_binds[2], options.state_mib * 16, "http://%s:%d" % options.sink
@@ -53,6 +53,12 @@ class Ground:
             )
             for index, ((ip, port), bind) in enumerate(zip(self.addresses, terminal_binds))
         ]
+        self.station_addresses = [(options.listen[0], options.listen[1] + 10 + number) for number in (1, 2)]
+        self.stations = [
+            deployment.start_station(number, listen, bind, out)
+            for number, listen, bind in zip((1, 2), self.station_addresses, station_binds)
+        ]
+        self.programs |= {f"station {number}": station for number, station in enumerate(self.stations, 1)}
         self.sources = multiprocessing.Array("i", options.sessions, lock=False)
         self.terminal_of = multiprocessing.Array("i", [0, 1], lock=False)
         self.sessions, self.drivers = {}, []

@@ -142,6 +142,8 @@ def new_key(world):
         deployment.run("keys", "renew", *deployment.directory.glob("*.credential"), "--key", new)
         for host in set(world.everyone) - world.down:
             world.hosts[host].reload()
+        for station in world.ground.stations:
+            station.reload()
         with scene.lock:
             for actor in world.clients:
                 actor.renew(deployment.token(world.session, actor.client, "--site", "farm", "--key", new))

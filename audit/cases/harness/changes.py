@@ -75,6 +75,8 @@ def add_key(cluster):
 def renew_all(cluster, key, running=None):
     machine.run("keys", "renew", "--key", key, *cluster.directory.glob("*.credential"))
     cluster.reload(*(running or cluster.hosts))
+    for station in cluster.stations.processes:
+        cluster.stations.reload(station)
 
 
 def finish_replacing_key(cluster, new_key):

@@ -17,9 +17,9 @@ from forwarder import FIRST_HOST, OPERATOR, Forwarder
 from . import machine
 from .clients import Client
 from .outcomes import need, wait_for
+from .stations import Stations
 
 HOST_PORT, METRICS_PORT, TERMINAL_PORT = 7600, 9400, 7300
-PANICKED = 101
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 clusters = []
@@ -47,11 +47,12 @@ class Cluster:
 
     The operator's files are in `directory`, and terminals read those. Each host has a cluster file of its own, as on
     a real machine. `keys` and `tables` are added to each host's configuration, and `engines` are dealt out in turn.
+    `stations` is how many each site has, if not the default. A client may name one in place of a terminal.
     """
 
     def __init__(
         self, hosts=3, sky=None, *, engines=("cranelift",), keys="", tables="", terminals=1, start=True,
-        steppable_clocks=False, has_network=False,
+        steppable_clocks=False, has_network=False, stations=None,
     ):
         self.directory, self.net = machine.new_directory("cluster"), machine.claim_net()
         self.file, self.key = self.directory / "cluster.toml", self.directory / "cluster.key"
@@ -69,14 +70,18 @@ class Cluster:
 
         (self.directory / "sky.toml").write_text(sky or still_sky(hosts))
         listed = ",".join(f"127.{self.net}.{int(has_network)}.{FIRST_HOST + host}:{HOST_PORT}" for host in self.hosts)
-        machine.run("keys", "new", self.directory, "--hosts", listed, "--sky", self.directory / "sky.toml")
+        flags = ["--sky", self.directory / "sky.toml", *["--stations", stations] * (stations is not None)]
+        machine.run("keys", "new", self.directory, "--hosts", listed, *flags)
         self.epoch = time.time()
+        self.stations, self.has_started = Stations(self), False
         for host in self.hosts:
             self.configure(host)
         if start:
             self.start(*self.hosts, *self.terminals)
 
     def address(self, name, port=HOST_PORT):
+        if name in self.stations.names:
+            return self.stations.address(name)
         if str(name).startswith("t"):
             return self.ground_ip, TERMINAL_PORT + int(name[1:])
         host, _, cell = str(name).partition(".")
@@ -121,6 +126,9 @@ class Cluster:
         self.spawn(name, *words, environment=environment)
 
     def spawn(self, name, *words, environment=None):
+        if not self.has_started:
+            self.has_started = True
+            self.stations.start(*(each for each in self.stations.names if each not in self.stations.processes))
         command = [*self.wrappers.get(name, ()), machine.statite(), *words]
         self.processes[name] = machine.spawn(command, self.directory / f"{name}.log", environment)
 
@@ -133,8 +141,7 @@ class Cluster:
 
     def crashed(self):
         """The status of each process that has died of a signal or a panic, and that nobody killed."""
-        statuses = {name: process.poll() for name, process in self.processes.items()}
-        return {name: status for name, status in statuses.items() if status and (status < 0 or status == PANICKED)}
+        return machine.crashed(self.processes)
 
     def kill(self, *names):
         self.crashes += [each for each in self.crashed().items() if each[0] in names]

@@ -29,7 +29,8 @@ def outcome_of(function):
         outcome = "error", f"could not be set up: {why}"
     except Exception as why:
         errors.append(why)
-    crashes = [each for it in clusters if not it.may_crash for each in [*it.crashes, *it.crashed().items()]]
+    watched = [it for it in clusters if not it.may_crash]
+    crashes = [each for it in watched for each in [*it.crashes, *it.crashed().items(), *it.stations.crashed()]]
     if crashes:
         return "error", f"processes crashed, with these statuses: {crashes}"
     if errors:

@@ -16,6 +16,7 @@ from .outcomes import NotSetUp, need, one_line
 PROJECT = Path(__file__).resolve().parents[3]
 FILES = Path(__file__).resolve().parents[1] / "files"
 COMMAND_LIMIT_S = 300
+PANICKED = 101
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
 
 # Each is undone when the case ends.
@@ -85,6 +86,11 @@ def spawn(words, log, environment=None):
     return process
 
 
+def crashed(processes):
+    statuses = {name: process.poll() for name, process in processes.items()}
+    return {name: status for name, status in statuses.items() if status and (status < 0 or status == PANICKED)}
+
+
 def attempt(*words):
     """Runs a command of `statite` that may well fail."""
     done = subprocess.run(
@@ -92,7 +98,7 @@ def attempt(*words):
         timeout=COMMAND_LIMIT_S,
     )
     result = Result(done.returncode, done.stdout.strip(), done.stderr.strip())
-    need(done.returncode >= 0 and done.returncode != 101, f"`statite {words[0]}` crashed: {result.text}")
+    need(done.returncode >= 0 and done.returncode != PANICKED, f"`statite {words[0]}` crashed: {result.text}")
     return result
 
 

@@ -6,6 +6,7 @@ mod console;
 mod exit;
 mod lifetime;
 mod local_cluster;
+mod new_stations;
 mod operator_args;
 mod output;
 mod progress;

@@ -9,7 +9,7 @@ use crate::site_name::SiteName;
 
 /// One of a site's stations. It is written `farm/1`. A replacement gets a new number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "String", into = "String")]
 pub struct StationId {
     pub site: SiteName,
     pub number: u32,
@@ -22,6 +22,20 @@ pub struct BadStationId(String);
 impl fmt::Display for StationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&format!("{}/{}", self.site, self.number))
+    }
+}
+
+impl From<StationId> for String {
+    fn from(station: StationId) -> Self {
+        station.to_string()
+    }
+}
+
+impl TryFrom<String> for StationId {
+    type Error = BadStationId;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
     }
 }
 

@@ -1,4 +1,4 @@
-//! `statite keys`: a cluster's key, its cluster file, and credentials for hosts and operators.
+//! `statite keys`: a cluster's key, its cluster file, and credentials for hosts, stations and operators.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -13,19 +13,21 @@ use miette::{Context, IntoDiagnostic, Result, ensure, miette};
 use statite_client::ClusterKey;
 use statite_cluster::{ClusterFile, Signed, write_secret};
 use statite_net::{AddressBook, CellId, HostAddress, HostId, Identity, ProcessId};
-use statite_sky::{SiteName, SkyConfig, StationId, Train, WrittenPass};
+use statite_sky::{FarHandovers, SiteName, SkyConfig, StationId, Train, WrittenPass};
 
 use crate::cluster_files::{
     CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE, read_credential, read_key, warn_if_stale, warn_of,
 };
 use crate::lifetime::Lifetime;
+use crate::new_stations::{self, MOST_STATIONS, STATIONS_PER_SITE};
 
-/// Make a cluster's key and cluster file, and credentials for its hosts and operators
+/// Make a cluster's key and cluster file, and credentials for its hosts, stations and operators
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite keys new fleet --hosts 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400,10.0.0.4:7400
   statite keys new fleet --cells 2 --hosts 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400+10.0.1.3:7400
   statite keys host 4 --key fleet/cluster.key --out host-4.credential
+  statite keys station farm/3 --key fleet/cluster.key --out station-farm-3.credential
   statite keys operator --key fleet/cluster.key --out alice.credential
   statite keys renew --key fleet/cluster.key fleet/*.credential
 
@@ -40,7 +42,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Fill a directory with cluster.key, cluster.toml, operator.credential and each host-N.credential
+    /// Fill a directory with cluster.key, cluster.toml, and credentials for an operator, each host and each station
     New {
         directory: PathBuf,
         /// The UDP address of host 0, host 1 and so on. Each also uses the next port, for bases.
@@ -54,6 +56,9 @@ enum Action {
         /// A TOML file with a [sky] table, such as a scenario [default: the hosts take turns over one site, "farm"]
         #[arg(long, value_name = "FILE")]
         sky: Option<PathBuf>,
+        /// How many stations each site has. With none, every recovery from disks waits for an operator
+        #[arg(long, default_value_t = STATIONS_PER_SITE, value_name = "N", value_parser = clap::value_parser!(u8).range(..=MOST_STATIONS))]
+        stations: u8,
     },
     /// Issue a credential for a host
     Host {
@@ -115,8 +120,8 @@ impl FromStr for HostAddresses {
 pub fn run(args: Args) -> Result<ExitCode> {
     let expires = args.expires.end(SystemTime::now());
     match args.action {
-        Action::New { directory, hosts, cells, sky } => {
-            new(&directory, &hosts, cells, sky.as_deref(), expires)?
+        Action::New { directory, hosts, cells, sky, stations } => {
+            new(&directory, &hosts, cells, sky.as_deref(), stations, expires)?
         }
         Action::Host { number, issue } => issue.write(Identity::Host(number), expires)?,
         Action::Station { station, issue } => issue.write(Identity::Station(station), expires)?,
@@ -146,16 +151,22 @@ fn new(
     hosts: &[HostAddresses],
     cells: Option<u16>,
     sky: Option<&Path>,
+    stations: u8,
     expires: Option<SystemTime>,
 ) -> Result<()> {
     let key_path = directory.join(KEY_FILE);
     ensure!(!key_path.exists(), "{} exists, and a new key would lock everybody out", key_path.display());
     ensure!(hosts.len() >= 3, "a session needs three hosts, and --hosts names {}", hosts.len());
     let book = address_book(hosts, cells)?;
-    let mut sky = sky.map_or_else(|| Ok(taking_turns(hosts.len() as u32)), read_sky)?;
+    let (mut sky, chooses_far_handovers) =
+        sky.map_or_else(|| Ok((taking_turns(hosts.len() as u32), false)), read_sky)?;
+    if stations > 0 && !chooses_far_handovers {
+        sky.far_handovers = FarHandovers::Forwarded;
+    }
     sky.pin().into_diagnostic().context("the sky is wrong")?;
     let epoch = choose_epoch(&mut sky)?;
-    let in_sky = sky.build().inspect(warn_of).inspect(warn_if_stale).into_diagnostic()?.host_count() as usize;
+    let built = sky.build().inspect(warn_of).inspect(warn_if_stale).into_diagnostic()?;
+    let in_sky = built.host_count() as usize;
     ensure!(in_sky == hosts.len(), "the sky has {in_sky} hosts, and --hosts names {}", hosts.len());
 
     let key = ClusterKey::generate();
@@ -175,14 +186,19 @@ fn new(
         )
         .into_diagnostic()?;
     }
-    let file = ClusterFile { version: 1, ..ClusterFile::new(key.authority(), epoch, book, sky) };
+    let mut file = ClusterFile { version: 1, ..ClusterFile::new(key.authority(), epoch, book, sky) };
+    let sites = built.sites().filter_map(|site| built.stable_name(site));
+    for station in new_stations::list_missing(&mut file, sites, stations)? {
+        new_stations::issue(station, &key, expires, directory)?;
+    }
     Signed::new(&file, &key).save(&directory.join(CLUSTER_FILE), &file).into_diagnostic()?;
     println!(
         "Wrote to {}:
-  cluster.toml         for every host, terminal and operator; it holds no secret
-  host-N.credential    for host N alone; its process in cell C has host-N.C.credential
-  operator.credential  for operators
-  cluster.key          signs credentials, tokens and changes; keep it off the hosts",
+  cluster.toml               for every host, station, terminal and operator; it holds no secret
+  host-N.credential          for host N alone; its process in cell C has host-N.C.credential
+  station-SITE-N.credential  for that station alone; start each with `statite station`
+  operator.credential        for operators
+  cluster.key                signs credentials, tokens and changes; keep it off the hosts",
         directory.display()
     );
     Ok(())
@@ -238,17 +254,18 @@ fn taking_turns(hosts: u32) -> SkyConfig {
     SkyConfig { passes: (0..hosts).map(pass).collect(), period_s: Some(360.0), ..farm }
 }
 
-fn read_sky(path: &Path) -> Result<SkyConfig> {
+/// Also returns whether the file sets `far_handovers`.
+fn read_sky(path: &Path) -> Result<(SkyConfig, bool)> {
     #[derive(serde::Deserialize)]
-    struct WithSky {
-        sky: SkyConfig,
+    struct WithSky<T> {
+        sky: T,
     }
     let read = || {
-        let WithSky { mut sky } =
-            toml::from_str(&statite_sky::input::read_text(path).map_err(miette::Report::msg)?)
-                .into_diagnostic()?;
+        let text = statite_sky::input::read_text(path).map_err(miette::Report::msg)?;
+        let mut sky = toml::from_str::<WithSky<SkyConfig>>(&text).into_diagnostic()?.sky;
+        let keys = toml::from_str::<WithSky<toml::Table>>(&text).into_diagnostic()?.sky;
         sky.embed_files(path.parent().unwrap_or(path)).into_diagnostic()?;
-        Ok(sky)
+        Ok((sky, keys.contains_key("far_handovers")))
     };
     read().map_err(|error: miette::Report| {
         error.context(format!("cannot take the sky from {}", path.display()))

@@ -1,5 +1,7 @@
 //! `statite status`: the cluster at a glance.
 
+mod stations;
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Instant, SystemTime};
@@ -13,6 +15,7 @@ use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State, Wanted};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};
 
+use self::stations::Stations;
 use super::cluster::versions::Versions;
 use super::session::{condition, describe};
 use crate::cluster_files::hosts_or_processes;
@@ -20,7 +23,7 @@ use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{list, mib};
 
-/// Show every host, and whether every session is serving
+/// Show every host and station, and whether every session is serving
 #[derive(clap::Args)]
 #[command(
     after_help = "Exits with 1 if an open session is not serving or has a stuck call to its service, or if enough hosts are down to hide one.
@@ -58,6 +61,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     survey.recorded = operator.read_records(Wanted::Open).sessions();
     let unheld = survey.unheld();
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
+    let stations = Stations::ask(&mut operator);
     let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));
     let rows: Vec<_> = survey.hosts.iter().map(|(host, status)| Row::new(sky, now, *host, status)).collect();
     let mut open = survey.sessions();
@@ -79,6 +83,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if shown.len() < rows.len() {
         text += &format!("; --all lists the {} idle ones", rows.len() - shown.len());
     }
+    text += &stations.summary(versions.newest);
     text += &format!(
         "\n{} of {} open sessions are serving",
         open.len() - unserved.len(),
@@ -116,6 +121,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "not_serving": unserved.iter().map(halt).chain(unheld.iter().map(|it| describe::unheld_json(sky, it))).collect::<Vec<_>>(),
         "stale_elements": stale_elements,
         "stuck_calls": stuck.iter().map(halt).collect::<Vec<_>>(),
+        "stations": stations.rows, "sites_without_stations": stations.sites_without,
         "cells_unseen": hiding.keys().collect::<Vec<_>>(),
     });
     args.operator.print(json, &text);

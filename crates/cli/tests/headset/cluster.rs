@@ -1,4 +1,4 @@
-//! Real hosts and a terminal, set up by the same commands that an operator would type.
+//! Real hosts, stations and a terminal, set up by the same commands that an operator would type.
 
 use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -26,6 +26,7 @@ impl Drop for Process {
 pub struct Cluster {
     hosts: Vec<Option<Process>>,
     terminal: Option<Process>,
+    stations: Vec<Process>,
     pub terminal_address: SocketAddr,
     session: String,
     directory: TempDir,
@@ -38,6 +39,7 @@ impl Cluster {
         let mut cluster = Self {
             hosts: Vec::new(),
             terminal: None,
+            stations: Vec::new(),
             terminal_address: (ip, 7300).into(),
             session: String::new(),
             directory: tempfile::tempdir().unwrap(),
@@ -55,6 +57,12 @@ impl Cluster {
             std::fs::write(cluster.path(&format!("host-{host}.toml")), config).unwrap();
         }
         cluster.restart_hosts();
+        for credential in ["station-farm-1.credential", "station-farm-2.credential"] {
+            let mut command = cluster.command(&["station", credential, "--listen", &format!("{ip}:0")]);
+            cluster
+                .stations
+                .push(Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()));
+        }
         while cluster.json(&["deploy", APP])["hosts"].as_array().unwrap().len() < HOSTS.into() {
             let mut hosts = cluster.hosts.iter_mut().flatten();
             assert!(hosts.all(|host| host.0.try_wait().unwrap().is_none()), "a host failed to start");

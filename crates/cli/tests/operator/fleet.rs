@@ -21,6 +21,8 @@ pub const HOSTS: u32 = 4;
 
 pub struct Fleet {
     pub hosts: Vec<Process>,
+    /// Each with the name of its files.
+    pub stations: Vec<(String, Process)>,
     directory: TempDir,
     _place: Place,
 }
@@ -62,8 +64,12 @@ impl Fleet {
     }
 
     fn among(company: Company, sky: &str, cells: u16, keys: &str) -> Self {
-        let mut fleet =
-            Self { _place: company.join(), hosts: Vec::new(), directory: tempfile::tempdir().unwrap() };
+        let mut fleet = Self {
+            _place: company.join(),
+            hosts: Vec::new(),
+            stations: Vec::new(),
+            directory: tempfile::tempdir().unwrap(),
+        };
         fs::write(fleet.path("sky.toml"), format!("[sky]\n{sky}")).unwrap();
         let count = HOSTS * u32::from(cells);
         static STARTED: AtomicU32 = AtomicU32::new(0);
@@ -92,8 +98,11 @@ impl Fleet {
             fs::write(fleet.path(&format!("host-{host}.toml")), config).unwrap();
             fleet.hosts.push(fleet.spawn(host));
         }
+        fleet.start_stations();
         let all = format!("{count} of {count} {} answer", if cells == 1 { "hosts" } else { "processes" });
         eventually("every host is up", || fleet.output("status").1.contains(&all));
+        let all = format!("{0} of {0} stations answer", fleet.stations.len());
+        eventually("every station is up", || fleet.output("status").1.contains(&all));
         fleet
     }
 

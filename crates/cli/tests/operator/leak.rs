@@ -49,6 +49,7 @@ impl Fleet {
             (0..self.hosts.len()).map(|at| format!("host-{}", ProcessId::at_index(at, HOSTS).number()));
         let files: Vec<_> = of_hosts.chain(["operator".into()]).map(|it| it + ".credential").collect();
         self.text(&format!("keys renew --key new.key {}", files.join(" ")));
+        self.renew_stations("--key new.key");
         for process in running {
             self.signal(process, Signal::SIGHUP);
             eventually("the host has its new credential", || self.log_of(process).contains("renewed"));

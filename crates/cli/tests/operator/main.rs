@@ -18,6 +18,7 @@ mod recovery;
 mod restore;
 mod saves;
 mod service;
+mod stations;
 mod terminal;
 mod upgrades;
 

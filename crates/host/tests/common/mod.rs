@@ -1,4 +1,4 @@
-//! A few real hosts in this process, with real sockets and disks, and a client that checks all it sees.
+//! A few real hosts and stations in this process, with real sockets and disks, and a client that checks all it sees.
 
 #![allow(dead_code, reason = "each test file uses its own share")]
 
@@ -20,7 +20,8 @@ use statite_host::{Environment, Host, HostConfig};
 use statite_net::{AddressBook, AddressRule, Plane};
 use statite_protocol::{HostId, Notice, SessionId, SiteId};
 use statite_reference::Settings;
-use statite_sky::{SkyConfig, WrittenPass};
+use statite_sky::{SkyConfig, StationId, WrittenPass};
+use statite_station::Station;
 use statite_store::{Disk, MemoryDisk, RealDisk};
 use tempfile::TempDir;
 
@@ -32,6 +33,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(40);
 
 pub struct Fleet {
     hosts: Vec<Option<Host>>,
+    _stations: Vec<Station>,
     pub configs: Vec<HostConfig>,
     pub operator: Operator,
     pub watcher: Arc<Watcher>,
@@ -85,17 +87,20 @@ impl Fleet {
 
     pub fn start_with(sky: SkyConfig, adjust: impl Fn(&mut HostConfig)) -> Self {
         let (directory, key) = (tempfile::tempdir().unwrap(), ClusterKey::generate());
-        let count = sky.build().unwrap().host_count();
+        let built = sky.build().unwrap();
+        let count = built.host_count();
         // Each fleet has its own loopback addresses, so that a host can restart on the same ports.
         let base = Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), 1);
         let live_port = rand::random_range(10_000..30_000);
-        let book = AddressBook::following(AddressRule {
+        let mut book = AddressBook::following(AddressRule {
             base,
             count,
             cells: 1,
             live_port,
             bulk_port: live_port + 1,
         });
+        let sites = built.sites().filter_map(|site| built.stable_name(site));
+        book.stations.extend(sites.flat_map(|site| [1, 2].map(|number| StationId { site, number })));
         let cluster_path = directory.path().join("cluster.toml");
         ClusterFile::new(key.authority(), SystemTime::now(), book.clone(), sky).save(&cluster_path).unwrap();
 
@@ -111,7 +116,13 @@ impl Fleet {
             adjust(&mut config);
             config
         };
+        let station = |&id: &StationId| {
+            let settings =
+                statite_station::Settings { directory: directory.path().join(id.to_string()), bind: None };
+            Station::open(Cluster::load(&cluster_path).unwrap(), key.station(id), settings).unwrap()
+        };
         let mut fleet = Self {
+            _stations: book.stations.iter().map(station).collect(),
             hosts: (0..count).map(|_| None).collect(),
             configs: (0..count).map(config).collect(),
             operator: Operator::new(&Cluster::load(&cluster_path).unwrap(), key.operator(), None).unwrap(),

@@ -1,5 +1,6 @@
 //! `statite cluster`: see and change the configuration of a running cluster.
 
+mod add_stations;
 mod apply;
 mod authority;
 mod change;
@@ -71,6 +72,8 @@ enum Action {
         #[arg(long)]
         without_majority: bool,
     },
+    /// Give each site the stations that it lacks, and write their credentials beside the cluster file
+    AddStations(add_stations::Args),
     /// Permanently revoke a client, a host, a station or a credential
     #[command(subcommand)]
     Revoke(revoke::Target),
@@ -88,6 +91,7 @@ pub fn run(Args { action, key, operator: out }: Args) -> Result<ExitCode> {
         Action::Apply { file, force, without_majority } => {
             apply::apply(&out, key, file.as_deref(), force, without_majority)
         }
+        Action::AddStations(args) => add_stations::run(&out, key, args),
         Action::Revoke(target) => revoke::run(&out, key, target),
         Action::Authority(step) => authority::run(&out, key, step),
     }

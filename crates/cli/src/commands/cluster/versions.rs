@@ -9,7 +9,7 @@ use statite_net::{CellId, Certificate, HostId, ProcessId};
 
 use crate::output::{list, or_dash};
 
-const EXPIRES_SOON: Duration = Duration::from_secs(30 * 86_400);
+pub const EXPIRES_SOON: Duration = Duration::from_secs(30 * 86_400);
 
 pub struct Versions {
     pub newest: u64,

@@ -1,0 +1,94 @@
+"""A cluster's ground stations. They are named as in commands, such as "farm/1"."""
+
+import json
+import shutil
+import signal
+import subprocess
+import tomllib
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from . import machine
+from .outcomes import need, wait_for
+
+if TYPE_CHECKING:
+    from .cluster import Cluster
+
+FIRST_PORT = 7400
+
+
+class Stations:
+    """They start with the cluster's first process. Their processes and data are kept apart from the hosts', so a fault
+    reaches a station only if a case aims it there. Each has a cluster file of its own."""
+
+    def __init__(self, cluster: "Cluster") -> None:
+        self.cluster = cluster
+        self.names: list[str] = []
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.crashes: list[tuple[str, int]] = []
+        # More words for a station's command, and more for every station's environment.
+        self.flags: dict[str, list[str]] = {}
+        self.environment: dict[str, str] = {}
+        self.install()
+
+    def install(self) -> list[str]:
+        """Prepares a machine for each station that is new in the operator's file, and returns those."""
+        listed = tomllib.loads(self.cluster.file.read_text())["book"].get("stations", [])
+        new = [name for name in listed if name not in self.names]
+        for name in new:
+            shutil.copy(self.cluster.file, self.file(name, "toml"))
+        self.names += new
+        return new
+
+    def file(self, name: str, extension: str) -> Path:
+        return self.cluster.directory / f"station-{name.replace('/', '-')}.{extension}"
+
+    def data(self, name: str) -> Path:
+        return self.file(name, "data")
+
+    def address(self, name: str) -> tuple[str, int]:
+        """Where its headsets connect."""
+        return self.cluster.ground_ip, FIRST_PORT + self.names.index(name)
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            words = [self.file(name, "credential"), "--cluster", self.file(name, "toml"), *self.flags.get(name, ())]
+            command = [machine.statite(), "station", *words, "--listen", "{}:{}".format(*self.address(name))]
+            self.processes[name] = machine.spawn(command, self.file(name, "log"), self.environment)
+        for name in names:
+            self.wait_until_listening(name)
+
+    def wait_until_listening(self, name: str) -> None:
+        wait_for(lambda: not self.is_running(name) or machine.is_listening(self.address(name)), f"{name} to start")
+        need(self.is_running(name), f"{name} did not start: {self.log(name)[-300:]}")
+
+    def is_running(self, name: str) -> bool:
+        return self.processes[name].poll() is None
+
+    def crashed(self) -> list[tuple[str, int]]:
+        return [*self.crashes, *machine.crashed(self.processes).items()]
+
+    def kill(self, *names: str) -> None:
+        self.crashes = self.crashed()
+        self.signal(signal.SIGKILL, *names)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def signal(self, number: int, *names: str) -> None:
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def reload(self, name: str) -> None:
+        """Gives it the operator's cluster file, and has it read that and its credential."""
+        shutil.copy(self.cluster.file, self.file(name, "toml"))
+        before = self.log(name).count("reloaded")
+        self.signal(signal.SIGHUP, name)
+        wait_for(lambda: self.log(name).count("reloaded") > before, f"{name} to reload")
+
+    def log(self, name: str) -> str:
+        return self.file(name, "log").read_text(errors="replace")
+
+    def states(self) -> dict[str, str]:
+        """As `statite status` has them."""
+        rows = json.loads(self.cluster.attempt("status", "--json").output or "{}").get("stations", [])
+        return {row["station"]: row["state"] for row in rows}

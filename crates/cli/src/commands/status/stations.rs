@@ -1,0 +1,101 @@
+//! What `status` says about stations.
+
+use std::time::SystemTime;
+
+use serde::Serialize;
+use statite_admin::{Operator, StationInfo};
+use statite_cluster::Cluster;
+use statite_net::{Certificate, SiteName, StationId};
+
+use crate::commands::cluster::versions::EXPIRES_SOON;
+use crate::output::list;
+
+pub struct Stations {
+    pub rows: Vec<Row>,
+    pub sites_without: Vec<SiteName>,
+}
+
+#[derive(Serialize)]
+pub struct Row {
+    #[serde(rename = "station")]
+    id: StationId,
+    state: State,
+    /// Of the configuration.
+    version: Option<u64>,
+    sessions: Option<u64>,
+    expires_soon: bool,
+}
+
+#[derive(PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum State {
+    Up,
+    Damaged,
+    Lagging,
+    Silent,
+    /// No host is in range of its site.
+    Away,
+}
+
+impl Stations {
+    pub fn ask(operator: &mut Operator) -> Self {
+        let Cluster { file, sky, .. } = operator.cluster().clone();
+        let ids: Vec<_> = file.stations().filter(|it| sky.site_named(&it.site).is_some()).collect();
+        let (infos, now) =
+            (operator.info_of_stations(&ids), operator.cluster().sky_time(std::time::Instant::now()));
+        let is_away =
+            |id: StationId| sky.site_named(&id.site).is_some_and(|site| sky.in_range(site, now).is_empty());
+        let row = |(id, info): (_, Result<_, _>)| Row::new(id, info.ok(), is_away(id), operator.time());
+        let sites = sky.sites().filter_map(|site| sky.stable_name(site));
+        Self {
+            rows: ids.into_iter().zip(infos).map(row).collect(),
+            sites_without: sites.filter(|&site| file.stations_at(site).next().is_none()).collect(),
+        }
+    }
+
+    /// A count, and one line for each problem. Each line begins with a line break.
+    pub fn summary(&self, version: u64) -> String {
+        let line = |what: &str, is_one: &dyn Fn(&Row) -> bool| {
+            let stations: Vec<_> = self.rows.iter().filter(|row| is_one(row)).map(|row| row.id).collect();
+            (!stations.is_empty()).then(|| format!("\n{what}: {}", list(stations)))
+        };
+        let (answering, without) =
+            (self.rows.iter().filter(|row| row.version.is_some()).count(), &self.sites_without);
+        let lines = [
+            (!self.rows.is_empty()).then(|| format!("\n{answering} of {} stations answer", self.rows.len())),
+            line("Start or revoke these silent stations, which recoveries and new sessions need", &|row| row.state == State::Silent),
+            line("These stations are lagging, and note nothing until their disks sync", &|row| row.state == State::Lagging),
+            line("Check the disks of these stations, and then delete their .damaged files", &|row| row.state == State::Damaged),
+            line("Stations with an earlier version of the configuration", &|row| row.version.is_some_and(|it| it < version)),
+            line("Stations with a credential that expires within 30 days", &|row| row.expires_soon),
+            (!without.is_empty()).then(|| {
+                format!(
+                    "\nRun `statite cluster add-stations` for these sites, which have no station, so that their recoveries \
+                     wait for an operator: {}",
+                    list(without)
+                )
+            }),
+        ];
+        lines.into_iter().flatten().collect()
+    }
+}
+
+impl Row {
+    fn new(id: StationId, info: Option<StationInfo>, is_away: bool, now: SystemTime) -> Self {
+        let info = info.as_ref();
+        let expires = info.and_then(|it| Certificate::parse(&it.certificate)?.expires);
+        Self {
+            id,
+            state: match info {
+                None if is_away => State::Away,
+                None => State::Silent,
+                Some(info) if info.is_disk_stalled => State::Lagging,
+                Some(info) if info.has_kept_damage => State::Damaged,
+                Some(_) => State::Up,
+            },
+            version: info.map(|it| it.stamp.version),
+            sessions: info.map(|it| it.sessions),
+            expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < now),
+        }
+    }
+}
