@@ -66,7 +66,6 @@ class Cluster:
         self.ground_ip = f"127.{self.net}.0.200"
         always = [(host, 0, 1, 1) for host in self.hosts]
         self.network = Forwarder(self.net, HOST_PORT, always, 1, {}) if has_network else None
-        clusters.append(self)
 
         (self.directory / "sky.toml").write_text(sky or still_sky(hosts))
         listed = ",".join(f"127.{self.net}.{int(has_network)}.{FIRST_HOST + host}:{HOST_PORT}" for host in self.hosts)
@@ -74,6 +73,7 @@ class Cluster:
         machine.run("keys", "new", self.directory, "--hosts", listed, *flags)
         self.epoch = time.time()
         self.stations, self.has_started = Stations(self), False
+        clusters.append(self)
         for host in self.hosts:
             self.configure(host)
         if start:

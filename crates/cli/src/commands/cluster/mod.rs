@@ -7,6 +7,7 @@ mod change;
 mod difference;
 mod layout_change;
 pub(super) mod revoke;
+mod seed_stations;
 pub mod versions;
 
 use std::path::PathBuf;
@@ -74,6 +75,8 @@ enum Action {
     },
     /// Give each site the stations that it lacks, and write their credentials beside the cluster file
     AddStations(add_stations::Args),
+    /// Let every recovered session carry on that no station has a record of, as after an upgrade from a build without stations
+    SeedStations(seed_stations::Args),
     /// Permanently revoke a client, a host, a station or a credential
     #[command(subcommand)]
     Revoke(revoke::Target),
@@ -92,6 +95,7 @@ pub fn run(Args { action, key, operator: out }: Args) -> Result<ExitCode> {
             apply::apply(&out, key, file.as_deref(), force, without_majority)
         }
         Action::AddStations(args) => add_stations::run(&out, key, args),
+        Action::SeedStations(args) => seed_stations::run(&out, &args),
         Action::Revoke(target) => revoke::run(&out, key, target),
         Action::Authority(step) => authority::run(&out, key, step),
     }
