@@ -18,7 +18,7 @@ class Client:
         self.connect_at = self.confirm_at = self.heard_at = self.output_at = 0
         self.window = self.carried = self.cost = self.last_confirm = 0
         self.congested, self.abandoned, self.failed, self.refusal = False, [], set(), None
-        self.undone = set()
+        self.undone, self.pending = set(), set()
 
     def offer(self, payload, due):
         self.offered += 1
@@ -116,6 +116,10 @@ class Client:
                 self.failed.add(message["input"])
                 if message.get("undone"):
                     self.undone.add(message["input"])
+            elif kind == "pending":
+                self.pending = self.pending | {message["input"]}
+            elif kind == "settled":
+                self.pending = {each for each in self.pending if not message["first"] <= each <= message["last"]}
             elif kind == "reopened":
                 self.refusal = None
             elif kind == "refused":

@@ -48,12 +48,18 @@ STATITE_HANDLER(statite_import)(size_t len);
  * take several turns" in the documents. */
 __attribute__((export_name("statite_retry"))) int32_t statite_retry(int32_t failures);
 
+/* For an app with a garbage collector. If a turn runs out of memory, it is undone, this is called in a turn of its own,
+ * and the event is tried once more. */
+__attribute__((export_name("statite_collect"))) void statite_collect(void);
+
 /* Host calls. */
 
 /* Copies up to `capacity` bytes of the turn's payload, and returns its whole length. */
 STATITE_CALL(payload) size_t statite_payload(void *into, size_t capacity);
 /* Fails the turn, with the message as the reason. */
 STATITE_CALL(abort) __attribute__((noreturn)) void statite_abort(const char *message, size_t len);
+/* The same, and the session is suspended, whatever the turn's event is. */
+STATITE_CALL(suspend) __attribute__((noreturn)) void statite_suspend(const char *message, size_t len);
 
 /* output: sends to one client, or to all that have joined. Returns 0, or why not. `send` returns STATITE_GONE if
  * the client never joined, or has expired or been removed. */

@@ -35,5 +35,5 @@ pub use transport::{Arrival, OpenError, Options, OtherGrant};
 pub use session::{Refused, Session};
 pub use statite_cluster::{Cluster, FileError, read_secret};
 pub use statite_net::{BindError, CellId, ClusterKey, Credential, Grant, ProcessId};
-pub use statite_protocol::{ClientEvent, ClientSettings, InputFailure, OfferError, Seq, Start};
+pub use statite_protocol::{ClientEvent, ClientSettings, InputFailure, OfferError, Seal, Seq, Start};
 pub use updates::{Updates, catch_up};

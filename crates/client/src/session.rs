@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use statite_net::{Credential, Waker};
 use statite_protocol::wire::Refusal;
-use statite_protocol::{Client, ClientEvent, OfferError, Seq};
+use statite_protocol::{Client, ClientEvent, OfferError, Seal, Seq};
 
 use crate::Cluster;
 use crate::transport::{OpenError, Options, OtherGrant, Renewer, Transport};
@@ -118,6 +118,11 @@ impl Session {
     /// was due to the old one's expiry.
     pub fn renew(&self, token: Credential) -> Result<(), OtherGrant> {
         self.renewer.renew(token)
+    }
+
+    /// This client's latest proof of service. Keep it for the next process's [`ClientSettings::seal`](crate::ClientSettings::seal).
+    pub fn seal(&self) -> Option<Seal> {
+        self.shared.state.lock().client.seal()
     }
 
     /// The refusal that is in force, if any.

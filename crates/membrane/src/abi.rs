@@ -33,7 +33,12 @@ pub(crate) const ANSWER: Function = function("statite_answer", &[I64, I32, I32],
 pub(crate) const EXPORT: Function = function("statite_export", &[], &[], None);
 pub(crate) const IMPORT: Function = function("statite_import", &[I32], &[], None);
 pub(crate) const RETRY: Function = function("statite_retry", &[I32], &[I32], None);
-pub(crate) const HANDLERS: [Function; 8] = [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT, RETRY];
+pub(crate) const COLLECT: Function = function("statite_collect", &[], &[], None);
+pub(crate) const HANDLERS: [Function; 9] =
+    [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT, RETRY, COLLECT];
+
+/// In an app that exports [`COLLECT`], the turns of this timer call that handler.
+pub(crate) const COLLECTION_TIMER: u64 = u64::MAX - 1;
 
 /// A command's entry point, and the functions that making it resumable adds.
 pub(crate) const MAIN: Function = function("_start", &[], &[], None);
@@ -46,6 +51,7 @@ pub(crate) const ASYNCIFY: [Function; 4] = [START_UNWIND, STOP_UNWIND, START_REW
 pub(crate) const HOST_CALLS: &[Function] = &[
     function("payload", &[I32, I32], &[I32], None),
     function("abort", &[I32, I32], &[], None),
+    function("suspend", &[I32, I32], &[], None),
     function("send", &[I32, I32, I32], &[I32], Some(Output)),
     function("broadcast", &[I32, I32], &[I32], Some(Output)),
     function("clock", &[], &[I64], Some(Clock)),

@@ -23,6 +23,7 @@ pub(crate) struct Instance {
     export: Handler<()>,
     import: Handler<u32>,
     retry: Option<TypedFunc<i32, i32>>,
+    collect: Handler<()>,
     main: Handler<()>,
     /// Only a command has one.
     unwinder: Option<Arc<Unwinder>>,
@@ -56,6 +57,7 @@ impl Instance {
             export: handler(store, instance, abi::EXPORT.name)?,
             import: handler(store, instance, abi::IMPORT.name)?,
             retry: handler(store, instance, abi::RETRY.name)?,
+            collect: handler(store, instance, abi::COLLECT.name)?,
             main: handler(store, instance, abi::MAIN.name)?,
             unwinder: is_command.then(|| Unwinder::new(store, instance, depth)).transpose()?,
             globals,
@@ -80,6 +82,9 @@ impl Instance {
             Event::Input { client, payload } => {
                 self.call(store, &self.input, (client.0, payload.len() as u32))
             }
+            Event::Timer { id: abi::COLLECTION_TIMER } if self.can_collect() => {
+                self.call(store, &self.collect, ())
+            }
             Event::Timer { id } => self.call(store, &self.timer, *id),
             Event::Answer { effect, status, body } | Event::CutAnswer { effect, status, body } => {
                 store.data_mut().turn.is_answer_cut = matches!(event, Event::CutAnswer { .. });
@@ -94,6 +99,10 @@ impl Instance {
                 self.call(store, &self.import, store.data().turn.payload.len() as u32)
             }
         }
+    }
+
+    pub fn can_collect(&self) -> bool {
+        self.collect.is_some() && self.unwinder.is_none()
     }
 
     pub fn can_retry(&self) -> bool {

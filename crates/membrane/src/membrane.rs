@@ -51,6 +51,7 @@ pub(crate) struct Turn {
     pub input_from: Option<ClientId>,
     /// The app has left work for the steps of a [retry](crate::unfinished).
     pub continues: bool,
+    pub asks_for_suspension: bool,
     /// The caller's own vector, which may hold earlier turns' emissions.
     pub emitted: Vec<Emission>,
     pub time_limit: TimeLimit,

@@ -17,7 +17,7 @@ use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
 use tungstenite::{Message, WebSocket};
 
 use crate::Shared;
-use crate::messages::{self, Code, Fault, FromHeadset, Resume, ToHeadset};
+use crate::messages::{self, Code, Fault, FromHeadset, Resume, SealText, ToHeadset};
 use crate::registry::Registration;
 
 /// How much unacknowledged input a headset may have here. The headset must enforce this itself, because if the
@@ -105,7 +105,7 @@ impl<'a> Bridge<'a> {
             return Err(Code::BadToken.because(format!("the token is for another site, {site}")).into());
         }
         let (start, acknowledged, digest) = match resume {
-            Some(Resume { acknowledged, outputs, digest }) => {
+            Some(Resume { acknowledged, outputs, digest, .. }) => {
                 (Start::At { acknowledged, outputs, digest: Some(digest) }, acknowledged, digest)
             }
             None => (Start::Fresh, Seq(0), Digest::default()),
@@ -114,6 +114,7 @@ impl<'a> Bridge<'a> {
             buffer_bytes: WINDOW,
             confirm_on_delivery: false,
             displace_at_once: false,
+            seal: resume.and_then(|it| it.seal).map(|text| text.0),
             ..<_>::default()
         };
         let options = Options { start, settings, bind: shared.settings.bind };
@@ -244,10 +245,14 @@ impl<'a> Bridge<'a> {
             }
             ClientEvent::Moved { term, host } => {
                 self.registration.mark_served();
-                ToHeadset::Moved { term, host }.into()
+                ToHeadset::Moved { term, host, seal: self.driver.seal().map(SealText) }.into()
             }
             ClientEvent::Failed(failed) => {
                 ToHeadset::Failed { input: failed.number, message: failed.why, undone: failed.undone }.into()
+            }
+            ClientEvent::Pending(input) => ToHeadset::Pending { input }.into(),
+            ClientEvent::Settled(inputs) => {
+                ToHeadset::Settled { first: *inputs.start(), last: *inputs.end() }.into()
             }
             ClientEvent::Acknowledged(through) => ToHeadset::Acknowledged { through }.into(),
             ClientEvent::Congested(congested) => ToHeadset::Congested { congested }.into(),
@@ -274,7 +279,8 @@ impl<'a> Bridge<'a> {
                 return Err(Code::Unavailable.because("the station's disk is stuck; connect again").into());
             }
             self.alive_at = now + ALIVE_INTERVAL;
-            blocked(self.socket.write(ToHeadset::Alive.into()))?;
+            let unanswered_ms = self.driver.unanswered_for().as_millis() as u64;
+            blocked(self.socket.write(ToHeadset::Alive { unanswered_ms }.into()))?;
             self.ping()?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::wire::{Reason, Refusal};
-use statite_protocol::{Digest, Ending, HostId, Removal, Seq, Term};
+use statite_protocol::{Digest, Ending, HostId, Removal, Seal, Seq, Term};
 use tungstenite::Message;
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -34,6 +34,28 @@ pub(crate) struct Resume {
     pub outputs: Seq,
     #[serde(deserialize_with = "hexadecimal")]
     pub digest: Digest,
+    pub seal: Option<SealText>,
+}
+
+/// A seal as 32 hexadecimal digits. The headset only hands it back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(crate) struct SealText(pub Seal);
+
+impl From<SealText> for String {
+    fn from(SealText(seal): SealText) -> Self {
+        format!("{:016x}{:016x}", seal.term.0, seal.proof)
+    }
+}
+
+impl TryFrom<String> for SealText {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let bits = u128::from_str_radix(&text, 16).ok().filter(|_| text.len() == 32);
+        let bits = bits.ok_or("a seal is 32 hexadecimal digits")?;
+        Ok(Self(Seal { term: Term((bits >> 64) as u64), proof: bits as u64 }))
+    }
 }
 
 fn hexadecimal<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Digest, D::Error> {
@@ -46,13 +68,15 @@ fn hexadecimal<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Dige
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(crate) enum ToHeadset {
     Opened { session: String, client: u32, site: String, max_payload: usize, window: usize },
-    Moved { term: Term, host: HostId },
+    Moved { term: Term, host: HostId, seal: Option<SealText> },
     Failed { input: Seq, message: String, undone: bool },
+    Pending { input: Seq },
+    Settled { first: Seq, last: Seq },
     Acknowledged { through: Seq },
     Congested { congested: bool },
     Refused { reason: &'static str, message: String, saved_through: Seq, can_reopen: bool },
     Reopened,
-    Alive,
+    Alive { unanswered_ms: u64 },
     Error(Fault),
 }
 

@@ -112,7 +112,7 @@ fn send_lines(session: &Session, is_command: bool) {
 
 /// Returns when the session has ended for good.
 fn show_clients_side(session: &Session, is_command: bool) {
-    let mut source = None;
+    let (mut source, mut pending) = (None, std::collections::BTreeSet::new());
     while let Some(event) = session.next_event() {
         match event {
             ClientEvent::Moved { host, .. } => match source.replace(host) {
@@ -128,6 +128,13 @@ fn show_clients_side(session: &Session, is_command: bool) {
                 let caveat = if failed.undone { "" } else { " (its work may be done all the same)" };
                 say("failed", &format!("input {}: {}{caveat}", failed.number, failed.why))
             }
+            ClientEvent::Pending(number) => {
+                pending.insert(number);
+                say("pending", &format!("the app has been handling input {number} for 10 s"))
+            }
+            ClientEvent::Settled(inputs) => pending
+                .extract_if(inputs, |_| true)
+                .for_each(|number| say("settled", &format!("input {number}"))),
             ClientEvent::Reopened => say("reopened", "the session answers again"),
             ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
         }

@@ -176,7 +176,7 @@ impl Bindings for SavedBundles {
 fn failed_turn(outcome: &Outcome) -> Option<FailedTurn> {
     let (failure, discarded, suspends) = match outcome.unfinished_turn()? {
         Note::Failed { failure, suspends } => (failure, true, *suspends),
-        Note::Attempted { failure, .. } => (failure, false, false),
+        Note::Attempted { failure, .. } | Note::OutOfMemory { failure, .. } => (failure, false, false),
         _ => return None,
     };
     Some(FailedTurn {

@@ -176,6 +176,7 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
     let since_1970 = |end: SystemTime| end.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
     let expiry = live_stats.credential_expires.map_or(f64::INFINITY, since_1970);
     let elements = live_stats.elements_epoch.map_or(f64::INFINITY, since_1970);
+    let pending: u64 = own().map(|session| session.pending_inputs).sum();
     for (name, help, value) in [
         ("configuration_version", "The version of the cluster's configuration", live_stats.version as f64),
         ("credential_expiry_timestamp_seconds", "When this host's credential expires", expiry),
@@ -183,6 +184,7 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
         ("state_bytes", "Memory in live copies", state_bytes as f64),
         ("unanswered_effects", "Effects that its sessions' services have not answered", effects as f64),
         ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),
+        ("pending_inputs", "Inputs that its sessions' apps have been handling for over 10 s", pending as f64),
         ("connections", "Connections to hosts, clients and operators", live_stats.connections as f64),
         ("draining", "Whether the host is handing its sessions on", f64::from(live_stats.status.draining)),
         (

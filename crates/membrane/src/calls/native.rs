@@ -18,6 +18,7 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "payload", payload)?
         .func_wrap(MODULE, "abort", abort)?
         .func_wrap(MODULE, "send", send)?
+        .func_wrap(MODULE, "suspend", suspend)?
         .func_wrap(MODULE, "broadcast", |caller: Caller, at, len| output(caller, None, at, len))?
         .func_wrap(MODULE, "clock", |mut caller: Caller| Result::<u64>::Ok(caller.data_mut().clock()?))?
         .func_wrap(MODULE, "wall_clock", |mut caller: Caller| {
@@ -66,6 +67,11 @@ fn send(mut caller: Caller, to: u32, at: u32, len: u32) -> Result<i32> {
     }
     let is_gone = membrane.clients.as_ref().is_some_and(|clients| !clients.contains(&ClientId(to)));
     Ok(membrane.tape.is_gone(ClientId(to), is_gone)?.into())
+}
+
+fn suspend(mut caller: Caller, at: u32, len: u32) -> Result<()> {
+    caller.data_mut().turn.asks_for_suspension = true;
+    abort(caller, at, len)
 }
 
 fn output(mut caller: Caller, to: Option<ClientId>, at: u32, len: u32) -> Result<i32> {

@@ -51,6 +51,9 @@ impl Client {
         if saved > 0 {
             self.acknowledge(saved);
         }
+        if let Some(page) = &emit.pending {
+            self.pending.on_page(page, self.acknowledged, &mut self.events);
+        }
         if std::mem::replace(&mut self.congested, emit.congested) != emit.congested {
             self.events.push_back(ClientEvent::Congested(emit.congested));
         }

@@ -27,6 +27,7 @@ fn emit(term: u64, saved: u64, produced: u64) -> Emit {
         echo: Time::NEVER,
         lost_member: None,
         also_failed: Vec::new(),
+        pending: None,
         failed: vec![],
         halt: None,
         acknowledged: Seq(saved),

@@ -24,7 +24,8 @@ impl SealKey {
 
     /// Whether a source of this session has really served the client in the term that it names.
     pub fn proves(&self, client: ClientId, hello: &Hello) -> bool {
-        hello.seal == self.seal(client, hello.term)
+        let term = if hello.term == Term(0) { hello.inherited_term } else { hello.term };
+        hello.seal == self.seal(client, term)
     }
 }
 
@@ -41,5 +42,12 @@ mod tests {
         assert!(!key.proves(ClientId(2), &hello) && !key.proves(client, &Hello { term: Term(6), ..hello }));
         let other = SessionSpec { founders: [member(0), member(1), restarted(2)], ..spec() };
         assert!(!SealKey::of(&other).proves(client, &hello));
+    }
+
+    #[test]
+    fn an_inherited_seal_proves_no_other_term() {
+        let (key, client) = (SealKey::of(&spec()), ClientId(1));
+        let hello = Hello { inherited_term: Term(5), seal: key.seal(client, Term(5)), ..Hello::default() };
+        assert!(key.proves(client, &hello) && !key.proves(client, &Hello { term: Term(6), ..hello }));
     }
 }

@@ -89,6 +89,29 @@ fn an_input_that_fails_after_its_acknowledgement_is_reported_once_whenever_the_s
     }
 }
 
+#[test]
+fn an_input_is_pending_after_ten_seconds_however_often_the_session_moves_and_until_it_is_settled() {
+    let mut stage = Stage::without_clients();
+    let [waiting, other] = [1, 2].map(|client| stage.join(client));
+    ["before", "begin", "after"].into_iter().for_each(|payload| stage.send(waiting, payload));
+    stage.run(9000);
+    assert!(stage.processes[waiting].pending.is_empty());
+    // These hosts have only a base to go by.
+    stage.wanted = vec![3, 4, 5];
+    stage.move_to(3);
+    stage.run(2500);
+    assert_eq!(stage.processes[waiting].pending, [2]);
+    assert_eq!(stage.status(3).unwrap().pending_inputs, 1);
+    assert!(stage.processes[other].pending.is_empty() && stage.processes[waiting].failed.is_empty());
+
+    let next = stage.reopen(waiting, 3, stage.processes[waiting].outputs.len());
+    stage.run_until("the next process is told", |stage| stage.processes[next].pending == [2]);
+    stage.send(other, "abandon");
+    stage.run_until("it is settled", |stage| stage.processes[next].pending.is_empty());
+    assert_eq!(stage.processes[next].failed, [2]);
+    assert_eq!(stage.status(3).unwrap().pending_inputs, 0);
+}
+
 /// The inputs behind the failure were received under the same term, and are forgotten with the copy.
 #[test]
 fn a_source_with_no_hot_follower_rebuilds_its_copy_within_its_term() {

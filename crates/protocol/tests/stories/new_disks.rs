@@ -168,12 +168,15 @@ fn disks_that_were_replaced_while_it_served_hold_up_no_recovery_whatever_their_d
 fn a_base_keeps_its_disks_and_one_from_an_earlier_build_has_none() {
     let mut metadata = BaseMetadata::default();
     let encoded = wire::encode(&metadata);
-    let without_a_count = encoded.strip_suffix(&[0]).unwrap();
+    let without_a_count = encoded.strip_suffix(&[0, 0]).unwrap();
     assert_eq!(wire::decode::<BaseMetadata>(without_a_count).unwrap(), metadata);
 
     metadata.ledger.disks = KnownDisks::from_iter([(HostId(7), DiskId(u64::MAX))]);
     assert!(wire::encode(&metadata).starts_with(without_a_count));
     assert_eq!(wire::decode::<BaseMetadata>(&wire::encode(&metadata)).unwrap(), metadata);
+    let encoded = wire::encode(&metadata);
+    let without_input_ages = encoded.strip_suffix(&[0]).unwrap();
+    assert_eq!(wire::decode::<BaseMetadata>(without_input_ages).unwrap(), metadata);
 }
 
 #[test]

@@ -460,6 +460,7 @@ impl World {
             }
             ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
             ClientEvent::Failed(failed) => _ = terminal.failed.insert(failed.number),
+            ClientEvent::Pending(_) | ClientEvent::Settled(_) => {}
             ClientEvent::Reopened => {
                 (terminal.refusal, terminal.answered_at, terminal.has_place) = (None, now, true)
             }

@@ -76,6 +76,9 @@ pub fn details(sky: &Sky, session: &SessionSurvey) -> String {
         text += &format!("Effects\t{} unanswered\n", status.unanswered_effects);
     }
     text += &format!("Clients\t{}\n", status.clients);
+    if status.pending_inputs > 0 {
+        text += &format!("Inputs\t{} pending for over 10 s\n", status.pending_inputs);
+    }
     text += &format!(
         "Needs\t{} and {:.2} cores for each copy\n",
         mib(status.needs.state_bytes),
@@ -125,6 +128,7 @@ pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
         "standby": standby,
         "moves_in_ms": fence.map(millis),
         "clients": status.clients,
+        "pending_inputs": status.pending_inputs,
         "state_bytes": status.needs.state_bytes,
         "cores": status.needs.cores,
         "holders": session.holders.iter().map(holder).collect::<Value>(),

@@ -26,6 +26,8 @@ pub struct Process {
     pub failed: Vec<u64>,
     /// Those of `failed` that it was told had left no trace.
     pub undone: Vec<u64>,
+    /// The inputs that it was told are pending, and has not since been told are settled.
+    pub pending: Vec<u64>,
     pub refusals: Vec<Refusal>,
     pub congested: bool,
     /// Whether a source has ever answered it.
@@ -61,6 +63,8 @@ impl Process {
                     self.failed.push(failed.number.0);
                     self.undone.extend(failed.undone.then_some(failed.number.0));
                 }
+                ClientEvent::Pending(number) => self.pending.push(number.0),
+                ClientEvent::Settled(inputs) => self.pending.retain(|&it| !inputs.contains(&Seq(it))),
                 ClientEvent::Acknowledged(through) => self.acknowledged = through.0 as usize,
                 ClientEvent::Output { payload, .. } => {
                     self.outputs.push(self.outputs.last().copied().unwrap_or_default().chain(&payload))
@@ -106,6 +110,7 @@ impl Stage {
             acknowledged,
             failed,
             undone: Vec::new(),
+            pending: Vec::new(),
             refusals,
             congested,
             admitted,
