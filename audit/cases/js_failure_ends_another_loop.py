@@ -73,8 +73,8 @@ def is_undone(second):
         wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
         cluster.operate("session", "resume", session)
     client.must_be_served(b"4", b"5")
-    is_told = wait(lambda: all(b"did %d" % each in client.outputs() or each in client.failed for each in (4, 5)), 15)
-    demand(is_told, f"inputs 4 and 5 were neither handled nor reported: {client}, failed {sorted(client.failed)}")
+    is_told = wait(lambda: all(b"did %d" % each in client.outputs() or each in client.pending for each in (4, 5)), 15)
+    demand(is_told and client.failed <= {3}, f"inputs 4 and 5 were neither handled nor reported: {client}, failed {sorted(client.failed)}")
 
 
 @case("O50", seconds=55, online=True)

@@ -1,6 +1,6 @@
 """More ways in which a JavaScript input can be reported as failed and done all the same, or be neither."""
 
-from harness import case, demand, expected_to_fail, wait, wait_for
+from harness import case, demand, wait, wait_for
 from js_reports_are_true import Session
 
 MOST_UNFINISHED = 16_384
@@ -39,11 +39,6 @@ def demand_not_both(session, number, note):
     demand_not_undone(session, number)
     is_both = is_stored(session, note) and number in session.client.failed
     demand(not is_both, f"input {number} was reported as failed and done: {session}")
-
-
-def demand_either(session, number, note):
-    is_either = wait(lambda: is_stored(session, note) or number in session.client.failed, 25)
-    demand(is_either, f"input {number} was neither done nor reported: {session}")
 
 
 def wakes(count, first="gate"):
@@ -92,17 +87,17 @@ def its_work_is_passed_to_a_handler_whose_input_fails_later():
 
 
 @case("O87", seconds=70, online=True)
-@expected_to_fail("reported as failed and done")
 def a_later_input_empties_the_queue():
     session = damaged()
     number = session.send("submit('A')")
-    wait(lambda: number in session.client.failed, 25)
+    session.demand_pending(number)
+    demand(session.cluster.show(session.id)["pending_inputs"] == 1, "the operator is not told of it")
     session.send("flush(1)")
-    demand_not_both(session, number, b"A")
+    session.demand_settled(number, b"A")
+    demand(session.cluster.show(session.id)["pending_inputs"] == 0, "the operator is still told of it")
 
 
 @case("O87", seconds=60, online=True)
-@expected_to_fail("reported as failed and done")
 def a_timer_throws_and_a_later_input_empties_the_queue():
     session = Session()
     number = session.send("submit('A')")
@@ -110,14 +105,17 @@ def a_timer_throws_and_a_later_input_empties_the_queue():
     session.resume()
     session.send("flush(1)")
     demand_not_both(session, number, b"A")
+    session.demand_handled(number, b"A")
 
 
 @case("O88", seconds=60, online=True)
-@expected_to_fail("reported as failed and done")
 def the_work_of_a_handler_that_it_woke_throws():
     session = Session(timers=False)
     session.send("gate.then(() => void (async () => null.x)())")
-    demand_not_both(session, session.send("open(), store('A')"), b"A")
+    number = session.send("open(), store('A')")
+    session.resume("TypeError")
+    demand_not_both(session, number, b"A")
+    demand(is_stored(session, b"A") and not session.client.failed, str(session))
 
 
 def demand_that_an_upgrade_is_refused(session, number):
@@ -149,44 +147,43 @@ def the_export_wakes_a_handler_that_awaits_its_work():
 
 
 @case("O90", seconds=70, online=True)
-@expected_to_fail("neither done nor reported")
 def a_loop_ends_in_its_own_catch():
     session = Session()
     session.send(f"void ({LOOP})().catch(console.error)", "submit('{')")
-    demand_either(session, session.send("submit('7')"), b"7")
+    session.demand_pending(session.send("submit('7')"))
 
 
 @case("O90", seconds=70, online=True)
-@expected_to_fail("neither done nor reported")
 def its_handler_leaves_the_work_to_a_loop_that_has_died():
+    """An input whose handler has returned is handled. The operator has been told why the loop died."""
     session = Session()
     session.send("sleep(600e3)", f"void ({LOOP})()", "setTimeout(submit, 0, '{'); 0")
-    session.resume()
-    demand_either(session, session.send("void submit('7')"), b"7")
+    session.resume("SyntaxError")
+    awaits_its_work = session.send("void submit('7')", "submit('8')")
+    session.demand_pending(awaits_its_work)
+    demand(session.client.pending == {1, awaits_its_work} and not session.client.failed, str(session))
 
 
 @case("O90", seconds=70, online=True)
-@expected_to_fail("neither done nor reported")
 def it_sets_a_long_timer_and_waits_for_a_loop_that_has_died():
     session = Session()
     session.send("sleep(600e3)", f"void ({LOOP})()", "setTimeout(submit, 0, '{'); 0")
     session.resume()
-    demand_either(session, session.send("setTimeout(() => {}, 86400e3), submit('7')"), b"7")
+    session.demand_pending(session.send("setTimeout(() => {}, 86400e3), submit('7')"))
 
 
 @case("O90", seconds=80, online=True)
-@expected_to_fail("neither done nor reported")
-def its_handler_leaves_the_work_to_one_whose_input_fails():
+def its_handler_leaves_the_work_to_one_whose_input_is_pending():
     session = damaged()
     first = session.send("gate.then(() => flush(1))")
     number = session.send("void submit('A')")
-    wait(lambda: first in session.client.failed, 25)
+    session.demand_pending(first)
     session.send("open()")
-    demand_either(session, number, b"A")
+    session.demand_handled(number, b"A")
+    session.demand_settled(first, b"A")
 
 
 @case("O91", seconds=90, online=True)
-@expected_to_fail("the lock was never released")
 def a_handler_whose_input_has_failed_is_granted_a_lock():
     session = damaged()
     session.send(LOCK, "locked(() => sleep(15e3))", "locked(() => {})", "sleep(16e3).then(() => store('A'))")
@@ -194,6 +191,7 @@ def a_handler_whose_input_has_failed_is_granted_a_lock():
     number = session.send("locked(() => store('B'))")
     wait(lambda: is_stored(session, b"B") or number in session.client.failed, 25)
     demand(is_stored(session, b"B"), f"the lock was never released: {session}")
+    demand(session.client.failed == {1}, str(session))
 
 
 @case("O91", seconds=70, online=True)

@@ -82,5 +82,6 @@ def or_later_inputs_are_reported():
     need(wait(lambda: cluster.state(session) == "suspended", 30, every=0.2), "the session was not suspended")
     cluster.operate("session", "resume", session)
     client.must_be_served(b"7", b"8")
-    wait(lambda: client.failed >= {3, 4, 5}, 40)
-    demand(client.failed == {3, 4, 5}, f"{client}, and it was told that {sorted(client.failed)} failed")
+    wait(lambda: client.pending | client.failed >= {3, 4, 5}, 40)
+    is_true = client.pending == {2, 3, 4, 5} and not client.failed
+    demand(is_true, f"{client}: {sorted(client.pending)} are said to be pending, and {sorted(client.failed)} to have failed")

@@ -1,4 +1,4 @@
-"""A JavaScript input is either handled or reported as failed, and not both, also after a failure elsewhere in the app."""
+"""A JavaScript input is handled, or reported as failed or as pending, and each report is true, also after a failure elsewhere in the app."""
 
 import time
 
@@ -36,8 +36,10 @@ class Session:
         self.client.must_be_served(*map(str.encode, codes))
         return self.client.offered
 
-    def resume(self):
-        wait_for(lambda: self.cluster.state(self.id) == "suspended", "the suspension", every=0.2)
+    def resume(self, reason="Error"):
+        demand(wait(lambda: self.cluster.state(self.id) == "suspended", 30, every=0.2), f"no suspension: {self}")
+        shown = self.cluster.show(self.id)["waits_for"]
+        demand(reason in shown, f"the operator is told only that it waits for {shown}")
         self.cluster.operate("session", "resume", self.id)
 
     def fail_late(self):
@@ -61,6 +63,15 @@ class Session:
         if number in self.client.failed:
             wait(is_stored, 15)
         demand(is_stored() and number not in self.client.failed, f"input {number}: {self}")
+
+    def demand_pending(self, number):
+        is_told = wait(lambda: number in self.client.pending | self.client.failed, 25)
+        demand(is_told and number not in self.client.failed, f"input {number} was not reported as pending: {self}")
+
+    def demand_settled(self, number, note):
+        self.demand_handled(number, note)
+        demand(wait(lambda: number not in self.client.pending, 10), f"input {number} is still said to be pending")
+        demand(number not in self.client.failed, f"input {number}: {self}")
 
     def __str__(self):
         return f"the outputs were {self.client.outputs()}, and {sorted(self.client.failed)} were reported as failed"
@@ -94,12 +105,13 @@ def the_export_wakes_a_handler():
 
 
 @case("O72", seconds=70, online=True)
-def the_export_wakes_a_handler_whose_input_has_failed():
+def the_export_wakes_a_handler_whose_input_is_pending():
     session = Session()
     session.fail_late()
     number = session.send("exporting = async () => (await open(), notes.join())", "storeAfter(gate, 'A')")
-    wait_for(lambda: number in session.client.failed, "the watchdog's report")
-    demand(session.upgrade() == b"", str(session))
+    session.demand_pending(number)
+    demand(session.upgrade() == b"A", str(session))
+    session.demand_settled(number, b"A")
 
 
 @case("O73", seconds=80, online=True)
@@ -125,7 +137,7 @@ def without_timers_an_effect_is_always_unanswered():
     session.send("void statite.effect('/work').then(() => flush(null.x))")
     session.resume()
     number = session.send("submit('A')")
-    demand(wait(lambda: number in session.client.failed, 40), f"input {number} still waits: {session}")
+    session.demand_pending(number)
 
 
 @case("O75", seconds=60, online=True)
@@ -137,11 +149,11 @@ def a_late_failure_while_no_input_waits():
 
 
 @case("O76", seconds=80, online=True)
-def its_work_is_passed_to_a_handler_whose_input_has_failed():
+def its_work_is_passed_to_a_handler_whose_input_is_pending():
     session = Session()
     session.fail_late()
     poll = session.send("gate")
-    wait_for(lambda: poll in session.client.failed, "the watchdog's report")
+    session.demand_pending(poll)
     session.demand_handled(session.send("open(storeAfter(sleep(10), 'A'))"), b"A")
 
 
@@ -150,8 +162,7 @@ def without_timers_its_work_throws_after_waking_another():
     session = Session(timers=False)
     session.send("gate")
     number = session.send("open(), (async () => store(await 0, null.x))(), storeAfter(statite.effect('/order'), 'A')")
-    wait(lambda: number in session.client.failed or session.client.output_count, 40)
-    demand(number in session.client.failed, f"nobody was told of the exception: {session}")
-    session.send("storeAfter(statite.effect('/order'), 'B')")
-    wait_for(lambda: session.client.output_count, "the next input's answer")
-    demand(session.client.outputs() == [b"stored B"], str(session))
+    session.resume("TypeError")
+    session.demand_handled(number, b"A")
+    session.demand_handled(session.send("storeAfter(statite.effect('/order'), 'B')"), b"B")
+    demand(session.client.outputs() == [b"stored A", b"stored A,B"] and not session.client.failed, str(session))

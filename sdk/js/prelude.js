@@ -14,14 +14,8 @@
   const LONGEST_LOAD_MS = 30e3;
   // An interval ends once it has failed this often in a row, or it would suspend the session at every resumption.
   const MOST_FAILED_TICKS = 3;
-  // After a failure, an input may wait for this many ticks of the watchdog with no sign of progress.
-  const MOST_IDLE_TICKS = 10;
-  const TICK_MS = 1e3;
-  // This timer only makes sure that there is a turn in which to tick. The app's timers count from 1.
-  const WATCHDOG = 0;
   // The host's limit. It has room for one more, which is kept for an input that wakes the others.
   const MOST_UNFINISHED = 16384;
-  const TOO_MANY = "too many inputs are waiting for their handlers to finish";
   // What a version exports in place of data begins with this, if its main.js has not loaded.
   const NOT_LOADED = host.encode("\0statite: not loaded\0");
 
@@ -30,36 +24,16 @@
   const unhandled = new Map();
   // For each rejected promise that an interval's callback has returned, how many more of its ticks may fail.
   const rejectedTicks = new WeakMap();
-  // By timer, the reasons for which the session is to be suspended.
-  const suspensions = new Map();
   // The inputs that the host knows to be unfinished, by ticket.
   const unfinished = new Map();
   // runtime.c throws this from an `await` after which a turn has failed.
   const exhausted = new RangeError("what followed an `await` ran out of memory, time or stack");
-  // And this from one that waits for a promise which failed code would have resolved.
-  const stranded = new Error("what it was waiting for has failed");
-  // A handler gets this if it wakes after its input has been reported as failed.
-  const abandoned = new Error("the app had failed earlier, and this input's handler then made no progress");
-  // The unfinished inputs whose handlers have run in this turn, the timers that it has set and when it set the last,
-  // and the last effect that it has made.
-  const resumed = new Set();
-  let newTimers = [];
-  let lastSetAt = 0;
-  let lastEffect = 0;
-  // The timers that this turn has cancelled, and when each would have been due.
-  const cancelled = new Map();
-  // A failure has ended some of the app's work half way. Nothing can tell which inputs, now or later, depend on that.
-  let isDamaged = false;
-  let nextTick;
-  let hasAbandoned = false;
-  // The oldest unanswered effect at the last tick, and the oldest input that has finished since.
-  let slowEffect;
-  let oldestFinished = Infinity;
-  // The retry is of work that a client's event woke, whose failure does not suspend the session by itself.
-  let hasYielded = false;
-  // The input that woke it. It is unfinished until that work is, which may include its own.
-  let waker;
-  // Why this turn is to fail, if it is that of one of `suspensions`.
+  // The event's first turn is over, so a failure could no longer undo the whole event.
+  let isPastFirstTurn = false;
+  // The event is being retried after a suspension, and one of its jobs has run out of something.
+  let isRetry = false;
+  let hasRunOut = false;
+  // Why the session is to be suspended once the event has been handled.
   let suspension;
   let lastTimer = 0;
   let lastTicket = 0;
@@ -69,9 +43,6 @@
   let returned;
   let isClientsTurn = false;
   let app;
-  let isHolding = false;
-  // Effects up to this one may have had their answers dropped.
-  let lastDoubtfulEffect = 0;
   // The exports of main.js, once it has loaded.
   let loaded;
   let loadEndsAt;
@@ -105,8 +76,8 @@
   }
 
   function show(value) {
-    if (value instanceof Error) return `${value} ${value.stack ?? ""}`.replace(/\s+/g, " ").trim();
     try {
+      if (value instanceof Error) return `${value} ${value.stack ?? ""}`.replace(/\s+/g, " ").trim();
       return typeof value === "object" ? JSON.stringify(value) : String(value);
     } catch {
       return Object.prototype.toString.call(value);
@@ -115,19 +86,13 @@
 
   function schedule(id, delay, fire) {
     const wait = Math.min(Math.max(Number(delay) || 0, 0), LONGEST_DELAY_MS) * NANOSECONDS_PER_MS;
-    const due = (lastSetAt = host.clock()) + wait;
-    checked(granted(host.timer_set, "timers")(id, due));
-    newTimers.push((fire.timer = { due }));
+    checked(granted(host.timer_set, "timers")(id, host.clock() + wait));
     timers.set(id, fire);
     return id;
   }
 
   function cancel(id) {
-    const fire = take(timers, id);
-    if (!fire) return;
-    cancelled.set(fire.timer, fire.timer.due);
-    fire.timer.due = 0;
-    host.timer_cancel(id);
+    if (timers.delete(id)) host.timer_cancel(id);
   }
 
   function take(map, key) {
@@ -150,8 +115,8 @@
       return result;
     },
     effect(path, body = "") {
-      lastEffect = checked(granted(host.effect, "service")(bytes(path), bytes(body)));
-      return new Promise((resolve) => effects.set(lastEffect, resolve));
+      const effect = checked(granted(host.effect, "service")(bytes(path), bytes(body)));
+      return new Promise((resolve) => effects.set(effect, resolve));
     },
   };
 
@@ -190,11 +155,11 @@
   // A top-level `await` makes loading last for several turns. An input is acknowledged with its own turn, and cannot be
   // reported as failed after that, so inputs must wait in the host and not here.
   function load() {
-    [isHolding, loadEndsAt] = [true, host.clock() + LONGEST_LOAD_MS * NANOSECONDS_PER_MS];
+    loadEndsAt = host.clock() + LONGEST_LOAD_MS * NANOSECONDS_PER_MS;
     host.hold_inputs(1);
     app = import("main.js").then((main) => {
       required(main, "input");
-      endHold();
+      host.hold_inputs(0);
       untold = undefined;
       return (loaded = main);
     });
@@ -206,150 +171,65 @@
     return load().then((main) => main.start?.(args));
   }
 
-  // An event that fails during the hold is dropped with no retry, so this is the only sign of it.
-  function endHold() {
-    if (isHolding && !host.inputs_held()) [isDamaged, lastDoubtfulEffect] = [true, Math.max(0, ...effects.keys())];
-    isHolding = false;
-    host.hold_inputs(0);
-  }
-
-  const oldestUnanswered = () => effects.keys().find((effect) => effect > lastDoubtfulEffect);
-
-  // Failing this turn would hold up other inputs that wait for its event. So a timer fails in its place.
-  function suspend(reason) {
-    if (!isUpgrading && host.timer_set?.(++lastTimer, host.clock()) === 0) suspensions.set(lastTimer, reason);
-  }
-
   function end(ticket, failure) {
     host.input_ended(take(unfinished, ticket).client, ticket, bytes(failure));
   }
 
-  // runtime.c finds the input that waits for a job by this function and its first argument.
-  async function handle(handling, payload) {
+  // An input's outcome is that of its handler's promise. runtime.c knows a waiting handler by this function.
+  async function handle(client, payload) {
     if (!loaded) throw new Error("main.js has not finished loading, and what it waits for has failed or will not come");
-    const { client, ticket } = (current = waker = handling);
+    const input = (current = { client, ticket: ++lastTicket });
     let failure = "";
     isClientsTurn = true;
     try {
-      await (returned = handling.result = Promise.resolve(loaded.input(client, payload)));
+      returned = input.result = Promise.resolve(loaded.input(client, payload));
+      payload = undefined;
+      await returned;
     } catch (error) {
-      if (current === handling) throw error;
-      if (!unfinished.has(ticket)) return;
+      if (current === input) throw error;
+      // It was this function that ran out, after the handler had returned.
+      if (host.is_fulfilled(input.result)) return end(input.ticket, "");
       failure = `an input from client ${client} failed after waiting: ${show(error)}`;
-      isDamaged = true;
-      if (![exhausted, stranded, abandoned].includes(error)) suspend(failure);
+      if (error !== exhausted && host.timer_set) suspension ??= failure;
     }
-    if (current === handling) current = undefined;
-    handling.hasReturned = true;
-    if (!unfinished.has(ticket) || (handling === waker && !failure)) return;
-    oldestFinished = Math.min(oldestFinished, ticket);
-    end(ticket, failure);
+    if (current === input) current = undefined;
+    else end(input.ticket, failure);
   }
 
   function joined(client) {
-    // The job holds the app's function itself, so that a retry can tell what that could have resolved.
-    const handler = loaded?.joined;
     isClientsTurn = true;
     untold?.clients.push(client);
-    app.then((main) => (returned = (handler ?? main.joined)?.(client)));
+    app.then((main) => (returned = main.joined?.(client)));
   }
 
-  function track(handling) {
-    const { client, ticket } = handling;
-    if (host.input_continues(client, ticket) !== 0) {
-      collected();
+  function endFirstTurn() {
+    if (current) {
+      const { client, ticket } = current;
       // Nobody could be told if it failed later.
-      if (host.input_continues(client, ticket) !== 0) throw TOO_MANY;
+      if (host.input_continues(client, ticket) !== 0) throw "too many inputs are waiting for their handlers to finish";
+      unfinished.set(ticket, current);
     }
-    unfinished.set(ticket, { client, handling: new WeakRef(handling), idleTicks: 0, timersByTurn: [], effect: 0 });
+    [current, returned, isClientsTurn] = [undefined, undefined, false];
   }
 
-  // A handler that has become garbage was waiting for something that failed.
-  function collected() {
-    for (const [ticket, { handling }] of unfinished) {
-      if (!handling.deref()) end(ticket, "what its handler was waiting for has failed");
-    }
+  function throwUnhandled() {
+    for (const reason of unhandled.values()) throw show(reason);
   }
 
-  // What began before an input, or after its handler last ran, is others' work.
-  const isOwnWork = (handling, date) => date >= handling.date && date <= handling.lastRan;
-
-  // The next job goes on with something that began in the turn `date`, and `nearest` waits for it.
-  function resuming(nearest, date) {
-    // Its client has been told that it failed.
-    if (!unfinished.has(nearest.ticket) && isOwnWork(nearest, date)) host.reject_next_job(abandoned);
-    // Only the watchdog needs the others that wait for it. Finding them for each job of a queue would take too long.
-    for (const handling of isDamaged && !resumed.has(nearest.ticket) ? host.waiting_calls(handle) : [nearest]) {
-      if (unfinished.has(handling.ticket) && isOwnWork(handling, date)) handling.lastRan = host.turns();
-      resumed.add(handling.ticket);
-    }
-  }
-
-  function abandon(ticket, failure = abandoned.message) {
-    hasAbandoned = isDamaged = true;
-    end(ticket, failure);
-  }
-
-  const hasOneAfter = (now) => (turnsTimers) => turnsTimers.some(({ due }) => due > now);
-
-  // Ticks are counted, and not time, so that a suspension does not use up the wait.
-  function tick() {
-    const [now, oldestEffect] = [host.clock(), oldestUnanswered()];
-    const awaitsService = oldestEffect !== undefined && oldestEffect === slowEffect;
-    for (const [ticket, input] of unfinished) {
-      const isBusy = input.timersByTurn.some(hasOneAfter(now)) || effects.has(input.effect);
-      // It may be in a queue behind the one that has finished.
-      if (ticket > oldestFinished || isBusy) input.idleTicks = 0;
-      else if (!awaitsService && ++input.idleTicks >= MOST_IDLE_TICKS) abandon(ticket);
-    }
-    [slowEffect, oldestFinished, nextTick] = [oldestEffect, Infinity, undefined];
-  }
-
-  function endEvent(failure = "") {
-    if (unfinished.has(waker?.ticket)) {
-      if (failure) abandon(waker.ticket, failure);
-      else if (waker.hasReturned) end(waker.ticket, "");
-      else if (unfinished.size > MOST_UNFINISHED) abandon(waker.ticket, TOO_MANY);
-      else resumed.add(waker.ticket);
-    }
-    waker = suspension = undefined;
-    watch();
-  }
-
-  // A cancelled timer excuses the inputs that waited for it only as far as another may have been set in its place.
-  function replaceCancelled() {
-    const latest = newTimers.reduce((latest, { due }) => Math.max(latest, due), 0);
-    for (const [timer, due] of cancelled) timer.due = Math.min(due, latest);
-    cancelled.clear();
-  }
-
-  function watch() {
-    if (cancelled.size > 0) replaceCancelled();
-    for (const ticket of resumed) {
-      const input = unfinished.get(ticket);
-      if (!input) continue;
-      input.idleTicks = 0;
-      if (newTimers.length) input.timersByTurn = [newTimers, ...input.timersByTurn.filter(hasOneAfter(lastSetAt))];
-      input.effect = Math.max(input.effect, lastEffect);
-    }
-    resumed.clear();
-    if (newTimers.length) newTimers = [];
-    lastEffect = 0;
-    if (nextTick && host.clock() >= nextTick) tick();
-    if (!isDamaged || unfinished.size === 0) return;
-    nextTick ??= host.clock() + TICK_MS * NANOSECONDS_PER_MS;
-    if (host.timer_set) host.timer_set(WATCHDOG, nextTick);
-    // Without timers, no event is sure to come after the last answer.
-    else if (!oldestUnanswered()) for (const ticket of unfinished.keys()) abandon(ticket);
+  // Nothing can tell which input these belong to, if any. So only the operator is told.
+  function suspendForUnhandled() {
+    const reasons = [...unhandled.values()];
+    // The session has already been suspended for whatever failed the first try.
+    const news = isRetry ? reasons.filter((reason) => hasRunOut && reason !== exhausted) : reasons;
+    if (news.length > 0) suspension ??= `nothing caught ${show(news[0])}`;
+    for (const reason of new Set(reasons)) logAt(0)("nothing caught", reason);
+    unhandled.clear();
   }
 
   // Nothing waits for a timer that an earlier version set.
   function timer(id) {
-    suspension = take(suspensions, id);
     const fire = take(timers, id);
-    // A retry would take a job that it drops for the app's failed code, even if that job had no callback.
-    if (!fire) return;
-    fire.prepare?.();
+    fire?.prepare?.();
     return Promise.resolve().then(fire);
   }
 
@@ -372,7 +252,7 @@
 
   // Not async, so that runtime.c sees the very job in which the app's own promise is resolved.
   function exportData() {
-    [isUpgrading, current, waker] = [true, undefined, undefined];
+    isUpgrading = true;
     unhandled.clear();
     try {
       const exporting = loaded ? required(loaded, "exportData") : () => JSON.stringify([[...untold.args], untold.clients]);
@@ -383,17 +263,17 @@
   }
 
   function exported(value) {
-    if (unhandled.size > 0) throw show(unhandled.values().next().value);
+    throwUnhandled();
     if (value === undefined) throw "`exportData` must return a string or bytes, and cannot wait for a later turn";
     const payload = bytes(value);
     if (!loaded || saysNotLoaded(payload)) host.export_data(NOT_LOADED);
     host.export_data(payload);
     // No job runs from here on, so `handle` would not end these, and the upgrade would fail them.
-    for (const [ticket, { handling }] of unfinished) {
-      if (host.is_fulfilled(handling.deref()?.result)) end(ticket, "");
+    for (const [ticket, { result }] of unfinished) {
+      if (host.is_fulfilled(result)) end(ticket, "");
     }
     // The next version has no callbacks for them, and they would count towards its limit.
-    for (const id of [WATCHDOG, ...timers.keys(), ...suspensions.keys()]) host.timer_cancel?.(id);
+    for (const id of timers.keys()) host.timer_cancel(id);
   }
 
   // Handlers run inside promises, so what they throw is reported in the same way whether or not they are async.
@@ -406,55 +286,41 @@
       return data;
     },
     joined,
-    input: (client, payload) =>
-      handle({ client, ticket: ++lastTicket, date: host.turns(), lastRan: host.turns() }, payload),
+    input: handle,
     handle,
-    resuming,
     timer,
     // Nothing waits for an answer that an earlier version asked for.
     answer: (effect, status, body) => take(effects, effect)?.(body ? { status, body } : Promise.reject(exhausted)),
-    rejected: (promise, reason) => reason !== abandoned && unhandled.set(promise, reason),
+    rejected: (promise, reason) => unhandled.set(promise, reason),
     handled(promise) {
       if (unhandled.delete(promise) && rejectedTicks.has(promise)) rejectedTicks.get(promise).failures = MOST_FAILED_TICKS - 1;
     },
     exhausted,
-    stranded,
-    get hasUnfinished() {
-      return unfinished.size > 0;
-    },
-    get hasWaiting() {
-      return unfinished.size > 0 || hasAbandoned;
-    },
-    // A timer or an answer that is still to come may do the work of an input that was failed now, as from a queue.
-    get mayRejectWithinReach() {
-      return unhandled.size > 0 && timers.size === 0 && !oldestUnanswered();
-    },
     // An event that has failed already must fail in its own turn, which is then undone.
     get mayYield() {
-      return isClientsTurn && unfinished.size > 0 && unhandled.size === 0 && !host.is_rejected(returned);
+      const hasRoom = unfinished.size <= MOST_UNFINISHED;
+      return isClientsTurn && hasRoom && unfinished.size > 0 && unhandled.size === 0 && !host.is_rejected(returned);
     },
-    // The app's code cannot resolve a promise through these.
-    get private() {
-      return [timers, effects, loaded];
+    yield() {
+      endFirstTurn();
+      isPastFirstTurn = true;
     },
-    retried() {
-      const failure = hasYielded && unhandled.size > 0 ? show(unhandled.values().next().value) || "no reason" : "";
-      if (failure) suspend(failure);
-      unhandled.clear();
-      [returned, isClientsTurn, hasYielded, isDamaged] = [undefined, false, false, true];
-      endEvent(failure);
-    },
-    collected,
-    finish(yields) {
-      if (suspension) throw suspension;
-      if (current || (yields && waker)) track(waker);
-      current = returned = undefined;
-      [isClientsTurn, hasYielded] = [false, yields];
-      if (yields) return;
-      endEvent();
-      if (!loaded && effects.size === 0 && host.clock() > loadEndsAt) endHold();
-      if (unhandled.size > 0) throw show(unhandled.values().next().value);
+    retry: () => (isPastFirstTurn = isRetry = true),
+    ranOut: () => (hasRunOut = true),
+    finish() {
+      endFirstTurn();
+      if (isPastFirstTurn) suspendForUnhandled();
+      else if (unhandled.size > 0) throwUnhandled();
+      isPastFirstTurn = isRetry = hasRunOut = false;
+      if (!loaded && effects.size === 0 && host.clock() > loadEndsAt) host.hold_inputs(0);
       if (isUpgrading) throw "`importData` cannot wait for a later turn";
     },
+    get hasSuspension() {
+      return suspension !== undefined;
+    },
+    get suspension() {
+      return suspension;
+    },
+    resumed: () => (suspension = undefined),
   };
 }

@@ -29,33 +29,33 @@ enum { AMPLE_SHARE = 16, LEAST_GARBAGE_BYTES = 16 << 10 };
  * promises, the others look only nearby. A handler at the chain's end has been found by then. */
 enum { SEARCHED_PER_TURN = 1 << 21, SEARCHED_NEARBY = 32 };
 
+enum { PAGE_BYTES = 64 << 10 };
+
 /* In jobs.c. */
 void collect_within(JSContext *js, size_t bytes);
 bool is_making_buffer(JSContext *js);
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
-uint32_t count_jobs(JSContext *js);
+JSValueConst result_of_next_job(JSContext *js);
+void reject_promise(JSContext *js, JSValue promise, JSValue error);
 JSPromiseHook date_promise;
 uint32_t date_of_next_job(JSContext *js);
-JSValue find_waiting_call(JSContext *js, JSValueConst function, uint32_t *budget);
-JSValue find_waiting_calls(JSContext *js, JSValueConst function);
-void note_next_job(JSContext *js, JSValueConst callbacks);
-void reject_within_reach(JSContext *js, JSValueConst callbacks, JSValueConst private, JSValueConst function,
-                         JSValueConst error);
-void reject_orphans(JSContext *js, JSValueConst error);
+bool is_next_job_awaited_by(JSContext *js, JSValueConst function, uint32_t *budget);
 
 static JSContext *js;
 static uint32_t turns;
-static uint32_t search_budget;
-/* The last turn has left its jobs to the next. */
-static bool has_yielded;
-/* While a failed turn is retried, each job has a turn of its own. */
-static bool is_retrying;
+/* What the next call of statite_retry is to do. */
+static enum {
+    NOTHING,
+    /* Run the handlers that a client's event has woken, and all the jobs behind them. */
+    RUN_JOBS,
+    /* While a failed turn is retried, each job has a turn of its own. */
+    RUN_ONE_JOB,
+    SUSPEND,
+} next_step;
 static uint32_t steps;
-/* How many of the next jobs belong to an event that is dropped, and not run again. */
-static uint32_t dropped_jobs;
-/* The functions that the retry has run or skipped. Undefined once what they left waiting has been rejected. */
-static JSValue callbacks;
+/* The promise of the function that the last step has dropped, if it has. */
+static JSValue dropped;
 /* What the prelude returned: one function for each event. */
 static JSValue handlers;
 
@@ -207,8 +207,6 @@ HOST_CALL(export_data) {
 
 HOST_CALL(hold_inputs) { return statite_hold_inputs(number(argv[0])), JS_UNDEFINED; }
 
-HOST_CALL(inputs_held) { return JS_NewBool(js, statite_inputs_held()); }
-
 HOST_CALL(input_continues) { return JS_NewInt32(js, statite_input_continues(number(argv[0]), number(argv[1]))); }
 
 HOST_CALL(input_ended) {
@@ -221,14 +219,6 @@ HOST_CALL(is_rejected) { return JS_NewBool(js, JS_PromiseState(js, argv[0]) == J
 
 /* Takes any value. */
 HOST_CALL(is_fulfilled) { return JS_NewBool(js, JS_PromiseState(js, argv[0]) == JS_PROMISE_FULFILLED); }
-
-/* Takes any value. */
-HOST_CALL(reject_next_job) { return reject_next_job(js, JS_DupValue(js, argv[0])), JS_UNDEFINED; }
-
-/* Takes a function. */
-HOST_CALL(waiting_calls) { return find_waiting_calls(js, argv[0]); }
-
-HOST_CALL(turns) { return JS_NewUint32(js, turns); }
 
 HOST_CALL(clock) { return JS_NewFloat64(js, statite_clock()); }
 
@@ -273,9 +263,8 @@ HOST_CALL(effect) {
 
 static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
-    ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs), ENTRY(inputs_held),
-    ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(is_fulfilled), ENTRY(reject_next_job),
-    ENTRY(waiting_calls), ENTRY(turns),
+    ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
+    ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(is_fulfilled),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif
@@ -311,43 +300,44 @@ static bool run_job(void) {
     return ran;
 }
 
-/* Whether an input's handler waits for the next job, and an earlier turn began that. The prelude is told if so. */
-static bool resume_handler(void) {
+/* Whether an input's handler waits for the next job, and an earlier turn began that. */
+static bool resumes_handler(uint32_t *budget) {
     uint32_t date = date_of_next_job(js);
-    if (!date || date == turns || !JS_ToBool(js, get("hasWaiting"))) return false;
-    if (search_budget < SEARCHED_NEARBY) search_budget = SEARCHED_NEARBY;
-    JSValue handle = get("handle"), handling = find_waiting_call(js, handle, &search_budget);
+    if (!date || date == turns || !JS_ToBool(js, get("mayYield"))) return false;
+    if (*budget < SEARCHED_NEARBY) *budget = SEARCHED_NEARBY;
+    JSValue handle = get("handle");
+    bool is_awaited = is_next_job_awaited_by(js, handle, budget);
     JS_FreeValue(js, handle);
-    if (JS_IsUndefined(handling)) return false;
-    call("resuming", 2, (JSValue[]){handling, JS_NewUint32(js, date)});
-    return true;
+    return is_awaited;
+}
+
+static void end_event(void) {
+    call("finish", 0, NULL);
+    next_step = JS_ToBool(js, get("hasSuspension")) ? SUSPEND : NOTHING;
+    if (next_step == SUSPEND) statite_turn_continues();
 }
 
 /* A turn lasts until no promise can make progress, or until a client's event has woken other inputs' handlers. If one
- * of those ran out of something in this turn, the event would be dropped, and they would all wait for ever.
+ * of those ran out of something in this turn, the event would be undone, and they would all go on waiting.
  * Work that no handler awaits, such as a loop over a queue, stays in the turn that wakes it. If it fails it is then undone
- * with that event, where a later turn would end it for good. */
+ * with that event, where a later turn would end it for good. Wherever the turn ends, what clients are told is true. */
 static void run_jobs(void) {
-    search_budget = SEARCHED_PER_TURN;
-    while (JS_IsJobPending(JS_GetRuntime(js))) {
-        has_yielded = resume_handler() && JS_ToBool(js, get("mayYield"));
-        if (has_yielded) break;
-        run_job();
+    for (uint32_t budget = SEARCHED_PER_TURN; JS_IsJobPending(JS_GetRuntime(js)); run_job()) {
+        if (!resumes_handler(&budget)) continue;
+        next_step = RUN_JOBS;
+        /* This comes first, so that the host has room for the waking input. */
+        statite_turn_continues();
+        return call("yield", 0, NULL);
     }
-    /* This comes first, so that the host has room for the waking input. */
-    if (has_yielded) statite_turn_continues();
-    call("finish", 1, (JSValue[]){JS_NewBool(js, has_yielded)});
+    end_event();
 }
 
 static void turn(const char *name, int argc, JSValue *argv) {
     turns++;
-    has_yielded = false;
-    if (!is_retrying) collect_after_large_blocks(), fill_reserve();
+    if (next_step == RUN_ONE_JOB) return call(name, argc, argv);
+    collect_after_large_blocks();
+    fill_reserve();
     call(name, argc, argv);
-    if (is_retrying) {
-        dropped_jobs = JS_ToBool(js, get("hasUnfinished")) ? 0 : count_jobs(js);
-        return;
-    }
     run_jobs();
 }
 
@@ -384,6 +374,17 @@ static void *granted(void *bytes, size_t size) {
     return bytes;
 }
 
+/* malloc grows memory by a whole block, however much is free at its end, and so fails short of the limit. This has it
+ * take the rest in pieces, which merge with that free end. Returns whether there was any to take. */
+static bool grow_to_limit(void) {
+    void **pieces = NULL;
+    for (void **volatile piece; can_grow_by(2 * PAGE_BYTES) && (piece = malloc(PAGE_BYTES)); pieces = piece) *piece = pieces;
+    if (!pieces) return false;
+    for (void **next; pieces; pieces = next) next = *pieces, free(pieces);
+    /* Otherwise the host would put a later exception down to a lack of memory. */
+    return statite_memory_limit(), true;
+}
+
 /* No threshold can foresee a large block. */
 static void *heap_calloc(void *unused, size_t count, size_t size) {
     void *bytes = calloc(count, size);
@@ -393,11 +394,16 @@ static void *heap_calloc(void *unused, size_t count, size_t size) {
         JS_RunGC(JS_GetRuntime(js));
         bytes = calloc(count, size);
     }
+    if (!bytes && grow_to_limit()) bytes = calloc(count, size);
     return granted(bytes, count && size);
 }
 
-static void *heap_malloc(void *unused, size_t size) { return granted(malloc(size), size); }
-static void *heap_realloc(void *unused, void *bytes, size_t size) { return granted(realloc(released(bytes), size), size); }
+static void *heap_realloc(void *unused, void *bytes, size_t size) {
+    void *moved = realloc(released(bytes), size);
+    return granted(!moved && size && grow_to_limit() ? realloc(bytes, size) : moved, size);
+}
+
+static void *heap_malloc(void *unused, size_t size) { return heap_realloc(unused, NULL, size); }
 static void heap_free(void *unused, void *bytes) { free(released(bytes)); }
 static size_t heap_size_of(const void *bytes) { return malloc_usable_size((void *)bytes); }
 
@@ -432,62 +438,48 @@ void statite_export(void) {
     while (JS_IsJobPending(JS_GetRuntime(js))) cancel_next_job(js), run_job();
     free_reserve();
     JS_RunGC(JS_GetRuntime(js));
-    turns++;
-    search_budget = SEARCHED_PER_TURN;
     call("export", 0, NULL);
     JSValue data = get("data");
-    while (JS_PromiseState(js, data) == JS_PROMISE_PENDING && JS_IsJobPending(JS_GetRuntime(js))) {
-        resume_handler();
-        run_job();
-    }
+    while (JS_PromiseState(js, data) == JS_PROMISE_PENDING && run_job()) continue;
     bool is_ready = JS_PromiseState(js, data) == JS_PROMISE_FULFILLED;
     call("exported", 1, (JSValue[]){is_ready ? JS_PromiseResult(js, data) : JS_UNDEFINED});
 }
 
-/* Whatever awaits a promise that the failed code would have resolved must fail too, or it would wait for ever. */
-static void reject_stranded(bool may_search) {
-    JSValue error = get("stranded"), private = get("private"), handle = get("handle");
-    if (may_search && JS_ToBool(js, get("mayRejectWithinReach"))) {
-        reject_within_reach(js, callbacks, private, handle, error);
+/* A job that has failed once gets an exception in its place. If it fails on that too, it is dropped, and its promise
+ * is rejected. That needs memory, so it is a step of its own, which can be left out. */
+static void run_one_job(uint32_t failures) {
+    if (JS_IsObject(dropped)) {
+        failures ? JS_FreeValue(js, dropped) : reject_promise(js, dropped, get("exhausted"));
+        dropped = JS_UNDEFINED;
+        return;
     }
-    JS_FreeValue(js, callbacks);
-    callbacks = JS_UNDEFINED;
-    if (may_search) {
-        JS_RunGC(JS_GetRuntime(js));
-        reject_orphans(js, error);
-    }
-    JS_FreeValue(js, error);
-    JS_FreeValue(js, private);
-    JS_FreeValue(js, handle);
+    if (!JS_IsJobPending(JS_GetRuntime(js))) return end_event(), fill_reserve();
+    uint32_t strikes = failures + ++steps / MOST_STEPS;
+    if (!failures) fill_reserve();
+    if (strikes == 1) call("ranOut", 0, NULL), reject_next_job(js, get("exhausted"));
+    if (strikes > 1) dropped = JS_DupValue(js, result_of_next_job(js)), cancel_next_job(js);
+    run_job();
 }
 
-/* A job that has failed once gets an exception in its place. If it fails on that too, it is dropped. */
-int32_t statite_retry(int32_t failures) {
-    bool begins = failures < 0 || has_yielded;
-    if (has_yielded && !failures) return has_yielded = false, run_jobs(), false;
-    has_yielded = false;
-    bool runs_app = !begins && !failures && JS_IsJobPending(JS_GetRuntime(js));
-    runs_app ? fill_reserve() : free_reserve();
-    if (begins) return steps = 0, callbacks = checked(JS_NewArray(js)), is_retrying = true;
-    if (!JS_IsJobPending(JS_GetRuntime(js))) {
-        if (!JS_IsUndefined(callbacks)) return reject_stranded(!failures), true;
-        call("retried", 0, NULL);
-        if (!failures) {
-            JS_RunGC(JS_GetRuntime(js));
-            call("collected", 0, NULL);
-        }
-        fill_reserve();
-        return is_retrying = false;
-    }
-    uint32_t strikes = failures + ++steps / MOST_STEPS + (dropped_jobs > 0);
-    if (failures < 2 && !JS_IsUndefined(callbacks)) note_next_job(js, callbacks);
-    search_budget = SEARCHED_PER_TURN;
-    if (!strikes) resume_handler();
-    if (strikes == 1) reject_next_job(js, get(dropped_jobs ? "stranded" : "exhausted"));
-    if (strikes > 1) cancel_next_job(js);
-    if (dropped_jobs) dropped_jobs--;
-    return run_job();
+/* The turn that asks for the suspension is undone, so it is a failure that shows that the session has been resumed. */
+static void suspend(bool is_resumed) {
+    next_step = NOTHING;
+    if (is_resumed) return call("resumed", 0, NULL);
+    const char *reason = JS_ToCString(js, get("suspension"));
+    statite_suspend(reason, strlen(reason));
 }
+
+int32_t statite_retry(int32_t failures) {
+    if (next_step == RUN_JOBS && !failures) return run_jobs(), next_step != NOTHING;
+    free_reserve();
+    if (failures < 0) call("retry", 0, NULL);
+    if (failures < 0 || next_step == RUN_JOBS) next_step = RUN_ONE_JOB, steps = 0;
+    else if (next_step == RUN_ONE_JOB) run_one_job(failures);
+    else if (next_step == SUSPEND) suspend(failures);
+    return next_step != NOTHING;
+}
+
+void statite_collect(void) { JS_RunGC(JS_GetRuntime(js)); }
 
 void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
 
@@ -499,6 +491,6 @@ void statite_timer(uint64_t id) { turn("timer", 1, (JSValue[]){JS_NewInt64(js, i
 
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
     /* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
-    JSValue body = is_retrying && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
+    JSValue body = next_step == RUN_ONE_JOB && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
     turn("answer", 3, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), body});
 }

@@ -15,6 +15,8 @@ use statite_protocol::{
 };
 
 mod loops;
+mod memory;
+mod outcomes;
 mod upgrades;
 
 /// Each input is the body of an async function, whose result is the reply.
@@ -37,7 +39,10 @@ impl Bindings for Host {
     }
 
     fn log(&mut self, level: LogLevel, line: &str) {
-        assert_eq!((level, line), (LogLevel::Warn, r#"a {"b":1}"#));
+        match level {
+            LogLevel::Error => assert!(line.starts_with("nothing caught "), "{line}"),
+            _ => assert_eq!((level, line), (LogLevel::Warn, r#"a {"b":1}"#)),
+        }
     }
 
     fn bundle(&mut self, _: BundleHash) -> Result<Bundle, String> {
@@ -52,13 +57,15 @@ struct Moving {
     turns: usize,
     /// Compiling takes seconds, so a test with many cases keeps one engine.
     keeps_engine: bool,
+    /// The reason for each suspension that the app has asked for.
+    suspensions: Vec<String>,
 }
 
 impl Moving {
     fn start(bundle: Bundle) -> Self {
         let program = Program::load(&bundle, Engine::Cranelift).unwrap();
         let unmoved = Wasm::new(&program, Box::new(Host(bundle.clone()))).unwrap();
-        let mut moving = Self { bundle, unmoved, turns: 0, keeps_engine: false };
+        let mut moving = Self { bundle, unmoved, turns: 0, keeps_engine: false, suspensions: Vec::new() };
         moving.turn(Event::Start { args: "args".into() }).unwrap();
         moving
     }
@@ -66,7 +73,7 @@ impl Moving {
     fn start_on(program: &Arc<Program>, args: String) -> Self {
         let bundle = program.bundle().clone();
         let unmoved = Wasm::new(program, Box::new(Host(bundle.clone()))).unwrap();
-        let mut moving = Self { bundle, unmoved, turns: 0, keeps_engine: true };
+        let mut moving = Self { bundle, unmoved, turns: 0, keeps_engine: true, suspensions: Vec::new() };
         moving.turn(Event::Start { args: args.into() }).unwrap();
         moving
     }
@@ -81,7 +88,10 @@ impl Moving {
         let (image, host) = (self.unmoved.image().unwrap(), Box::new(Host(self.bundle.clone())));
         let mut source = Wasm::restore(&program, image, host).unwrap();
         let (mut tape, mut emitted, mut replayed) = (Vec::new(), Vec::new(), Vec::new());
-        source.record(&event, &mut tape, &mut emitted).map_err(|trap| trap.why)?;
+        if let Err(trap) = source.record(&event, &mut tape, &mut emitted) {
+            self.suspensions.extend(source.asked_for_suspension().then(|| trap.why.clone()));
+            return Err(trap.why);
+        }
         self.unmoved.replay(&event, &tape, &mut replayed).unwrap();
         assert_eq!(emitted, replayed);
         assert_eq!(source.image().unwrap().hash(), self.unmoved.image().unwrap().hash());
@@ -110,6 +120,12 @@ impl Moving {
         assert!(why.contains(reason), "{why}");
         self.unmoved.discard(&event);
         self.run_steps()
+    }
+
+    #[track_caller]
+    fn expect_suspension(&mut self, reason: &str) {
+        let reasons = std::mem::take(&mut self.suspensions);
+        assert!(matches!(&reasons[..], [only] if only.contains(reason)), "{reasons:?}");
     }
 
     fn run_steps(&mut self) -> String {
@@ -231,6 +247,20 @@ fn with_main(built: &Bundle, memory_mib: u32, main: &'static str) -> Bundle {
     Bundle::new(&manifest, built.module(), &Assets::from([("main.js".into(), main.into())])).unwrap()
 }
 
+fn next_batch(machine: &Machine<Wasm>, events: Vec<Event>) -> Batch {
+    Batch {
+        position: Position { index: machine.base_metadata.position.index.next(), ..Position::GENESIS },
+        log_end: Default::default(),
+        host: HostId(0),
+        upgrade: None,
+        events,
+        notes: Vec::new(),
+        most_bytes: usize::MAX,
+        sent_ahead: false,
+        is_backlog: false,
+    }
+}
+
 fn answer() -> Event {
     Event::Answer { effect: Seq(1), status: 200, body: "not JSON".into() }
 }
@@ -281,15 +311,17 @@ fn no_input_vanishes_at_the_memory_limit(built: &Bundle) {
     assert!(outcome.as_ref().is_err_and(|why| why.contains("out of memory")), "{outcome:?}");
 }
 
-/// Runs each input with 16 MiB of memory. `litter` makes garbage that only a collection frees.
+/// It has 16 MiB of memory. `litter` makes garbage that only a collection frees.
+static LITTERER: LazyLock<Arc<Program>> = LazyLock::new(|| {
+    let main = "let kept = [];
+        const litter = (size) => { const cycle = { bytes: new Uint8Array(size) }; cycle.self = cycle };
+        export const input = (client, payload) => void eval(statite.text(payload));";
+    Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap()
+});
+
+/// Each must do so at the first try.
 fn all_succeed(inputs: impl IntoIterator<Item = &'static str>) {
-    static PROGRAM: LazyLock<Arc<Program>> = LazyLock::new(|| {
-        let main = "let kept = [];
-            const litter = (size) => { const cycle = { bytes: new Uint8Array(size) }; cycle.self = cycle };
-            export const input = (client, payload) => void eval(statite.text(payload));";
-        Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap()
-    });
-    let mut app = Moving::start_on(&PROGRAM, String::new()).unmoved;
+    let mut app = Moving::start_on(&LITTERER, String::new()).unmoved;
     for code in inputs {
         let input = Event::Input { client: ClientId(2), payload: code.into() };
         let outcome = app.record(&input, &mut Vec::new(), &mut Vec::new());
@@ -348,23 +380,6 @@ fn wasm_toolchain_garbage_is_not_collected_for_large_blocks_that_were_freed() {
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_garbage_of_a_large_block_that_outlives_its_turn_makes_way_for_the_next() {
     let twice = ["globalThis.it = [new Uint8Array(3 << 20)]; it.push(it)", "it = null"].repeat(2);
-    all_succeed([KEEPS_MOST].into_iter().chain(twice));
-}
-
-/// Known issue O100.
-#[test]
-#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-#[should_panic(expected = "litter(3 << 20): Err")]
-fn wasm_toolchain_garbage_of_small_blocks_makes_way_for_a_large_one() {
-    all_succeed([KEEPS_MOST].into_iter().chain(["litter(4000)"; 600]).chain(["litter(3 << 20)"]));
-}
-
-/// Known issue O100.
-#[test]
-#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-#[should_panic(expected = "it.push(it): Err")]
-fn wasm_toolchain_garbage_of_a_large_string_that_outlives_its_turn_makes_way_for_the_next() {
-    let twice = ["globalThis.it = ['x'.repeat(3 << 20)]; it.push(it)", "it = null"].repeat(2);
     all_succeed([KEEPS_MOST].into_iter().chain(twice));
 }
 
@@ -428,8 +443,8 @@ fn wasm_toolchain_a_handler_that_throws_after_waiting_takes_no_other_input_with_
     let mut app = Moving::start(with_main(&BUILT, 16, WAITS_IN_ITS_HANDLER));
     ["1", "null.x", "3"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
     assert_eq!(app.fire(1), "1, 3, 2 failed");
-    let why = app.turn(Event::Timer { id: 2 }).unwrap_err();
-    assert!(why.contains("an input from client 2 failed after waiting: TypeError"), "{why}");
+    assert_eq!(app.run_steps(), "");
+    app.expect_suspension("an input from client 2 failed after waiting: TypeError");
     assert_eq!(app.run("4").unwrap(), "4");
 }
 
@@ -454,7 +469,7 @@ fn wasm_toolchain_a_handler_that_runs_out_of_memory_after_waiting_takes_no_other
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does() {
+fn wasm_toolchain_an_input_is_not_blamed_if_the_callback_that_it_waits_for_fails() {
     let main = "export async function input(client, payload) {
             const result = await new Promise((wake) => setTimeout(() => wake(eval(statite.text(payload)))));
             statite.send(client, `${result}`);
@@ -462,20 +477,9 @@ fn wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does() {
     for (code, reason) in [("new Uint8Array(1 << 30)", "out of memory"), ("null.x", "TypeError")] {
         let mut app = Moving::start(with_main(&BUILT, 16, main));
         [code, "2"].into_iter().for_each(|code| assert_eq!(app.run(code).unwrap(), ""));
-        assert_eq!(app.fail_and_resume(Event::Timer { id: 1 }, reason), "1 failed");
+        assert_eq!(app.fail_and_resume(Event::Timer { id: 1 }, reason), "");
         assert_eq!(app.fire(2), "2");
     }
-}
-
-#[test]
-#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does() {
-    let main = "const ready = new Promise((wake) => setTimeout(() => wake(new Uint8Array(1 << 30))));
-        export const input = () => ready;";
-    let mut app = Moving::start(with_main(&BUILT, 16, main));
-    app.run("").unwrap();
-    let emitted = app.fail_and_resume(Event::Timer { id: 1 }, "out of memory");
-    assert_ne!(emitted, "", "the input was neither handled nor failed");
 }
 
 #[test]
@@ -505,64 +509,11 @@ fn wasm_toolchain_an_input_that_runs_out_fails_alone_in_any_kind_of_promise_job(
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept() {
-    let main = "let ready, wake, vice;
-        const all = new Set(), load = async () => wake(vice(await statite.effect('/a')));
-        export const start = (args) => void eval(statite.text(args));
-        export const input = async () => await ready;";
-    let program = Program::load(&with_main(&BUILT, 16, main), Engine::Winch).unwrap();
-    let timer = || Event::Timer { id: 1 };
-    for (setup, event) in [
-        ("ready = new Promise((wake) => setTimeout(() => wake(vice())))", timer()),
-        ("ready = new Promise((wake) => setTimeout(wake)).then(vice)", timer()),
-        ("ready = new Promise((it) => (wake = it)); setTimeout(() => wake(vice()))", timer()),
-        ("ready = new Promise((it) => (globalThis.go = it)); setTimeout(() => go(vice()))", timer()),
-        ("ready = new Promise((it) => all.add({ it })); setInterval(() => all.forEach(vice))", timer()),
-        ("ready = statite.effect('/a').then(vice)", answer()),
-        ("ready = new Promise((wake) => statite.effect('/a').then(vice).then(wake))", answer()),
-        ("ready = new Promise((it) => (wake = it)); statite.effect('/a').then(vice).then(wake)", answer()),
-        ("ready = new Promise((it) => (wake = it)); load()", answer()),
-    ] {
-        for (vice, reason) in [("null.x", "TypeError"), ("new Uint8Array(1 << 30)", "out of memory")] {
-            let start = || Moving::start_on(&program, format!("vice = () => {vice}; {setup}"));
-            // Until an interval has ended, its next tick may still resolve the promise.
-            let spare_ticks = if setup.contains("setInterval") { 2 } else { 0 };
-            let use_spare_ticks = |app: &mut Moving| {
-                (0..spare_ticks).for_each(|_| assert_eq!(app.fail_and_resume(event.clone(), reason), ""))
-            };
-            let mut later = start();
-            use_spare_ticks(&mut later);
-            assert_eq!(later.fail_and_resume(event.clone(), reason), "");
-            assert!(later.run("").is_err(), "a later input was neither handled nor failed: {setup}");
-
-            for failures_before in 1..=spare_ticks {
-                let mut between = start();
-                (0..failures_before).for_each(|_| _ = between.fail_and_resume(event.clone(), reason));
-                between.run("").unwrap();
-                (failures_before..spare_ticks)
-                    .for_each(|_| _ = between.fail_and_resume(event.clone(), reason));
-                assert_eq!(between.fail_and_resume(event.clone(), reason), "1 failed", "{setup}");
-            }
-
-            let mut waiting = start();
-            waiting.run("").unwrap();
-            use_spare_ticks(&mut waiting);
-            let emitted = match waiting.turn(event.clone()) {
-                Ok(emitted) => emitted,
-                Err(_) => waiting.fail_and_resume(event.clone(), reason),
-            };
-            assert_eq!(emitted, "1 failed", "{setup}");
-        }
-    }
-}
-
-#[test]
-#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_a_failed_timer_is_undone_and_spares_the_inputs_that_wait_for_something_else() {
+fn wasm_toolchain_a_failed_timer_has_run_once_and_spares_the_inputs_that_wait_for_something_else() {
     let mut app = Moving::start_on(&Program::load(&BUILT, Engine::Winch).unwrap(), "args".into());
-    app.run("setInterval(() => { kept.push('never'); null.x })").unwrap();
+    app.run("setInterval(() => { kept.push('once'); null.x })").unwrap();
     (0..3).for_each(|_| assert_eq!(app.fail_and_resume(Event::Timer { id: 1 }, "TypeError"), ""));
-    assert_eq!([app.fire(1), app.run("return kept").unwrap()], ["", "args"]);
+    assert_eq!([app.fire(1), app.run("return kept").unwrap()], ["", "args,once,once,once"]);
 
     app.run("setTimeout(() => null.x)").unwrap();
     app.run("return new Promise((wake) => setTimeout(wake, 0, 'woken'))").unwrap();
@@ -594,12 +545,16 @@ fn wasm_toolchain_an_input_that_wakes_the_most_that_can_wait_leaves_room_for_the
     app.run("new Promise((it) => (globalThis.open = it)).then(() => new Uint8Array(1 << 30))").unwrap();
     let input = Event::Input { client: ClientId(2), payload: "never".into() };
     (2..16_384).for_each(|_| app.unmoved.record(&input, &mut Vec::new(), &mut Vec::new()).unwrap());
-    for (code, emitted) in
-        [("wakers.pop()()", ""), ("wakers.pop()(), never", "16386 failed"), ("open(), never", "2 failed")]
-    {
+    for (code, emitted) in [("wakers.pop()()", ""), ("open(), never", "2 failed")] {
         assert_eq!([app.run(code).unwrap(), app.run_steps()], ["", emitted], "{code}");
     }
     assert!(app.run("never").is_err_and(|why| why.contains("too many inputs")));
+
+    // This one keeps the spare place. The next that would wait is undone, and one that ends the waits still can.
+    assert_eq!([app.run("wakers.pop()(), never").unwrap(), app.run_steps()], ["", ""]);
+    assert!(app.run("wakers.pop()(), never").is_err_and(|why| why.contains("too many inputs")));
+    assert_eq!([app.run("wakers.shift()(), watch()").unwrap(), app.run_steps()], ["", ""]);
+    app.run("watch()").unwrap();
 }
 
 #[test]
@@ -615,18 +570,7 @@ fn wasm_toolchain_a_client_that_joins_during_a_retry_has_a_turn_that_can_fail() 
     let mut machine = Machine::new(moving.unmoved, BaseMetadata::default());
     let (mut events, mut failures) = (vec![Event::Joined { client: ClientId(3) }], Vec::new());
     while failures.is_empty() && (machine.app.holds_inputs() || !events.is_empty()) {
-        let position = Position { index: machine.base_metadata.position.index.next(), ..Position::GENESIS };
-        let ran = machine.run(Batch {
-            position,
-            log_end: Default::default(),
-            host: HostId(0),
-            upgrade: None,
-            events,
-            notes: Vec::new(),
-            most_bytes: usize::MAX,
-            sent_ahead: false,
-            is_backlog: false,
-        });
+        let ran = machine.run(next_batch(&machine, events));
         failures.extend(ran.outcome.unfinished_turn().cloned());
         events = ran.left_over;
     }
@@ -715,5 +659,5 @@ fn wasm_toolchain_an_input_that_a_client_wakes_fails_alone() {
     assert!(app.run("open(); null.x").is_err(), "an input that is at fault is still undone");
     assert!(!app.unmoved.holds_inputs());
     let emitted = app.fail_and_resume(Event::Joined { client: ClientId(3) }, "TypeError");
-    assert_eq!(emitted, "1 failed, 2 failed, 3 failed");
+    assert_eq!([emitted, app.run("open()").unwrap(), app.run_steps()], ["", "undefined", "1, 2, 3"]);
 }

@@ -1,6 +1,7 @@
-//! Apps that hand their inputs to long-lived work. Whatever makes that fail, each input is answered or reported.
+//! Apps that hand their inputs to long-lived work. Whatever makes that fail, each input is answered, or fails with
+//! its handler or its turn, or is known to the host as unfinished, which then reports it as pending.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::*;
 
@@ -20,7 +21,11 @@ const MAIN: &str = "let submit, wake, open, pause, isBusy, tail = Promise.resolv
     export async function input(client, payload) {
         const [number, code] = statite.text(payload).split(':');
         if (code.startsWith('open')) open();
-        await (code == 'slow' ? sleep(600e3) : code == 'gate' ? gate : submit(code));
+        try {
+            await (code == 'slow' ? sleep(600e3) : code == 'gate' ? gate : submit(code));
+        } catch (error) {
+            throw (statite.broadcast(number), error);
+        }
         statite.send(client, number);
     }";
 
@@ -66,6 +71,9 @@ struct Session {
     inputs: Vec<Fate>,
     /// The input that has each ticket. One that is undone uses none.
     tickets: Vec<usize>,
+    /// The inputs that the host knows to be unfinished, and those whose handlers have said that they threw.
+    unfinished: BTreeSet<usize>,
+    threw: BTreeSet<usize>,
     effects: u64,
     unanswered: VecDeque<Seq>,
     /// Of every answer.
@@ -79,14 +87,15 @@ impl Session {
     }
 
     fn of(Moving { unmoved: app, .. }: Moving) -> Self {
-        let (inputs, tickets, unanswered, body) = Default::default();
-        Self { app, inputs, tickets, effects: 0, unanswered, body, suspensions: 0 }
+        let (inputs, tickets, unfinished, threw, unanswered, body) = Default::default();
+        Self { app, inputs, tickets, unfinished, threw, effects: 0, unanswered, body, suspensions: 0 }
     }
 
     fn turn(&mut self, event: Event) -> bool {
         let (mut emitted, is_retry) = (Vec::new(), self.app.is_retry(&event));
         assert!(self.app.checkpoint());
         if self.app.record(&event, &mut Vec::new(), &mut emitted).is_err() {
+            self.suspensions += usize::from(self.app.asked_for_suspension());
             assert!(self.app.roll_back());
             self.app.discard(&event);
             self.suspensions += usize::from(!is_retry && !matches!(event, Event::Input { .. }));
@@ -94,17 +103,28 @@ impl Session {
         }
         for emission in emitted {
             match emission {
-                Emission::Output { payload, .. } => {
-                    self.settle(str::from_utf8(&payload).unwrap().parse().unwrap(), Fate::Answered)
+                Emission::Output { to, payload } => {
+                    let input = str::from_utf8(&payload).unwrap().parse().unwrap();
+                    match to {
+                        Some(_) => self.settle(input, Fate::Answered),
+                        None => assert!(self.threw.insert(input)),
+                    }
                 }
-                Emission::Handling(Handling::Ended { ticket, failure: Some(_), .. }) => {
-                    self.settle(self.tickets[ticket as usize - 1], Fate::Failed)
+                Emission::Handling(Handling::Continues { ticket, .. }) => {
+                    assert!(self.unfinished.insert(self.tickets[ticket as usize - 1]))
+                }
+                Emission::Handling(Handling::Ended { ticket, failure, .. }) => {
+                    let input = self.tickets[ticket as usize - 1];
+                    assert!(self.unfinished.remove(&input));
+                    assert_eq!(failure.is_some(), self.threw.contains(&input), "input {input}: {failure:?}");
+                    if failure.is_some() {
+                        self.settle(input, Fate::Failed)
+                    }
                 }
                 Emission::Effect(_) => {
                     self.effects += 1;
                     self.unanswered.push_back(Seq(self.effects));
                 }
-                Emission::Handling(_) => {}
             }
         }
         true
@@ -151,6 +171,7 @@ impl Session {
                 self.fire();
             }
         }
+        assert_eq!(self.unfinished.contains(&input), self.inputs[input] == Fate::Waiting, "input {input}");
         self.inputs[input]
     }
 
@@ -165,26 +186,27 @@ impl Session {
     }
 }
 
-fn every_input_is_answered_or_reported(shape: &str, pause: &str, vice: &str, company: Option<&str>) {
+fn fail_a_loop(shape: &str, pause: &str, vice: &str, company: Option<&str>) {
     let case = format!("{shape} with {pause}, {vice} and {company:?}");
     let mut session = Session::start(shape, pause);
     assert_eq!(session.ask("1"), Fate::Answered, "{case}");
     let other = company.map(|code| session.send(code));
     let [bad, behind] = [&format!("open, {vice}"), "open"].map(|code| session.send(code));
-    assert_eq!(session.run_until_settled(bad), Fate::Failed, "the input at fault: {case}");
-    assert_ne!(session.run_until_settled(behind), Fate::Waiting, "the input behind it: {case}");
-    assert_ne!(session.ask("2"), Fate::Waiting, "a later input: {case}");
+    let fates = [session.run_until_settled(bad), session.run_until_settled(behind), session.ask("2")];
+    assert_ne!(fates[0], Fate::Answered, "the input at fault: {case}");
+    let is_told = session.suspensions > 0 || fates[0] == Fate::Failed;
+    assert!(is_told, "neither the client nor the operator heard of the failure: {case}");
     let expected = company.map(|code| if code == "slow" { Fate::Waiting } else { Fate::Answered });
     assert_eq!(other.map(|input| session.inputs[input]), expected, "the other input: {case}");
 }
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_every_input_is_answered_or_reported_however_a_loop_fails() {
+fn wasm_toolchain_every_input_is_answered_failed_or_unfinished_however_a_loop_fails() {
     for shape in WOKEN.into_iter().chain(OTHERS) {
         for (pause, vice) in PAUSES.into_iter().flat_map(|pause| VICES.map(|vice| (pause, vice))) {
             for company in [None, Some("slow"), Some("gate")] {
-                every_input_is_answered_or_reported(shape, pause, vice, company);
+                fail_a_loop(shape, pause, vice, company);
             }
         }
     }
@@ -208,7 +230,7 @@ fn wasm_toolchain_a_loop_of_any_shape_or_age_is_undone_with_the_input_that_fails
 fn wasm_toolchain_a_loop_that_ends_behind_a_woken_handler_suspends_the_session() {
     let mut session = Session::start("loop()", "0");
     session.send("gate");
-    assert_eq!([session.ask("open, null.x"), session.ask("2")], [Fate::Failed; 2]);
+    assert_eq!([session.ask("open, null.x"), session.ask("2")], [Fate::Waiting; 2]);
     assert_eq!(session.suspensions, 1);
 }
 
@@ -237,21 +259,24 @@ fn wasm_toolchain_after_a_failure_inputs_that_make_progress_may_take_long() {
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_a_handler_does_not_go_on_once_its_input_has_been_reported_for_making_no_progress() {
+fn wasm_toolchain_a_handler_goes_on_however_long_it_has_waited_after_a_failure() {
     let mut session = Session::start("tail = gate.then(() => 1); submit = (code) => eval(code)", "0");
     let patient = session.send("gate");
-    assert_eq!(session.run_until_settled(patient), Fate::Waiting, "nothing has failed yet");
     session.fail_late();
-    let answer = "statite.send(2, '0')";
-    for code in [
-        "tail".to_owned(),
-        format!("gate.then(() => {answer})"),
-        format!("(async () => {{ await gate; {answer} }})()"),
-        format!("(async function* () {{ await gate; {answer} }})().next()"),
-    ] {
-        assert_eq!(session.ask(&code), Fate::Failed, "{code}");
-    }
+    let codes = [
+        "tail",
+        "gate.then(() => 1)",
+        "(async () => { await gate })()",
+        "(async function* () { await gate })().next()",
+    ];
+    let waiting: Vec<_> = codes.map(|code| session.send(code)).into_iter().chain([patient]).collect();
+    assert_eq!(
+        session.ask("(async () => { for (let i = 0; i < 30; i++) await sleep(900) })()"),
+        Fate::Answered
+    );
+    waiting.iter().for_each(|&input| assert_eq!(session.run_until_settled(input), Fate::Waiting));
     assert_eq!([session.ask("open"), session.ask("tail")], [Fate::Answered; 2]);
+    waiting.iter().for_each(|&input| assert_eq!(session.run_until_settled(input), Fate::Answered));
 }
 
 #[test]
@@ -272,13 +297,13 @@ fn wasm_toolchain_inputs_that_wait_are_answered_or_reported_when_memory_is_full(
         session.body = vec![0; size];
         waiting.into_iter().for_each(|input| _ = session.run_until_settled(input));
         let silent = waiting.iter().filter(|&&input| session.inputs[input] == Fate::Waiting).count();
-        assert_eq!(silent, 0, "{wait}, with leaks of {size} bytes");
+        assert_eq!(silent, if wait == "gate" { 100 } else { 0 }, "{wait}, with leaks of {size} bytes");
     }
 }
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_inputs_are_reported_if_their_loop_failed_while_the_app_was_loading() {
+fn wasm_toolchain_inputs_stay_unfinished_if_their_loop_failed_while_the_app_was_loading() {
     let main = "const queue = [];
         (async () => { JSON.parse((await statite.effect('/a')).body); setInterval(() => queue.shift()?.()) })();
         await new Promise((wake) => setTimeout(wake, 10));
@@ -289,7 +314,7 @@ fn wasm_toolchain_inputs_are_reported_if_their_loop_failed_while_the_app_was_loa
     session.fire();
     let input = session.send("");
     assert_eq!(session.inputs[input], Fate::Waiting, "it has not loaded");
-    assert_eq!(session.run_until_settled(input), Fate::Failed);
+    assert_eq!(session.run_until_settled(input), Fate::Waiting);
 }
 
 #[test]
@@ -311,17 +336,6 @@ fn wasm_toolchain_the_suspension_for_a_late_failure_fails_no_other_input() {
     session.fire();
     assert_eq!((session.suspensions, session.ask("open")), (1, Fate::Answered));
     assert_eq!(session.inputs[waiting], Fate::Answered);
-}
-
-#[test]
-#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_an_input_that_wakes_another_fails_if_work_that_it_does_not_await_throws() {
-    let program = Program::load(&with_main(&BUILT, 16, WOKEN_BY_A_CLIENT), Engine::Winch).unwrap();
-    let mut app = Moving::start_on(&program, String::new());
-    app.run("1").unwrap();
-    app.run("open(); (async () => { await 0; await 0; await 0; null.x })()").unwrap();
-    assert_eq!(app.run_steps(), "1, 2 failed");
-    assert!(app.turn(Event::Timer { id: 1 }).is_err_and(|why| why.contains("TypeError")));
 }
 
 #[test]
@@ -364,25 +378,11 @@ fn wasm_toolchain_an_interval_that_keeps_failing_ends_although_an_input_is_unfin
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_work_that_makes_progress_counts_for_every_input_that_awaits_it() {
+fn wasm_toolchain_after_a_failure_every_input_that_awaits_the_same_slow_work_is_answered() {
     let mut session = Session::start("submit = (code) => eval(code)", "0");
     session.fail_late();
     let slow = "tail = (async () => { for (let i = 0; i < 30; i++) await sleep(900) })()";
     let waiting = [slow, "tail", "Promise.all([tail])", "tail = tail.then(() => 1)", "gate"];
     let fates = waiting.map(|code| session.send(code)).map(|input| session.run_until_settled(input));
-    assert_eq!(fates, [Fate::Answered, Fate::Answered, Fate::Answered, Fate::Answered, Fate::Failed]);
-}
-
-#[test]
-#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_a_timer_that_has_been_cancelled_does_not_put_off_a_report() {
-    let mut session = Session::start("submit = (code) => eval(code)", "0");
-    session.fail_late();
-    let cancels = "clearTimeout(setTimeout(() => {}, 86400e3))";
-    assert_eq!(session.ask(&format!("{cancels}, gate")), Fate::Failed);
-    assert_eq!(session.ask(&format!("[sleep(600e3), {cancels}][0]")), Fate::Waiting);
-
-    let debounced =
-        [(); 2].map(|()| session.send("clearTimeout(tail), tail = setTimeout(open, 600e3), gate"));
-    assert_eq!(debounced.map(|input| session.run_until_settled(input)), [Fate::Waiting; 2]);
+    assert_eq!(fates, [Fate::Answered, Fate::Answered, Fate::Answered, Fate::Answered, Fate::Waiting]);
 }
