@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 from harness.headset import Headset, Radio
 
 # From the first joining on, it broadcasts 50 kB every 50 ms: 8 Mbit/s.
@@ -63,12 +63,11 @@ def on_a_thin_way_up():
     uploads(ThinWayUp)
 
 
-@case("O136", seconds=60)
-@expected_to_fail("fell_behind")
+@case("O136", seconds=100)
 def behind_the_kernels_buffer():
     """The backlog needs minutes, so the client need only last."""
     headset = return_with_a_backlog(ThinnerWayUp)
-    demand(not headset.ending, f"it took every output at once: {headset}")
+    demand(headset.acknowledged >= 20 and not headset.ending, f"it took every output at once: {headset}")
 
 
 @case("O136", seconds=50)

@@ -11,8 +11,31 @@ const MAX_KEPT_BYTES = 64 << 20;
 const MAX_UNACKNOWLEDGED = 65536;
 const OPENING_WINDOW = 16 << 10;
 const MAX_BUFFERED_BYTES = 256 << 10;
+const QUEUE_MS = 1000;
+const LEAST_UNDER_WAY = 64 << 10;
+const MAX_STUCK_OUTPUT_BYTES = 8 << 20;
+const HEAD_START_MS = 1000;
+const CUT_OFF_MS = 450;
+const TURN_MS = 2 * REFUSE_MS;
+class Uplink {
+    openingMs;
+    acknowledgements = [];
+    bytes = 0;
+    constructor(openingMs) {
+        this.openingMs = openingMs;
+    }
+    onAcknowledged(bytes) {
+        this.acknowledgements.push({ at: performance.now(), bytes });
+        this.bytes += bytes;
+    }
+    limit() {
+        const since = performance.now() - QUEUE_MS - this.openingMs;
+        while ((this.acknowledgements[0]?.at ?? since) < since)
+            this.bytes -= this.acknowledgements.shift()?.bytes ?? 0;
+        return LEAST_UNDER_WAY + this.bytes;
+    }
+}
 export class Session {
-    url;
     token;
     handlers;
     position;
@@ -20,6 +43,15 @@ export class Session {
     term = 0;
     closed = false;
     socket;
+    urls;
+    station = 0;
+    spare;
+    sparedAt = -Infinity;
+    cutOffSince;
+    isStationRefused = false;
+    connectedAt = 0;
+    uplink = new Uplink(0);
+    stuckOutputBytes = 0;
     sent = 0;
     sentBytes = 0;
     window = 0;
@@ -38,9 +70,15 @@ export class Session {
     confirming = false;
     watchdog;
     constructor(url, token, handlers, position) {
-        this.url = url;
         this.token = token;
         this.handlers = handlers;
+        this.urls = [url].flat();
+        if (this.urls.length === 0)
+            throw new RangeError("a session needs at least one address");
+        for (const each of this.urls.slice(1)) {
+            if (!/^(ws|http)s?:$/.test(new URL(each).protocol))
+                throw new TypeError(`${each} is not a WebSocket's address`);
+        }
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
         this.keptBytes = cost(this.position.unacknowledged);
         const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
@@ -89,11 +127,46 @@ export class Session {
         this.pump();
         if (this.socket && now - this.heardAt >= REFUSE_MS)
             this.onSilence(now);
+        if (this.socket && this.urls.length > 1)
+            this.watchStation(now);
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
             [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
         }
+    }
+    doubtsStation(now) {
+        const isSilent = now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
+        return isSilent || this.isStationRefused || this.cutOffSince !== undefined;
+    }
+    watchStation(now) {
+        if (!this.doubtsStation(now))
+            return this.dropSpare();
+        if (now - this.sparedAt < TURN_MS)
+            return;
+        this.dropSpare();
+        const next = (this.station + 1) % this.urls.length;
+        const spare = new WebSocket(this.urls[next]);
+        [this.spare, this.sparedAt] = [spare, now];
+        spare.onerror = spare.onclose = () => this.dropSpare();
+        spare.onopen = () => {
+            if (!this.doubtsStation(performance.now()))
+                return this.dropSpare();
+            this.spare = undefined;
+            this.leaveStation();
+            this.adopt(spare, now);
+            this.open();
+            this.handlers.disconnected?.();
+        };
+    }
+    dropSpare() {
+        discard(this.spare);
+        this.spare = undefined;
+    }
+    onAlive(unansweredMs) {
+        this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
+        if (this.stage !== "opening" && !this.doubtsStation(performance.now()))
+            this.sparedAt = -Infinity;
     }
     onSilence(now) {
         this.silentAt = now;
@@ -129,7 +202,7 @@ export class Session {
         this.awaitsMessage = false;
     }
     beginWaitAtSilence() {
-        this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
+        this.beginWait(Math.min(this.cutOffSince ?? this.heardAt, this.pending > 0 ? this.waitingSince : Infinity));
     }
     beginWait(since) {
         [this.unservedSince, this.awaited] = [since, this.position.acknowledged + this.pending];
@@ -139,15 +212,17 @@ export class Session {
         this.handlers.serving?.();
     }
     connect() {
-        if (this.closed)
-            return;
-        const socket = (this.socket = new WebSocket(this.url));
-        this.heardAt = performance.now();
+        if (!this.closed)
+            this.adopt(new WebSocket(this.urls[this.station]), performance.now());
+    }
+    open() {
+        const { served, acknowledged, outputs, digest, seal } = this.position;
+        this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest, seal } : null });
+    }
+    adopt(socket, dialledAt) {
+        [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
         socket.binaryType = "arraybuffer";
-        socket.onopen = () => {
-            const { served, acknowledged, outputs, digest } = this.position;
-            this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest } : null });
-        };
+        socket.onopen = () => this.open();
         socket.onmessage = ({ data }) => {
             this.onHeard();
             if (this.socket !== socket)
@@ -160,31 +235,36 @@ export class Session {
         socket.onerror = socket.onclose = () => this.reconnect();
     }
     hangUp() {
-        if (this.socket) {
-            this.socket.onopen = this.socket.onmessage = this.socket.onerror = this.socket.onclose = null;
-            this.socket.close();
-        }
-        this.socket = undefined;
-        this.sent = this.sentBytes = this.window = 0;
-        [this.stage, this.awaitsMessage] = ["opening", false];
+        discard(this.socket);
+        this.dropSpare();
+        this.socket = this.cutOffSince = undefined;
+        this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
+        [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
     }
-    reconnect() {
+    leaveStation() {
         if (this.unservedSince === undefined)
             this.beginWaitAtSilence();
         this.hangUp();
-        setTimeout(() => this.connect(), RECONNECT_MS);
+        this.station = (this.station + 1) % this.urls.length;
+    }
+    reconnect() {
+        const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
+        this.leaveStation();
+        setTimeout(() => this.connect(), pause);
         this.handlers.disconnected?.();
     }
     onControl(message) {
         switch (message.type) {
             case "opened":
                 this.window = message.window;
+                this.uplink = new Uplink(performance.now() - this.connectedAt);
                 this.confirm();
                 this.pump();
                 this.setCongested(false);
                 return this.handlers.opened?.(message);
             case "moved":
-                this.position.served = true;
+                [this.position.served, this.position.seal] = [true, message.seal];
+                this.isStationRefused = false;
                 if (this.stage === "opening")
                     this.stage = "served";
                 this.pump();
@@ -199,14 +279,22 @@ export class Session {
                 return this.onAcknowledged(message.through);
             case "failed":
                 return this.handlers.inputFailed?.(message.input, message.message, message.undone === true);
+            case "pending":
+                return this.onPending(message.input);
+            case "settled":
+                return this.onSettled(message.first, message.last);
+            case "alive":
+                return this.onAlive(message.unanswered_ms ?? 0);
             case "congested":
                 return this.setCongested(message.congested);
             case "refused":
                 if (!message.can_reopen)
                     this.close();
                 [this.isRefused, this.unservedSince] = [true, undefined];
+                this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
                 return this.handlers.refused?.(message);
             case "reopened":
+                this.isStationRefused = false;
                 return this.onService();
             case "error":
                 if (message.code === "unavailable")
@@ -214,6 +302,19 @@ export class Session {
                 this.close();
                 return this.handlers.failed?.(message.code, message.message);
         }
+    }
+    onPending(input) {
+        const unsettled = (this.position.unsettled ??= []);
+        if (input <= (unsettled.at(-1) ?? 0))
+            return;
+        unsettled.push(input);
+        this.handlers.inputPending?.(input);
+    }
+    onSettled(first, last) {
+        const [before, isSettled] = [this.position.unsettled ?? [], (input) => input >= first && input <= last];
+        this.position.unsettled = before.filter((input) => !isSettled(input));
+        for (const input of before.filter(isSettled))
+            this.handlers.inputSettled?.(input);
     }
     setCongested(congested) {
         if (this.isCongested === congested)
@@ -226,6 +327,7 @@ export class Session {
         this.position.acknowledged = through;
         this.keptBytes -= cost(saved);
         this.sentBytes -= cost(saved);
+        this.uplink.onAcknowledged(cost(saved));
         this.sent -= saved.length;
         this.waitingSince = performance.now();
         if (this.unservedSince !== undefined && through >= this.awaited) {
@@ -249,13 +351,17 @@ export class Session {
             }, CONFIRM_MS);
         }
         this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+        const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
+        this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + frame.byteLength : 0;
+        if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES)
+            this.reconnect();
     }
     confirm() {
         if (this.window > 0 && this.position.outputs > 0)
             this.control({ type: "confirm", through: this.position.outputs });
     }
     pump() {
-        const window = this.stage === "opening" ? Math.min(this.window, OPENING_WINDOW) : this.window;
+        const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
         while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
             if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
@@ -270,6 +376,12 @@ export class Session {
     control(message) {
         this.socket?.send(JSON.stringify(message));
     }
+}
+function discard(socket) {
+    if (!socket)
+        return;
+    socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
+    socket.close();
 }
 function cost(inputs) {
     return inputs.reduce((total, input) => total + input.length + INPUT_OVERHEAD, 0);

@@ -22,6 +22,18 @@ const MAX_UNACKNOWLEDGED = 65536;
 const OPENING_WINDOW = 16 << 10;
 /** Confirmations wait behind whatever the socket has been given, so further inputs wait here. */
 const MAX_BUFFERED_BYTES = 256 << 10;
+/** Kernels and proxies buffer more, unseen. So only as much is under way as has been acknowledged in this time. */
+const QUEUE_MS = 1000;
+/** This much may be under way in any case. It is more than TCP itself sends at first. */
+const LEAST_UNDER_WAY = 64 << 10;
+/** A connection is given up once this much output has come while its confirmations were stuck behind inputs. */
+const MAX_STUCK_OUTPUT_BYTES = 8 << 20;
+/** Another station is tried this long before a silent one counts as lost, so that it can serve before a refusal is due. */
+const HEAD_START_MS = 1000;
+/** A station that no host has answered for this long is taken to be cut off. */
+const CUT_OFF_MS = 450;
+/** While no station reaches the session, each is tried for this long. */
+const TURN_MS = 2 * REFUSE_MS;
 
 export interface Opened {
   session: string;
@@ -48,6 +60,10 @@ export interface Handlers {
    * If it was `undone` it left no trace. Otherwise any part of its work may have been done, or may yet be.
    */
   inputFailed?(input: number, message: string, undone: boolean): void;
+  /** The app has been handling this acknowledged input for 10 s. It may yet finish or fail, so do not send it again. */
+  inputPending?(input: number): void;
+  /** The app has finished with an input that was pending. If it failed, `inputFailed` has been called first. */
+  inputSettled?(input: number): void;
   output?(number: number, payload: Uint8Array): void;
   congested?(congested: boolean): void;
   refused?(refusal: Refusal): void;
@@ -65,6 +81,10 @@ export interface Position {
   acknowledged: number;
   outputs: number;
   digest: string;
+  /** The proof that a host has served this client. */
+  seal?: string;
+  /** The inputs that have been reported as pending, and not yet as settled. */
+  unsettled?: number[];
   unacknowledged: Uint8Array[];
   /** The `Date.now()` since which inputs have waited without service, if they have. */
   unservedSince?: number;
@@ -73,12 +93,36 @@ export interface Position {
 type Control =
   | ({ type: "opened" } & Opened)
   | ({ type: "refused" } & Refusal)
-  | { type: "moved"; host: number; term: number }
+  | { type: "moved"; host: number; term: number; seal?: string }
   | { type: "acknowledged"; through: number }
   | { type: "failed"; input: number; message: string; undone?: boolean }
   | { type: "congested"; congested: boolean }
   | { type: "error"; code: string; message: string }
-  | { type: "reopened" | "alive" };
+  | { type: "pending"; input: number }
+  | { type: "settled"; first: number; last: number }
+  | { type: "alive"; unanswered_ms?: number }
+  | { type: "reopened" };
+
+/** How many bytes of inputs one connection has lately carried. */
+class Uplink {
+  private readonly acknowledgements: { at: number; bytes: number }[] = [];
+  private bytes = 0;
+
+  /** Opening takes several round trips. Counting over that time too lets the limit grow on a link of any length. */
+  constructor(private readonly openingMs: number) {}
+
+  onAcknowledged(bytes: number): void {
+    this.acknowledgements.push({ at: performance.now(), bytes });
+    this.bytes += bytes;
+  }
+
+  /** How much may be sent and not yet acknowledged. */
+  limit(): number {
+    const since = performance.now() - QUEUE_MS - this.openingMs;
+    while ((this.acknowledgements[0]?.at ?? since) < since) this.bytes -= this.acknowledgements.shift()?.bytes ?? 0;
+    return LEAST_UNDER_WAY + this.bytes;
+  }
+}
 
 export class Session {
   private readonly position: Position;
@@ -86,6 +130,19 @@ export class Session {
   private term = 0;
   private closed = false;
   private socket: WebSocket | undefined;
+  private readonly urls: readonly string[];
+  /** The place in `urls` of the present connection, or of the next. */
+  private station = 0;
+  /** A connection to the next station, which replaces `socket` if it opens while that is still in doubt. */
+  private spare: WebSocket | undefined;
+  private sparedAt = -Infinity;
+  /** Since when the station has had no answer from a host, if that is too long. */
+  private cutOffSince: number | undefined;
+  /** The station has said that it cannot reach the session. */
+  private isStationRefused = false;
+  private connectedAt = 0;
+  private uplink = new Uplink(0);
+  private stuckOutputBytes = 0;
   /** How many of the unacknowledged inputs this connection has carried, and what they cost. */
   private sent = 0;
   private sentBytes = 0;
@@ -111,12 +168,19 @@ export class Session {
   private confirming = false;
   private readonly watchdog: ReturnType<typeof setInterval>;
 
+  /** `url` is a terminal's address, or those of a site's stations. The first is tried first. */
   constructor(
-    private readonly url: string,
+    url: string | readonly string[],
     private token: string,
     private readonly handlers: Handlers,
     position?: Position,
   ) {
+    this.urls = [url].flat();
+    if (this.urls.length === 0) throw new RangeError("a session needs at least one address");
+    // Otherwise a mistake in the second would show only when the first station fails.
+    for (const each of this.urls.slice(1)) {
+      if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
+    }
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
     this.keptBytes = cost(this.position.unacknowledged);
     const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
@@ -169,11 +233,47 @@ export class Session {
     const now = performance.now();
     this.pump();
     if (this.socket && now - this.heardAt >= REFUSE_MS) this.onSilence(now);
+    if (this.socket && this.urls.length > 1) this.watchStation(now);
     if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
       [this.isRefused, this.awaited] = [true, 0];
       const message = "the terminal was lost, and the session has not served this client since";
       this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
     }
+  }
+
+  private doubtsStation(now: number): boolean {
+    const isSilent = now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
+    return isSilent || this.isStationRefused || this.cutOffSince !== undefined;
+  }
+
+  /** The present connection is kept until the next station answers, since that one may be the one that is down. */
+  private watchStation(now: number): void {
+    if (!this.doubtsStation(now)) return this.dropSpare();
+    if (now - this.sparedAt < TURN_MS) return;
+    this.dropSpare();
+    const next = (this.station + 1) % this.urls.length;
+    const spare = new WebSocket(this.urls[next]!);
+    [this.spare, this.sparedAt] = [spare, now];
+    spare.onerror = spare.onclose = () => this.dropSpare();
+    spare.onopen = () => {
+      if (!this.doubtsStation(performance.now())) return this.dropSpare();
+      this.spare = undefined;
+      this.leaveStation();
+      this.adopt(spare, now);
+      this.open();
+      this.handlers.disconnected?.();
+    };
+  }
+
+  private dropSpare(): void {
+    discard(this.spare);
+    this.spare = undefined;
+  }
+
+  private onAlive(unansweredMs: number): void {
+    this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
+    // This station works, so its next fault is a new one.
+    if (this.stage !== "opening" && !this.doubtsStation(performance.now())) this.sparedAt = -Infinity;
   }
 
   private onSilence(now: number): void {
@@ -209,7 +309,7 @@ export class Session {
   }
 
   private beginWaitAtSilence(): void {
-    this.beginWait(this.pending > 0 ? Math.min(this.waitingSince, this.heardAt) : this.heardAt);
+    this.beginWait(Math.min(this.cutOffSince ?? this.heardAt, this.pending > 0 ? this.waitingSince : Infinity));
   }
 
   private beginWait(since: number): void {
@@ -222,14 +322,18 @@ export class Session {
   }
 
   private connect(): void {
-    if (this.closed) return;
-    const socket = (this.socket = new WebSocket(this.url));
-    this.heardAt = performance.now();
+    if (!this.closed) this.adopt(new WebSocket(this.urls[this.station]!), performance.now());
+  }
+
+  private open(): void {
+    const { served, acknowledged, outputs, digest, seal } = this.position;
+    this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest, seal } : null });
+  }
+
+  private adopt(socket: WebSocket, dialledAt: number): void {
+    [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => {
-      const { served, acknowledged, outputs, digest } = this.position;
-      this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest } : null });
-    };
+    socket.onopen = () => this.open();
     socket.onmessage = ({ data }) => {
       this.onHeard();
       if (this.socket !== socket) return;
@@ -241,19 +345,24 @@ export class Session {
   }
 
   private hangUp(): void {
-    if (this.socket) {
-      this.socket.onopen = this.socket.onmessage = this.socket.onerror = this.socket.onclose = null;
-      this.socket.close();
-    }
-    this.socket = undefined;
-    this.sent = this.sentBytes = this.window = 0;
-    [this.stage, this.awaitsMessage] = ["opening", false];
+    discard(this.socket);
+    this.dropSpare();
+    this.socket = this.cutOffSince = undefined;
+    this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
+    [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
+  }
+
+  private leaveStation(): void {
+    if (this.unservedSince === undefined) this.beginWaitAtSilence();
+    this.hangUp();
+    this.station = (this.station + 1) % this.urls.length;
   }
 
   private reconnect(): void {
-    if (this.unservedSince === undefined) this.beginWaitAtSilence();
-    this.hangUp();
-    setTimeout(() => this.connect(), RECONNECT_MS);
+    // The pause keeps a client from dialling without rest while every station is down.
+    const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
+    this.leaveStation();
+    setTimeout(() => this.connect(), pause);
     this.handlers.disconnected?.();
   }
 
@@ -261,6 +370,7 @@ export class Session {
     switch (message.type) {
       case "opened":
         this.window = message.window;
+        this.uplink = new Uplink(performance.now() - this.connectedAt);
         // The last confirmation may have been lost with its connection.
         this.confirm();
         this.pump();
@@ -268,7 +378,8 @@ export class Session {
         this.setCongested(false);
         return this.handlers.opened?.(message);
       case "moved":
-        this.position.served = true;
+        [this.position.served, this.position.seal] = [true, message.seal];
+        this.isStationRefused = false;
         if (this.stage === "opening") this.stage = "served";
         this.pump();
         if (message.term > this.term) {
@@ -281,19 +392,41 @@ export class Session {
         return this.onAcknowledged(message.through);
       case "failed":
         return this.handlers.inputFailed?.(message.input, message.message, message.undone === true);
+      case "pending":
+        return this.onPending(message.input);
+      case "settled":
+        return this.onSettled(message.first, message.last);
+      case "alive":
+        return this.onAlive(message.unanswered_ms ?? 0);
       case "congested":
         return this.setCongested(message.congested);
       case "refused":
         if (!message.can_reopen) this.close();
         [this.isRefused, this.unservedSince] = [true, undefined];
+        this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
         return this.handlers.refused?.(message);
       case "reopened":
+        this.isStationRefused = false;
         return this.onService();
       case "error":
         if (message.code === "unavailable") return this.reconnect();
         this.close();
         return this.handlers.failed?.(message.code, message.message);
     }
+  }
+
+  /** Each connection is told of them afresh. */
+  private onPending(input: number): void {
+    const unsettled = (this.position.unsettled ??= []);
+    if (input <= (unsettled.at(-1) ?? 0)) return;
+    unsettled.push(input);
+    this.handlers.inputPending?.(input);
+  }
+
+  private onSettled(first: number, last: number): void {
+    const [before, isSettled] = [this.position.unsettled ?? [], (input: number) => input >= first && input <= last];
+    this.position.unsettled = before.filter((input) => !isSettled(input));
+    for (const input of before.filter(isSettled)) this.handlers.inputSettled?.(input);
   }
 
   private setCongested(congested: boolean): void {
@@ -307,6 +440,7 @@ export class Session {
     this.position.acknowledged = through;
     this.keptBytes -= cost(saved);
     this.sentBytes -= cost(saved);
+    this.uplink.onAcknowledged(cost(saved));
     this.sent -= saved.length;
     this.waitingSince = performance.now();
     if (this.unservedSince !== undefined && through >= this.awaited) {
@@ -330,6 +464,10 @@ export class Session {
       }, CONFIRM_MS);
     }
     this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+    // The link has become much slower than it was when the inputs were sent. Only a new connection can overtake them.
+    const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
+    this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + frame.byteLength : 0;
+    if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.reconnect();
   }
 
   private confirm(): void {
@@ -338,7 +476,7 @@ export class Session {
 
   /** Before its first `moved` a client sends nothing, so that opening afresh again is always truthful. */
   private pump(): void {
-    const window = this.stage === "opening" ? Math.min(this.window, OPENING_WINDOW) : this.window;
+    const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
     while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
       if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES) return;
@@ -353,6 +491,12 @@ export class Session {
   private control(message: object): void {
     this.socket?.send(JSON.stringify(message));
   }
+}
+
+function discard(socket: WebSocket | undefined): void {
+  if (!socket) return;
+  socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
+  socket.close();
 }
 
 function cost(inputs: Uint8Array[]): number {

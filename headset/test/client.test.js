@@ -5,20 +5,22 @@ import { test } from "node:test";
 import { Session } from "../public/client.js";
 
 /** A session that has just been served. It offers an input every 10 ms that `run` lets pass. */
-function served(t) {
+function served(t, urls = "ws://terminal") {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
   t.mock.method(performance, "now", () => Date.now());
-  const world = { socket: undefined, sent: [], refusals: [], isServing: false };
+  const world = { socket: undefined, sent: [], refusals: [], reports: [], isServing: false };
   globalThis.WebSocket = class {
-    constructor() {
-      world.socket = this;
+    constructor(url) {
+      [world.socket, this.url] = [this, url];
     }
     send(message) {
       world.sent.push(message);
     }
     close() {}
   };
-  const session = new Session("ws://terminal", "token", {
+  const session = new Session(urls, "token", {
+    inputPending: (input) => world.reports.push(`${input} pending`),
+    inputSettled: (input) => world.reports.push(`${input} settled`),
     refused: (refusal) => ((world.isServing = false), world.refusals.push({ at: Date.now(), ...refusal })),
     serving: () => (world.isServing = true),
   });
@@ -38,6 +40,40 @@ function served(t) {
   world.say({ type: "moved", host: 0, term: 1 });
   world.serve();
   return world;
+}
+
+/** Has so many bytes acknowledged in no time, so that the link seems fast. */
+function upload(world, bytes) {
+  for (; bytes > 0; bytes -= 1 << 16) world.say({ type: "acknowledged", through: world.session.send(new Uint8Array(1 << 16)) });
+  world.sent.length = 0;
+}
+
+/**
+ * Sends 160 inputs of 50 kB over a link with a buffer of any size. Returns how long that took, and the longest that a
+ * confirmation would have waited in the buffer.
+ */
+function sendBacklog(t, { bytesPerMs, roundTripMs }) {
+  const world = served(t);
+  const pass = (ms) => {
+    for (; ms > 0; ms -= 5) t.mock.timers.tick(5), world.say({ type: "alive" });
+  };
+  // TCP, the upgrade and `open` take one each.
+  pass(3 * roundTripMs);
+  world.say({ type: "opened", window: 8 << 20 });
+  const [began, answerTimes] = [Date.now(), []];
+  let [freeAt, longestWaitMs, through] = [0, 0, 1];
+  world.socket.send = (frame) => {
+    freeAt = Math.max(freeAt, Date.now()) + frame.length / bytesPerMs;
+    longestWaitMs = Math.max(longestWaitMs, freeAt - Date.now());
+    answerTimes.push(freeAt + roundTripMs);
+  };
+  for (let count = 0; count < 160; count++) world.session.send(new Uint8Array(50_000));
+  for (; world.session.pending > 0; pass(5)) {
+    for (; answerTimes[0] <= Date.now(); answerTimes.shift()) world.say({ type: "acknowledged", through: ++through });
+  }
+  const tookMs = Date.now() - began;
+  t.diagnostic(`it took ${tookMs} ms, and the buffer held up to ${Math.round(longestWaitMs)} ms`);
+  return { tookMs, longestWaitMs };
 }
 
 test("a terminal that is killed during an outage does not put off the refusal", (t) => {
@@ -99,7 +135,7 @@ test("a terminal that is soon back costs no refusal", (t) => {
 test("no more inputs await acknowledgement than the session could compare if they were repeated", (t) => {
   const world = served(t);
   world.say({ type: "opened", window: 8 << 20 });
-  world.sent.length = 0;
+  upload(world, 3 << 20);
   for (let count = 0; count < 70_000; count++) world.session.send(new Uint8Array(1));
   assert.equal(world.sent.length, 65_536);
   world.say({ type: "acknowledged", through: 10_000 });
@@ -109,6 +145,7 @@ test("no more inputs await acknowledgement than the session could compare if the
 test("a confirmation does not wait behind a backlog of inputs", (t) => {
   const world = served(t);
   world.say({ type: "opened", window: 8 << 20 });
+  upload(world, 6 << 20);
   const { socket } = world;
   [world.sent.length, socket.bufferedAmount] = [0, 0];
   socket.send = (message) => (world.sent.push(message), (socket.bufferedAmount += message.length));
@@ -162,4 +199,74 @@ test("a page that is opened again much later is not refused for the time that it
   t.after(() => next.close());
   for (let passed = 0; passed < 300; passed += 10) t.mock.timers.tick(10);
   assert.deepEqual(refusals, []);
+});
+
+for (const [bytesPerMs, roundTripMs] of [[8, 50], [31, 50], [12_500, 5], [12_500, 50], [1250, 600], [1250, 2000]]) {
+  test(`a backlog fills a link of ${bytesPerMs} kB/s and ${roundTripMs} ms, and not its buffers`, (t) => {
+    const { tookMs, longestWaitMs } = sendBacklog(t, { bytesPerMs, roundTripMs });
+    assert.ok(longestWaitMs <= 1000 + 3 * roundTripMs + 170_000 / bytesPerMs);
+    const slowStartRounds = Math.max(0, Math.log2((bytesPerMs * roundTripMs) / 14_600));
+    assert.ok(tookMs <= 8_020_000 / bytesPerMs + (1 + slowStartRounds) * roundTripMs + 20, "TCP alone would be faster");
+  });
+}
+
+test("a connection is given up if its link turns slow with many inputs under way, while outputs pile up", (t) => {
+  const world = served(t);
+  upload(world, 1 << 20);
+  for (let count = 0; count < 20; count++) world.session.send(new Uint8Array(50_000));
+  const { socket } = world;
+  world.run(5000);
+  assert.equal(world.socket, socket, "nothing needs confirming");
+  world.run(2000, () => socket.onmessage?.({ data: new ArrayBuffer(1 << 16) }));
+  assert.notEqual(world.socket, socket);
+});
+
+test("an input is reported once as pending and once as settled, also if that happens between connections", (t) => {
+  const world = served(t);
+  [3, 5].forEach((input) => world.say({ type: "pending", input }));
+  world.socket.onclose();
+  world.run(300);
+  world.say({ type: "settled", first: 1, last: 4 });
+  world.say({ type: "pending", input: 5 });
+  world.say({ type: "settled", first: 1, last: 5 });
+  assert.deepEqual(world.reports, ["3 pending", "5 pending", "3 settled", "5 settled"]);
+});
+
+test("the seal is presented by a session that carries on from a stored position", (t) => {
+  const world = served(t);
+  world.say({ type: "moved", host: 1, term: 2, seal: "the seal" });
+  const next = new Session("ws://other", "token", {}, JSON.parse(JSON.stringify(world.session.close())));
+  t.after(() => next.close());
+  world.socket.onopen();
+  assert.equal(JSON.parse(world.sent.at(-1)).resume.seal, "the seal");
+});
+
+const STATIONS = ["ws://first", "ws://second"];
+
+test("a station that falls silent for a moment is kept while the other does not answer", (t) => {
+  const world = served(t, STATIONS);
+  const first = world.socket;
+  world.run(1500, () => {});
+  const spare = world.socket;
+  assert.equal(spare.url, "ws://second");
+  world.socket = first;
+  world.run(5000, world.serve);
+  assert.deepEqual([world.socket, spare.onopen, world.refusals], [first, null, []]);
+});
+
+test("while neither station reaches the session they are tried in turn, without haste", (t) => {
+  const world = served(t, STATIONS);
+  const tried = [world.socket];
+  world.run(9000, () => {
+    if (world.socket !== tried.at(-1)) tried.push(world.socket), world.socket.onopen();
+    world.say({ type: "alive", unanswered_ms: 500 });
+  });
+  assert.deepEqual(tried.map(({ url }) => url), [...STATIONS, ...STATIONS]);
+  assert.equal(world.refusals.length, 1);
+});
+
+test("a mistake in the addresses shows at once", () => {
+  for (const urls of [[], ["ws://first", "second:7300"], ["ws://first", ""]]) {
+    assert.throws(() => new Session(urls, "token", {}), /address|URL/);
+  }
 });

@@ -2,12 +2,18 @@
 import { createInterface } from "node:readline";
 import { Session } from "../../../headset/public/client.js";
 
-const progress = { offered: 0, acknowledged: 0, outputs: 0, ending: null };
+const progress = { offered: 0, acknowledged: 0, outputs: 0, ending: null, refusals: [], departures: 0 };
 const [url, token] = process.argv.slice(2);
-const session = new Session(url, token, {
+const session = new Session(url.split(","), token, {
   acknowledged: (through) => (progress.acknowledged = through),
-  output: (number) => (progress.outputs = number),
-  refused: (refusal) => (progress.ending ??= refusal.can_reopen ? null : refusal.reason),
+  output(number) {
+    if (number !== ++progress.outputs) progress.ending ??= `output ${number} came out of order`;
+  },
+  refused({ reason, can_reopen }) {
+    progress.refusals.push(reason);
+    if (!can_reopen) progress.ending ??= reason;
+  },
+  disconnected: () => progress.departures++,
   failed: (code) => (progress.ending ??= code),
 });
 setInterval(() => console.log(JSON.stringify(progress)), 50);

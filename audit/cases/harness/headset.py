@@ -20,10 +20,10 @@ def in_background(function, *arguments):
 
 
 class Headset:
-    def __init__(self, radio, token):
-        self.offered = self.acknowledged = self.outputs = 0
-        self.ending = None
-        url = "ws://%s:%d/v1/session" % radio.address
+    def __init__(self, radio, token, *other_addresses):
+        self.offered = self.acknowledged = self.outputs = self.departures = 0
+        self.ending, self.refusals = None, []
+        url = ",".join("ws://%s:%d/v1/session" % address for address in (radio.address, *other_addresses))
         self.process = subprocess.Popen(
             ["node", "--no-warnings", "--experimental-websocket", machine.FILES / "headset.mjs", url, token],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1,
@@ -34,7 +34,7 @@ class Headset:
     def listen(self):
         for told in map(json.loads, self.process.stdout):
             self.offered, self.acknowledged, self.outputs = told["offered"], told["acknowledged"], told["outputs"]
-            self.ending = told["ending"]
+            self.ending, self.refusals, self.departures = told["ending"], told["refusals"], told["departures"]
 
     def send(self, payload):
         print(json.dumps({"payload": payload}), file=self.process.stdin)
