@@ -104,7 +104,7 @@
   globalThis.statite = {
     text: (value) => host.decode(bytes(value)),
     bytes,
-    send: (client, payload) => void checked(host.send(numbered(client), bytes(payload))),
+    send: (client, payload) => checked(host.send(numbered(client), bytes(payload))) === 0,
     broadcast: (payload) => void checked(host.broadcast(bytes(payload))),
     clock: () => host.clock() / NANOSECONDS_PER_MS,
     asset: (name) => checked(host.asset(name)),
@@ -290,7 +290,7 @@
     handle,
     timer,
     // Nothing waits for an answer that an earlier version asked for.
-    answer: (effect, status, body) => take(effects, effect)?.(body ? { status, body } : Promise.reject(exhausted)),
+    answer: (effect, status, body, cut) => take(effects, effect)?.(body ? { status, body, cut } : Promise.reject(exhausted)),
     rejected: (promise, reason) => unhandled.set(promise, reason),
     handled(promise) {
       if (unhandled.delete(promise) && rejectedTicks.has(promise)) rejectedTicks.get(promise).failures = MOST_FAILED_TICKS - 1;

@@ -492,5 +492,6 @@ void statite_timer(uint64_t id) { turn("timer", 1, (JSValue[]){JS_NewInt64(js, i
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
     /* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
     JSValue body = next_step == RUN_ONE_JOB && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
-    turn("answer", 3, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), body});
+    JSValue cut = JS_NewBool(js, statite_answer_is_cut());
+    turn("answer", 4, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), body, cut});
 }

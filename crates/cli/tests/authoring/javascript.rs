@@ -181,7 +181,7 @@ fn wasm_toolchain_javascript_moves_between_engines_after_every_turn() {
 fn globals_work(app: &mut Moving) {
     for (code, reply) in [
         ("return kept", "args,2"),
-        ("return statite.send('2', 'by key')", "by key, undefined"),
+        ("return statite.send('2', 'by key')", "by key, true"),
         ("return double(21)", "42"),
         ("statite.broadcast(statite.bytes('é✓')); return statite.bytes('é✓').length", "é✓, 5"),
         ("return statite.text(statite.bytes(''))", ""),
@@ -207,6 +207,10 @@ fn awaiting_spans_turns(app: &mut Moving) {
     assert_eq!(app.fire(1), r#"POST /orders b"bolt""#);
     let answer = Event::Answer { effect: Seq(1), status: 201, body: " made".into() };
     assert_eq!(app.turn(answer).unwrap(), "201 made");
+    (0..2).for_each(|_| _ = app.run("return (await statite.effect('/a')).cut").unwrap());
+    let whole = Event::Answer { effect: Seq(2), status: 200, body: "".into() };
+    let cut = Event::CutAnswer { effect: Seq(3), status: 200, body: "".into() };
+    assert_eq!([whole, cut].map(|answer| app.turn(answer).unwrap()), ["false", "true"]);
 
     let twice = "let n = 0; const id = setInterval(() => { statite.broadcast(`${++n}`); if (n == 2) clearInterval(id) })";
     app.run(twice).unwrap();
