@@ -1,5 +1,7 @@
 Fixed. **O19: a JavaScript handler that fails after an `await` could take other inputs with it.** They were acknowledged, and neither handled nor reported as failed.
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

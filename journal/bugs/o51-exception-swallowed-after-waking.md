@@ -1,5 +1,7 @@
 Fixed. **O51: if a JavaScript input woke another's handler, an exception in work that it did not await was swallowed.** Its client was told nothing, and the session was not suspended.
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of the clients.
 

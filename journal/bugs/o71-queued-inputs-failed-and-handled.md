@@ -1,5 +1,7 @@
 Fixed. **O71: a JavaScript timer that threw had the inputs in a live queue reported as failed, and they were then handled.**
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

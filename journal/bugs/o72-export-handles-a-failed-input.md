@@ -1,5 +1,7 @@
 Fixed. **O72: an input whose handler `exportData` woke was answered, was in the new version's data, and was reported as failed.**
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

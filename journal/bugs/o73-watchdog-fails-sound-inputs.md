@@ -1,5 +1,7 @@
 Fixed. **O73: after a failure, the JavaScript watchdog failed sound inputs that waited for their own effect or timer.**
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

@@ -1,5 +1,7 @@
 Fixed. **O74: without the `timers` grant, an input in a dead queue was never reported while the app kept polling its service.** It had been acknowledged.
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

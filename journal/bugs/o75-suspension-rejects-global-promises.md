@@ -1,5 +1,7 @@
 Fixed. **O75: one late failure of a JavaScript input failed all later inputs that awaited a promise within reach of `globalThis`.**
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

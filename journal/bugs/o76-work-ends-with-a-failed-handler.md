@@ -1,5 +1,7 @@
 Fixed. **O76: a sound JavaScript input's work was ended in silence if its promise was passed to a handler that the watchdog had failed.** The input counted as handled.
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

@@ -1,5 +1,7 @@
 Fixed. **O77: without the `timers` grant, an exception in a JavaScript input's own work was swallowed if the input had woken another and was still waiting.**
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

@@ -1,5 +1,7 @@
 Fixed. **O84: with 16,384 JavaScript inputs unfinished, the input that would wake them always failed.** They then waited until an upgrade reported them.
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

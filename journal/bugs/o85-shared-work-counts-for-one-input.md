@@ -1,5 +1,7 @@
 Fixed. **O85: of two JavaScript inputs that awaited the same work, the second was reported as failed while that work made progress.** It was then done.
 
+The guesses at which input has failed have since been replaced by [a contract](../input-outcomes.md), and their tests by tests of that.
+
 ## How it showed
 Found by a tester of an earlier fix.
 

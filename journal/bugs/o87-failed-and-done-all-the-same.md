@@ -1,4 +1,4 @@
-Open. **O87: a JavaScript input that is reported as failed while its work is in the app's own queue can be done all the same.** The report says that it was not undone ([O93](o93-failed-does-not-say-undone.md)). A client that sends it again all the same has it done twice.
+Fixed. **O87: a JavaScript input that was reported as failed while its work was in the app's own queue could be done all the same.** It is now reported as pending.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -9,26 +9,15 @@ An input waited in a queue that a later input empties. It was reported by the wa
 After a failure that is not undone, [O19](o19-javascript-handler-fails-after-waiting.md) reports the inputs that may be waiting for the failed code. It can stop their handlers, but the queue is ordinary data, and it cannot take their work out.
 
 ## Fix
-None is possible. Take one app, whose handler puts its work in a queue that only some later input empties, and let a timer of it fail.
-1. In one history that later input never comes, or it was the timer that would have emptied the queue. The input must be reported, at some time T, or it is lost in silence.
-2. The other is the same up to T, so the input has been reported. The later input then comes, and does the work.
+No report of a failure can be true here. Take one app, whose handler puts its work in a queue that only some later input empties, and let a timer of it fail.
+In one history that later input never comes, so something must be reported by some time T. The other is the same up to T, and the later input then does the work.
+Reporting nothing left an input behind a dead loop in silence. Refusing every input after the first report failed sound ones.
 
-Nothing can take the work out of the queue, which is ordinary data, or tell which events would reach it. So the report stays true only if no event runs after T.
-One failure and one long wait would then end a sound session for good, against rows 29 and 58 of [the promises](../../audit/promise-list.md). Going back to before the input would undo the inputs that were acknowledged since.
-Both ends were tried:
-- With no reports but those of unreachable handlers, `wasm_toolchain_every_input_is_answered_or_reported_however_a_loop_fails` left an input waiting for ever behind a dead loop.
-- With every input refused after the watchdog's first report, `wasm_toolchain_a_handler_does_not_go_on_once…` had its sound inputs fail. One bad input and one long poll would stop a session until an upgrade.
-  Timers, answers and `exportData` could still empty the queue, and the upgrade needs the last of those.
-
-What is true in both histories is that the handler has not finished and that nothing was undone, and the report now says so.
+Under [the contract](../input-outcomes.md) the runtime fails no input for waiting. The host reports it as `pending` after 10 s, and as `settled` if it finishes.
 
 ## Cost
-None.
+An input behind a dead loop stays pending until an upgrade. The app must be built again.
 
 ## Tests
-Expected to fail: `a_later_input_empties_the_queue` and `a_timer_throws_and_a_later_input_empties_the_queue` in `audit/cases/js_inputs_are_accounted_for.py`.
-
-## Attacks
-[O71](o71-queued-inputs-failed-and-handled.md), [O73](o73-watchdog-fails-sound-inputs.md) and [O85](o85-shared-work-counts-for-one-input.md) are the parts that could be told apart.
-
-A tester checked the argument by reading, and found no fix left to try.
+`a_later_input_empties_the_queue` and `a_timer_throws_and_a_later_input_empties_the_queue` in `audit/cases/js_inputs_are_accounted_for.py` fail with `bf8c219`.
+`cli/tests/authoring/javascript/loops.rs` demands of every late failure that its handler threw.

@@ -1,4 +1,4 @@
-Open. **O90: a JavaScript input whose work waits for a loop that has ended can be acknowledged, and neither done nor reported.**
+Fixed. **O90: a JavaScript input whose work waited for a loop that had ended could be acknowledged, and neither done nor reported.** One whose handler awaits that work is now reported as pending.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -13,23 +13,14 @@ In each of these an input was acknowledged, and had no answer and no report 25 s
 The watchdog of [O19](o19-javascript-handler-fails-after-waiting.md) starts only after a failure that nothing caught, watches only handlers that have not returned, and waits for their timers.
 
 ## Fix
-A timer that has been cancelled no longer puts off the report, unless that turn set another. For the first three no more is possible. Each has a sound twin that the runtime cannot tell from it: a background task that logs its error while a later input empties the queue, a handler whose work is to store an entry in an array, and a timer that is what empties the queue.
-A report would be false there, as in [O87](o87-failed-and-done-all-the-same.md). The fourth would go if a reported handler went on, which is the choice of [O91](o91-failed-handler-keeps-a-lock.md).
+Under [the contract](../input-outcomes.md) the host reports every input that is unfinished after 10 s, whether or not anything has failed, and whatever timers are set. That covers the first and third.
+No handler is ended any more, so the work of the fourth is done.
 
-For the first and third, the twins have the same events for as long as one likes. A report at any time fails a sound input, and in the first it does so in an app that has never failed.
-In the second and fourth the handler has returned, which is all that any app ever says of an input that it has handled. Its turn writes an entry to memory and ends, as that of a sound input does.
-To report it, every input after a failure would have to be reported or refused.
-
-A watchdog that runs from the start and ignores timers was tried, for the first and third. It failed an input that waited for another client in an app that had never failed (`wasm_toolchain_a_handler_does_not_go_on_once…`),
-and one that waited for its own timer (`wasm_toolchain_after_a_failure_inputs_that_make_progress_may_take_long`).
+In the second the handler has returned, so the input is handled. Its turn writes an entry to an array and ends, exactly as that of an input whose whole work is to do so. The operator was told why the loop died, by the suspension.
 
 ## Cost
-None.
+A sound long poll is reported as pending too. A session with unfinished inputs logs its uptime twice a second.
 
 ## Tests
-`wasm_toolchain_a_timer_that_has_been_cancelled_does_not_put_off_a_report` covers that, and a tester's case on real hosts failed without it. Expected to fail: the four cases of O90 in `audit/cases/js_inputs_are_accounted_for.py`.
-
-## Attacks
-By reading, an app that has failed and has all 1,024 timers set leaves none for the watchdog, so its inputs are reported only as events come.
-
-A tester found that a cancelled timer has no sound twin. With that fix, real hosts reported the input, and spared one that had cancelled only the longer of two timers, and one whose timer a later input replaced.
+The four cases of O90 in `audit/cases/js_inputs_are_accounted_for.py` fail with `bf8c219`. That of the second form demands the suspension's reason, and a report for the next input, which awaits its work.
+The story `an_input_is_pending_after_ten_seconds_however_often_the_session_moves_and_until_it_is_settled` replaces the crew during the wait.
