@@ -1,7 +1,9 @@
-//! Gateways: addresses that any number of programs may bind at once, each with a port of its own.
+//! Addresses that several sockets may bind at once, each with a port of its own.
 //!
-//! A terminal is one socket. Each gateway has a pool of terminals, which it assigns to source ports as a NAT would.
+//! A terminal is one socket. Each such address has a pool of terminals, which it assigns to source ports as a NAT would.
 //! When all are in use, a new port gets the least recently used one.
+
+use std::ops::Range;
 
 use parking_lot::Mutex;
 
@@ -11,46 +13,56 @@ use crate::{Settings, Terminal, TerminalId};
 pub(crate) const WIDTH: usize = 128;
 
 pub(crate) struct Gateways {
-    /// The number of the first pooled terminal. The pools follow the ordinary terminals.
-    first: usize,
-    /// For each gateway, each port with its index in the pool, least recently used first.
-    assignments: Vec<Mutex<Vec<(u16, usize)>>>,
+    /// In the order of their terminals: those of [`Settings::pools`], and then the gateways'.
+    pools: Vec<Pool>,
+    first_gateway: usize,
+}
+
+struct Pool {
+    terminals: Range<u32>,
+    /// Each port with its terminal, least recently used first.
+    assignments: Mutex<Vec<(u16, u32)>>,
 }
 
 impl Gateways {
     /// Adds the gateways' pools to the settings' terminals.
     pub fn open(settings: &mut Settings) -> Self {
-        let (first, machine) = (settings.terminals.len(), settings.this_machine());
-        settings
-            .terminals
-            .extend(settings.gateways.iter().flat_map(|&site| [Terminal { site, machine }; WIDTH]));
-        Self { first, assignments: settings.gateways.iter().map(|_| Mutex::default()).collect() }
+        let (mut pools, machine) = (settings.pools.clone(), settings.this_machine());
+        pools.sort_by_key(|pool| pool.start);
+        for &site in &settings.gateways {
+            let first = settings.terminals.len() as u32;
+            settings.terminals.extend([Terminal { site, machine }; WIDTH]);
+            pools.push(first..first + WIDTH as u32);
+        }
+        let pools = pools.into_iter().map(|terminals| Pool { terminals, assignments: Mutex::default() });
+        Self { pools: pools.collect(), first_gateway: settings.pools.len() }
     }
 
     /// The terminal whose address is the gateway's.
     pub fn entrance(&self, gateway: usize) -> TerminalId {
-        TerminalId((self.first + gateway * WIDTH) as u32)
+        TerminalId(self.pools[self.first_gateway + gateway].terminals.start)
     }
 
     /// The terminal that a packet from this address and port counts as.
     pub fn admit(&self, bound: TerminalId, port: u16) -> TerminalId {
-        let Some(gateway) = self.gateway_of(bound) else { return bound };
-        let mut assignments = self.assignments[gateway].lock();
-        let place = match assignments.iter().rposition(|&(assigned, _)| assigned == port) {
+        let Some(Pool { terminals, assignments }) = self.pool_of(bound) else { return bound };
+        let mut assignments = assignments.lock();
+        let terminal = match assignments.iter().rposition(|&(assigned, _)| assigned == port) {
             Some(found) => assignments.remove(found).1,
-            None if assignments.len() < WIDTH => assignments.len(),
+            None if assignments.len() < terminals.len() => terminals.start + assignments.len() as u32,
             None => assignments.remove(0).1,
         };
-        assignments.push((port, place));
-        TerminalId(self.entrance(gateway).0 + place as u32)
+        assignments.push((port, terminal));
+        TerminalId(terminal)
     }
 
-    /// The terminal whose address this terminal's socket has bound: the gateway's if it is pooled, or else its own.
+    /// The terminal whose address this terminal's socket has bound: the first of its pool, or else its own.
     pub fn bound_by(&self, terminal: TerminalId) -> TerminalId {
-        self.gateway_of(terminal).map_or(terminal, |gateway| self.entrance(gateway))
+        self.pool_of(terminal).map_or(terminal, |pool| TerminalId(pool.terminals.start))
     }
 
-    fn gateway_of(&self, terminal: TerminalId) -> Option<usize> {
-        Some((terminal.0 as usize).checked_sub(self.first)? / WIDTH)
+    fn pool_of(&self, TerminalId(terminal): TerminalId) -> Option<&Pool> {
+        let pool = self.pools.get(self.pools.partition_point(|pool| pool.terminals.end <= terminal))?;
+        pool.terminals.contains(&terminal).then_some(pool)
     }
 }

@@ -1,6 +1,7 @@
 //! What to emulate, and who lives where.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use statite_sky::SiteId;
@@ -19,6 +20,9 @@ pub struct Settings {
     pub cells: u16,
     /// Every terminal of the run, on whichever machine, indexed by [`TerminalId`].
     pub terminals: Vec<Terminal>,
+    /// Runs of terminals, by number, that do not overlap. Each is for a program with several sockets, which all bind
+    /// the address of the first.
+    pub pools: Vec<Range<u32>>,
     /// The terminals whose bytes the record also counts separately.
     pub forwarders: Vec<TerminalId>,
     /// Addresses for programs that come and go, at a site or with `None` on the wire. See
@@ -104,6 +108,7 @@ impl Settings {
             epoch,
             cells: 1,
             terminals,
+            pools: Vec::new(),
             forwarders: Vec::new(),
             gateways: Vec::new(),
             ground: reference,
