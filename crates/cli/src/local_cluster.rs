@@ -1,9 +1,10 @@
 //! A lab that runs until it is stopped, with gateways through which other programs reach its hosts.
 
-use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
+use std::{fs, thread};
 
 use miette::{IntoDiagnostic, Result, WrapErr};
 use statite_admin::Operator;
@@ -11,8 +12,9 @@ use statite_client::ClusterKey;
 use statite_cluster::{Cluster, ClusterFile, read_secret, write_secret};
 use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
-use statite_lab::{Lab, Options};
-use statite_net::{Authority, Credential};
+use statite_lab::{Lab, Options, StationAccess};
+use statite_net::{Authority, Credential, StationId};
+use statite_terminal::{Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE};
 use crate::console::{self, Console};
@@ -56,6 +58,24 @@ impl<'a> LocalCluster<'a> {
         let local_cluster = Self { lab, cluster, key, console_url: console.url(), directory };
         console.serve(name, &local_cluster.lab, Some(local_cluster.operator()?))?;
         Ok(local_cluster)
+    }
+
+    /// Lets headsets use every station until the process ends, and returns the stations' addresses.
+    pub fn serve_headsets(&self) -> Result<Vec<(StationId, SocketAddr)>> {
+        let serve = |(id, access): (StationId, StationAccess)| match access {
+            StationAccess::At(address) => Ok((id, address)),
+            StationAccess::InLab(station) => {
+                let (listen, bind) =
+                    ((Ipv4Addr::LOCALHOST, 0).into(), self.cluster.file.site_binds.get(&id.site));
+                let settings =
+                    Settings { listen, site: Some(id.site), bind: bind.copied(), origins: Vec::new() };
+                let terminal = Terminal::bind(self.lab.cluster().0.clone(), settings).into_diagnostic()?;
+                let address = terminal.address();
+                thread::spawn(move || terminal.at_station(station).serve());
+                Ok((id, address))
+            }
+        };
+        self.lab.stations().into_iter().map(serve).collect()
     }
 
     pub fn operator(&self) -> Result<Operator> {

@@ -101,7 +101,7 @@ fn far_handovers_go_through_a_forwarder_that_may_die_at_a_fence() {
     assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
     // Keeping its connections alive takes far less than this.
     assert!(report["link"]["ground_growth"].as_f64() > Some(0.02), "{printed}");
-    assert!(report["forwarder_us_per_input"].as_f64() > Some(0.0) && smoke.is_tidy());
+    assert!(report["station_us_per_input"].as_f64() > Some(0.0) && smoke.is_tidy());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Starting a lab, and the handle by which other threads watch and steer it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,11 +13,11 @@ use statite_check::{Limits, Overload};
 use statite_client::{Cluster, ClusterKey};
 use statite_emulator::{Terminal, TerminalId};
 use statite_protocol::SiteId;
-use statite_sky::Sky;
+use statite_sky::{Sky, StationId};
 
 use crate::bare_path::Probe;
 use crate::clock::Clock;
-use crate::cluster::{ClusterSpec, Testbed};
+use crate::cluster::{ClusterSpec, StationAccess, Testbed};
 use crate::error::{Doing, Error};
 use crate::feed::{EVENTS_FILE, Event, Feed, Stage, Stamped};
 use crate::fleet::{Fleet, Layout, Milestone, Place, Rendezvous};
@@ -180,6 +181,11 @@ impl Lab {
         self.world.testbed.emulator.gateway(index)
     }
 
+    /// The stations on this machine.
+    pub fn stations(&self) -> BTreeMap<StationId, StationAccess> {
+        self.world.testbed.ground.access().collect()
+    }
+
     /// Creates the sessions, offers the load, fires the faults, and writes the report.
     pub fn run(mut self) -> Result<Report, Error> {
         let evidence = self.gather_evidence()?;
@@ -257,7 +263,7 @@ impl Handle {
     /// Fires a fault once, now or at its phase. It is checked and reported like a scheduled one.
     pub fn inject(&self, fault: Fault) -> Result<(), Error> {
         let doing = "inject the fault";
-        fault.validate(&self.sky, self.scenario.hosts.cells, &self.sessions).doing(doing)?;
+        fault.validate(&self.sky, &self.scenario, &self.sessions).doing(doing)?;
         if fault.kind == (Kind::PowerLoss {}) && !self.volatile {
             return Err(Error::failed(doing, "disks can lose power only if the scenario lists a power loss"));
         }

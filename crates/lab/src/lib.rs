@@ -1,7 +1,7 @@
 //! The lab runs a [`Scenario`](scenario::Scenario) on real processes and judges it from outside.
 //!
-//! [`Lab::start`] builds a `cluster`: keys, the link emulator, and one process for each host, with a [`FaultInjector`]
-//! inside it. [`Lab::run`] then creates the sessions and starts these threads (see `run`):
+//! [`Lab::start`] builds a `cluster`: keys, the link emulator, the stations, and one process for each host, with a
+//! [`FaultInjector`] inside it. [`Lab::run`] then creates the sessions and starts these threads (see `run`):
 //!
 //! | Threads | Work |
 //! |---|---|
@@ -53,7 +53,7 @@ mod timing;
 mod world;
 
 pub use clock::Clock;
-pub use cluster::Usage;
+pub use cluster::{StationAccess, Usage};
 pub use error::Error;
 pub use fault_injector::{FaultInjector, Processor};
 pub use faults::FaultRecord;

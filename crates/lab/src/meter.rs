@@ -34,7 +34,7 @@ pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
 
     let hosts = world.testbed.hosts.values();
     let usages: Vec<_> = hosts.clone().map(|host| host.usage()).collect();
-    second.usage = usages.iter().copied().chain(world.testbed.forwarders.iter().map(|it| it.usage())).sum();
+    second.usage = usages.iter().copied().sum();
     second.usage.file_pool_bytes = hosts.clone().next().map_or(0, |host| host.disk.file_pool_bytes());
     let with_pooled_files = 1.0 + second.usage.file_pool_bytes as f64 / second.usage.disk_bytes.max(1) as f64;
     for (host, usage) in hosts.clone().zip(usages).filter(|(host, _)| host.copies() > 0) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use statite_protocol::{HostId, SessionId};
-use statite_sky::{CellId, ProcessId, SiteId};
+use statite_sky::{ProcessId, SiteId, StationId};
 
 use crate::scenario::{DiskAfterKill, Fault, Kind};
 
@@ -22,11 +22,15 @@ pub(crate) enum Victim {
     Hosts(BTreeSet<ProcessId>),
     /// The first client of the session with this number.
     Client(usize),
-    Forwarder(SiteId, CellId),
+    Stations(SiteId, BTreeSet<StationId>),
     Sink,
 }
 
 impl Victim {
+    pub fn has_station(&self, station: StationId) -> bool {
+        matches!(self, Self::Stations(_, stations) if stations.contains(&station))
+    }
+
     /// The hosts that these processes belong to.
     pub fn hosts(&self) -> Vec<HostId> {
         let Self::Hosts(processes) = self else { return Vec::new() };

@@ -76,11 +76,11 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     {
         evidence.problems.push(error.to_string());
     }
-    evidence.problems.extend(world.testbed.forwarders.iter().filter_map(|forwarder| forwarder.crash()));
+    evidence.problems.extend(world.testbed.ground.failures());
     world.testbed.stop_hosts();
     evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
-    evidence.forwarder_cpu_s = world.testbed.forwarders.iter().map(|forwarder| forwarder.usage().cpu_s).sum();
-    evidence.cpu_s += evidence.forwarder_cpu_s + world.fleet.earlier_cpu_s();
+    evidence.station_cpu_s = world.testbed.ground.processes.iter().map(|it| it.cpu().as_secs_f64()).sum();
+    evidence.cpu_s += world.fleet.earlier_cpu_s();
     evidence.pushed_back =
         world.sessions.iter().filter(|it| it.gauges.pushed_back.load(Relaxed)).count() as u64;
     evidence.declined_at_first =
@@ -120,8 +120,7 @@ impl<'scope> SessionThreads<'scope> {
     ) -> Result<(), Error> {
         let (named, doing) = (|name| thread::Builder::new().name(name), "start the sessions' threads");
         for (index, sessions) in load::divide_sessions(world).into_iter().enumerate() {
-            let core = world.testbed.cores.load.get(index).copied();
-            let offer = move || load::offer(world, &sessions, core);
+            let offer = move || load::offer(world, &sessions, index);
             self.offering.push(named(format!("load-{index}")).spawn_scoped(scope, offer).doing(doing)?);
         }
         for (session, checker) in world.sessions.iter().zip(checkers) {

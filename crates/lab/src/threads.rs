@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use statite_emulator::IdleTimes;
 
 /// Threads are named after their group. Any other is counted as `other`.
-const GROUPS: [&str; 6] = ["relay-live", "relay-bulk", "load", "check", "disk-core", "bare-path"];
+const GROUPS: [&str; 7] = ["relay-live", "relay-bulk", "load", "check", "disk-core", "bare-path", "station"];
 
 /// The threads that do one kind of work, while load was offered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

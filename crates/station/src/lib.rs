@@ -76,6 +76,11 @@ impl Station {
         self.witness.wait_for_failure()
     }
 
+    /// The same without waiting.
+    pub fn take_failure(&self) -> Option<StationError> {
+        self.witness.take_failure()
+    }
+
     fn spawn(
         &mut self,
         name: &str,

@@ -207,6 +207,10 @@ impl Witness {
         state.failure.take().expect("the wait ends only when there is one")
     }
 
+    pub(crate) fn take_failure(&self) -> Option<StationError> {
+        self.state.lock().failure.take()
+    }
+
     fn now(&self) -> Time {
         Time::at(self.origin.elapsed())
     }

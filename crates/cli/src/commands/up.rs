@@ -10,7 +10,7 @@ use crate::console::ConsoleArgs;
 use crate::local_cluster::{LocalCluster, UNTIL_STOPPED};
 use crate::scenario_args::ScenarioArgs;
 
-/// Start a scenario's hosts under its sky, and leave them running for real clients until Ctrl-C
+/// Start a scenario's hosts and stations under its sky, and leave them running for real clients until Ctrl-C
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite up scenarios/demo.toml
@@ -45,6 +45,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let sky = &local_cluster.cluster.sky;
     let site = sky.sites().find_map(|site| sky.site_name(site)).unwrap_or_default();
     let file = path::absolute(args.dir.join(CLUSTER_FILE)).into_diagnostic()?;
+    let stations = local_cluster.serve_headsets()?;
+    let pages: String = stations
+        .iter()
+        .map(|(id, address)| format!("  station {id}: http://{address}/#token=TOKEN\n"))
+        .collect();
     println!(
         "{hosts} hosts are up. The console is at {console}
 
@@ -53,9 +58,9 @@ In another terminal:
   statite session create turbine-7 --site {site} --app apps/maintenance
   statite status
   statite token SESSION_ID --site {site}
-  statite terminal
 
-A headset then opens http://127.0.0.1:7300/#token=TOKEN
+A headset then opens one of these, at its site:
+{pages}  with `statite terminal` running: http://127.0.0.1:7300/#token=TOKEN
 
 Ctrl-C stops the hosts and removes their data.",
         hosts = sky.host_count(),

@@ -1,9 +1,9 @@
-//! A cluster on this machine: keys, emulated links, and one process for each host and cell.
+//! A cluster on this machine: keys, emulated links, stations, and one process for each host and cell.
 
 mod damage;
-mod forwarder;
 mod process;
 mod scratch;
+mod stations;
 pub(crate) mod usage;
 
 use std::collections::BTreeMap;
@@ -25,10 +25,12 @@ use statite_net::{AddressBook, AddressRule};
 use statite_protocol::{HostId, SiteId};
 use statite_sky::{ProcessId, Sky};
 
-pub(crate) use self::forwarder::Forwarder;
 pub(crate) use self::process::HostProcess;
 use self::process::Launch;
 use self::scratch::Scratch;
+pub use self::stations::StationAccess;
+pub(crate) use self::stations::StationProcess;
+use self::stations::{Ground, StationPlace};
 pub use self::usage::Usage;
 use crate::clock::Clock;
 use crate::cores::Cores;
@@ -46,7 +48,7 @@ pub(crate) struct Testbed {
     pub cluster: Cluster,
     pub emulator: Emulator,
     pub hosts: BTreeMap<ProcessId, Arc<HostProcess>>,
-    pub forwarders: Vec<Forwarder>,
+    pub ground: Ground,
     /// Whether hosts keep unsynced writes where a power loss can drop them.
     pub volatile: bool,
     pub cores: Cores,
@@ -77,19 +79,15 @@ impl Testbed {
 
         let cores = Cores::reserve(scenario, sky);
         let mut settings = emulation(cluster_spec, &cores);
-        let mut forwarders = Forwarder::place(scenario, &mut settings.terminals);
-        settings.forwarders = forwarders.iter().map(|forwarder| forwarder.terminal).collect();
-        let machines: Vec<_> = settings.terminals.iter().map(|terminal| terminal.machine).collect();
-        // The emulator's threads inherit the core affinity of the thread that starts them.
-        let start = || {
-            statite_host::keep_off_live_cores();
-            Emulator::start(sky.clone(), settings)
-        };
+        let homes = &cluster_spec.fleet.layout.sessions;
+        let stations = StationPlace::all(scenario, sky, homes, &mut settings.terminals);
+        settings.pools = stations.iter().map(|station| station.pool.clone()).collect();
+        settings.forwarders = stations.iter().flat_map(StationPlace::terminals).collect();
         let emulator =
-            std::thread::scope(|scope| scope.spawn(start).join().expect("starting does not panic"))
-                .doing("start the link emulator")?;
+            off_live_cores(|| Emulator::start(sky.clone(), settings)).doing("start the link emulator")?;
         let key = cluster_spec.fleet.key.clone();
-        let book = address_book(&emulator, sky, scenario.hosts.cells);
+        let mut book = address_book(&emulator, sky, scenario.hosts.cells);
+        book.stations = stations.iter().map(|station| station.id).collect();
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
         let mut testbed = Self {
@@ -98,7 +96,7 @@ impl Testbed {
             cluster: Cluster::new(file, sky.clone()),
             emulator,
             hosts: BTreeMap::new(),
-            forwarders: Vec::new(),
+            ground: Ground::default(),
             volatile: scenario.faults.iter().any(|fault| fault.kind == Kind::PowerLoss {}),
             cores,
             scratch: Scratch::new(&scenario.lab, cluster_spec.fleet.run(), cluster_spec.fleet.place.this)?,
@@ -113,16 +111,12 @@ impl Testbed {
             process.start().doing(format_args!("start {}", cluster_spec.program.display()))?;
             testbed.hosts.insert(host, process);
         }
-        let is_here = |it: &&mut Forwarder| machines[it.terminal.0 as usize] == cluster_spec.fleet.place.this;
-        let launched =
-            forwarders.iter_mut().filter(is_here).try_for_each(|it| it.launch(&testbed, cluster_spec));
-        testbed.forwarders = forwarders;
-        launched?;
         let deadline = Instant::now() + START_TIMEOUT;
-        match testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
-            Some(host) => Err(Error::failed(format_args!("start {}", host.id), host.log_tail())),
-            None => Ok(testbed),
+        if let Some(host) = testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
+            return Err(Error::failed(format_args!("start {}", host.id), host.log_tail()));
         }
+        testbed.ground = off_live_cores(|| Ground::start(stations, &testbed, cluster_spec))?;
+        Ok(testbed)
     }
 
     fn prepare(
@@ -176,7 +170,7 @@ impl Testbed {
     }
 
     pub fn stop_hosts(&self) {
-        self.forwarders.iter().for_each(|forwarder| forwarder.signal(Signal::SIGKILL));
+        self.ground.processes.iter().for_each(|station| station.signal(Signal::SIGKILL));
         self.hosts.values().for_each(|host| host.signal(Signal::SIGKILL));
         self.hosts.values().for_each(|host| _ = host.await_death(START_TIMEOUT));
     }
@@ -186,6 +180,15 @@ impl Drop for Testbed {
     fn drop(&mut self) {
         self.stop_hosts();
     }
+}
+
+/// Threads inherit the core affinity of the thread that starts them.
+fn off_live_cores<T: Send>(start: impl FnOnce() -> T + Send) -> T {
+    let start = || {
+        statite_host::keep_off_live_cores();
+        start()
+    };
+    std::thread::scope(|scope| scope.spawn(start).join().expect("starting does not panic"))
 }
 
 fn emulation(

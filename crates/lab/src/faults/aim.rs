@@ -127,7 +127,9 @@ impl FaultRunner<'_> {
             }
             Target::Role(Role::Forwarder) => {
                 let number = world.fleet.number_of(session?)? as usize;
-                return aim(Victim::Forwarder(world.scenario.session_plans(sky).get(number)?.site, cell?));
+                let site = world.scenario.session_plans(sky).get(number)?.site;
+                let first = world.testbed.ground.places.iter().find(|place| place.site == site)?;
+                return aim(Victim::Stations(site, [first.id].into()));
             }
             Target::Role(Role::Sink) => return aim(Victim::Sink),
         };

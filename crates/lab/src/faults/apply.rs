@@ -9,8 +9,8 @@ use rand::Rng;
 use statite_emulator::{Harm, Parties, Party, Rule, RuleId};
 use statite_protocol::HostId;
 
-use super::FaultRunner;
-use crate::cluster::{Forwarder, HostProcess};
+use super::{FaultRunner, station};
+use crate::cluster::{HostProcess, StationProcess};
 use crate::fault_injector::wire::Order;
 use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{Direction, DiskAfterKill, Kind, Peers, millis};
@@ -29,8 +29,6 @@ pub(super) struct ActiveFault {
     aim: Aim,
     hosts: Vec<Arc<HostProcess>>,
     rule: Option<RuleId>,
-    /// Keeps hosts that are cut off from each other from talking through a forwarder.
-    forwarders_cut: Option<RuleId>,
     disk_fault_hits: u64,
 }
 
@@ -47,16 +45,12 @@ impl FaultRunner<'_> {
         hosts.iter().filter_map(|host| self.world.testbed.hosts.get(host).cloned()).collect()
     }
 
-    fn forwarder(&self, victim: &Victim) -> Option<&Forwarder> {
-        self.world.testbed.forwarders.iter().find(|it| *victim == Victim::Forwarder(it.site, it.cell))
-    }
-
     /// Whether the victim is on this machine. A packet fault or an operator's request applies on any machine.
     pub(super) fn has_victim(&self, kind: Kind, victim: &Victim) -> bool {
         match victim {
             _ if kind.is_for_packets() || kind.is_planned() => true,
             &Victim::Client(session) => self.world.session(session).is_some(),
-            Victim::Forwarder(..) => self.forwarder(victim).is_some_and(Forwarder::is_up),
+            Victim::Stations(..) => self.stations(victim).any(StationProcess::is_up),
             _ => self.processes(victim).iter().any(|host| host.is_up()),
         }
     }
@@ -86,23 +80,18 @@ impl FaultRunner<'_> {
                 _ => {}
             }
         }
-        match (self.forwarder(&aim.victim), kind) {
-            (Some(forwarder), Kind::Kill { .. }) => forwarder.signal(Signal::SIGKILL),
-            (Some(forwarder), Kind::Freeze {}) => forwarder.signal(Signal::SIGSTOP),
-            _ => {}
-        }
+        self.stations(&aim.victim).for_each(|it| station::apply(it, kind));
         if let Some(cut) = sink_cut(kind, &aim.victim) {
             self.world.sink.cut(number, cut);
         }
         let rule = self.rule(kind, aim).map(|rule| emulator.impose(rule));
-        let forwarders_cut = self.forwarders_cut(kind, aim).map(|rule| emulator.impose(rule));
-        ActiveFault { number, kind, aim: aim.clone(), hosts, rule, forwarders_cut, disk_fault_hits }
+        ActiveFault { number, kind, aim: aim.clone(), hosts, rule, disk_fault_hits }
     }
 
     /// The part of applying a fault that can block.
     pub(super) fn finish_applying(&self, active: &ActiveFault, random: &mut impl Rng) -> Outcome {
         match active.kind {
-            _ if matches!(active.aim.victim, Victim::Forwarder(..)) => Ok(()),
+            _ if matches!(active.aim.victim, Victim::Stations(..)) => Ok(()),
             Kind::Kill { disk } => {
                 let mut damaged = false;
                 for host in &active.hosts {
@@ -147,16 +136,7 @@ impl FaultRunner<'_> {
                 _ => {}
             }
         }
-        match (self.forwarder(&active.aim.victim), active.kind) {
-            (Some(forwarder), Kind::Kill { .. }) => {
-                forwarder
-                    .start()
-                    .map_err(|error| format!("the forwarder could not be restarted: {error}"))?;
-            }
-            (Some(forwarder), Kind::Freeze {}) => forwarder.signal(Signal::SIGCONT),
-            _ => {}
-        }
-        active.forwarders_cut.map(|rule| testbed.emulator.lift(rule));
+        self.stations(&active.aim.victim).try_for_each(|it| station::heal(it, active.kind))?;
         let harmed =
             active.rule.map_or(0, |rule| testbed.emulator.lift(rule)) + self.world.sink.heal(active.number);
         match (active.kind, &active.aim.victim) {
@@ -185,31 +165,15 @@ impl FaultRunner<'_> {
         operator.drain_each(&up.copied().collect::<Vec<_>>(), draining).map_err(|error| error.to_string())
     }
 
-    /// The extra rule that cuts partitioned hosts off from the forwarders. The other kinds of partition between hosts
-    /// already do.
-    fn forwarders_cut(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
-        let (Kind::Partition { from: peers @ (Peers::Hosts | Peers::Source), .. }, Victim::Hosts(hosts)) =
-            (kind, &aim.victim)
-        else {
-            return None;
-        };
-        // Cut off the source too, because a third host could relay its packets from a forwarder.
-        let hosts = hosts.iter().copied().chain(aim.source.filter(|_| peers == Peers::Source));
-        let forwarders: BTreeSet<_> =
-            self.world.testbed.forwarders.iter().map(|it| Party::Terminal(it.terminal)).collect();
-        (!forwarders.is_empty()).then(|| Rule {
-            from: Parties::Only(hosts.map(Party::Host).collect()),
-            to: Parties::Only(forwarders),
-            both_ways: true,
-            harm: Harm::Cut,
-        })
-    }
-
     fn rule(&self, kind: Kind, aim: &Aim) -> Option<Rule> {
         let victims: BTreeSet<Party> = match &aim.victim {
             Victim::Hosts(hosts) => hosts.iter().copied().map(Party::Host).collect(),
             &Victim::Client(session) => [Party::Terminal(self.world.session(session)?.terminals[0])].into(),
-            Victim::Forwarder(..) => [Party::Terminal(self.forwarder(&aim.victim)?.terminal)].into(),
+            Victim::Stations(..) => {
+                let places =
+                    self.world.testbed.ground.places.iter().filter(|it| aim.victim.has_station(it.id));
+                places.flat_map(|place| place.terminals()).map(Party::Terminal).collect()
+            }
             Victim::Sink => return None,
         };
         let harm = match kind {

@@ -26,9 +26,7 @@ impl Exposure {
         match victim {
             _ if kind.is_planned() => None,
             Victim::Sink => Some(Severity::Single),
-            &Victim::Forwarder(site, cell) => {
-                ((site, cell) == (self.site, self.cell)).then_some(Severity::Single)
-            }
+            &Victim::Stations(site, _) => (site == self.site).then_some(Severity::Single),
             &Victim::Client(session) => (session == self.session).then_some(match kind {
                 Kind::ClientDropout {} | Kind::ClientSilence {} => Severity::Absence,
                 Kind::Partition { from: Peers::Source, .. } => Severity::Single,

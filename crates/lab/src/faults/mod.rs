@@ -6,6 +6,7 @@ mod apply;
 mod excuse;
 mod outage;
 mod plan;
+mod station;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -273,8 +274,8 @@ impl<'a> FaultRunner<'a> {
             if hit.insert(session.number) {
                 let left = ends.saturating_sub(now);
                 let lasts = match aim.victim {
-                    // A crew replaces a dead host, and nothing replaces a forwarder.
-                    Victim::Forwarder(..) => left.max(excuse::acts_for(kind, severity, left)),
+                    // A crew replaces a dead host, and nothing replaces a station.
+                    Victim::Stations(..) => left.max(excuse::acts_for(kind, severity, left)),
                     _ => excuse::acts_for(kind, severity, left),
                 };
                 let delays_packets = excuse::delays_packets(kind) && aim.victim != Victim::Sink;

@@ -27,15 +27,12 @@ pub(crate) fn divide_sessions(world: &World) -> Vec<Vec<&Session>> {
 
 /// Runs a load thread. Returns how late it was for its clients' timers, which is the latency that the lab itself adds.
 /// Given its own core, it polls instead of sleeping.
-pub(crate) fn offer(
-    world: &World,
-    sessions: &[&Session],
-    core: Option<usize>,
-) -> Result<Distribution, Error> {
+pub(crate) fn offer(world: &World, sessions: &[&Session], thread: usize) -> Result<Distribution, Error> {
     // The default would let every sleep run 50 µs over.
     let _ = nix::sys::prctl::set_timerslack(1);
-    let polls = core.is_some_and(|core| cores::keep_to(&[core]).is_ok());
-    let mut all: Vec<_> = sessions.iter().map(|session| SessionClients::new(world, session)).collect();
+    let polls = world.testbed.cores.load.get(thread).is_some_and(|&core| cores::keep_to(&[core]).is_ok());
+    let mut all: Vec<_> =
+        sessions.iter().map(|session| SessionClients::new(world, session, thread)).collect();
     let outcome = serve(&mut all, polls.then(|| world.testbed.emulator.idle_times().meter()));
     all.iter_mut().for_each(SessionClients::close);
     outcome

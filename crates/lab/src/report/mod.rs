@@ -59,10 +59,10 @@ pub struct Evidence {
     /// How many sessions had to wait for room to be created before the load.
     #[serde(default)]
     pub declined_at_first: u64,
-    /// The processor time of all host and forwarder processes, from start to end.
+    /// The processor time of all host processes, from start to end.
     pub cpu_s: f64,
     #[serde(default)]
-    pub forwarder_cpu_s: f64,
+    pub station_cpu_s: f64,
     /// The processor time of the lab, its link emulator and its checkers, while load was offered.
     pub lab_cpu_s: f64,
     /// The lab's processor time from start to end, comparable with `cpu_s`.
@@ -144,9 +144,9 @@ pub struct Report {
     /// From an operator's `move` until the session's clients heard from the new host.
     pub move_s: Spread,
     pub cost_us_per_input: Option<f64>,
-    /// The part of that cost which is the forwarders'.
+    /// The same for the stations that are processes of their own, if any is.
     #[serde(default)]
-    pub forwarder_us_per_input: Option<f64>,
+    pub station_us_per_input: Option<f64>,
     pub lab_us_per_input: Option<f64>,
     #[serde(default)]
     pub compute_us_per_input: Compute,
@@ -209,7 +209,7 @@ impl Report {
             declined_at_first: evidence.declined_at_first,
             move_s: Spread::of(expectations::move_times(evidence).flatten()),
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
-            forwarder_us_per_input: ratio(evidence.forwarder_cpu_s * 1e6, served),
+            station_us_per_input: ratio(evidence.station_cpu_s * 1e6, served).filter(|&cost| cost > 0.0),
             lab_us_per_input: ratio(evidence.whole_lab_cpu_s * 1e6, served),
             compute_us_per_input: Compute::of(&evidence.compute_us, &plans),
             lifetimes: Lifetimes::of(evidence, scenario, &plans),

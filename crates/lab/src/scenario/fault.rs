@@ -158,7 +158,7 @@ pub enum Role {
     All,
     /// The session's first client.
     Client,
-    /// The forwarder of the session's site and cell.
+    /// The first station of the session's site, which forwards far handovers while it answers.
     Forwarder,
     /// The effect sink.
     Sink,
@@ -233,6 +233,12 @@ impl Fault {
     pub fn target(&self) -> Target {
         let role = if self.kind.is_for_clients() { Role::Client } else { Role::Source };
         self.target.clone().unwrap_or(Target::Role(role))
+    }
+}
+
+impl Target {
+    pub fn is_station(&self) -> bool {
+        matches!(self, Self::Role(Role::Forwarder))
     }
 }
 

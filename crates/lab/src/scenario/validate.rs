@@ -11,7 +11,7 @@ use statite_sky::{HostId, Sky};
 use super::mistake::Mistake;
 use super::{
     Cells, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role, Scenario,
-    SessionPlan, Target, Uneven,
+    SessionPlan, Stations, Target, Uneven,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -58,6 +58,8 @@ impl Scenario {
         within("fleet.pair_mbit", self.fleet.pair_mbit, 1.0..=1e6)?;
         within("fleet.linger_ms", self.fleet.linger_ms, 0.0..=100.0)?;
         within("hosts.cells", self.hosts.cells.into(), 1..=MAX_PROCESSES / sky.host_count() as usize)?;
+        within("stations.per_site", self.stations.per_site, 0..=Stations::MOST_PER_SITE)?;
+        within("stations.plain_share", self.stations.plain_share, SHARE)?;
         within("hosts.limits.cores", self.hosts.limits.cores.unwrap_or(0.0), 0.0..=4096.0)?;
         within("expect.kept_under_overload", self.expect.kept_under_overload.unwrap_or(0.0), SHARE)?;
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
@@ -73,9 +75,7 @@ impl Scenario {
         }
         let plans = self.session_plans(&sky);
         for (i, fault) in self.faults.iter().enumerate() {
-            fault
-                .validate(&sky, self.hosts.cells, &plans)
-                .map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
+            fault.validate(&sky, self, &plans).map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
         }
         Ok(())
     }
@@ -206,7 +206,7 @@ impl Load {
 }
 
 impl Fault {
-    pub(crate) fn validate(&self, sky: &Sky, cells: u16, sessions: &[SessionPlan]) -> Checked {
+    pub(crate) fn validate(&self, sky: &Sky, scenario: &Scenario, sessions: &[SessionPlan]) -> Checked {
         self.kind.validate(sky)?;
         within("times", self.times, 1..=100_000)?;
         bounded("at", self.at).and(bounded("for", self.lasts)).and(bounded("every", self.every))?;
@@ -222,9 +222,9 @@ impl Fault {
 
         let target = self.target();
         if let Cells::One(cell) = self.cell {
-            within("cell", cell, 0..=cells - 1)?;
+            within("cell", cell, 0..=scenario.hosts.cells - 1)?;
         }
-        let is_on_hosts = !matches!(target, Target::Role(Role::Client | Role::Forwarder | Role::Sink));
+        let is_on_hosts = !target.is_station() && !matches!(target, Target::Role(Role::Client | Role::Sink));
         require(is_on_hosts || self.cell == Cells::All, "cell", "only hosts have cells; leave this out")?;
         let hosts = match &target {
             Target::Host(host) => std::slice::from_ref(host),
@@ -240,17 +240,17 @@ impl Fault {
             (Target::Role(Role::Client), kind) => {
                 (kind.is_for_clients() || kind.is_for_packets(), "this kind of fault is for hosts")
             }
-            (Target::Role(Role::Forwarder), _) if !sky.has_forwarders() => {
-                (false, "there is no forwarder; set sky.far_handovers to \"forwarded\"")
+            (target, _) if target.is_station() && !scenario.has_separate_stations() => {
+                (false, "no station is a process of its own; see `stations.per_site` and `stations.separate`")
             }
-            (Target::Role(Role::Forwarder), Kind::Partition { from, .. }) => {
-                (!matches!(from, Peers::Clients | Peers::Sink), "a forwarder talks only to hosts")
+            (target, Kind::Partition { from, .. }) if target.is_station() => {
+                (!matches!(from, Peers::Clients | Peers::Sink), "a station can be cut off only from hosts")
             }
-            (Target::Role(Role::Forwarder), kind) => {
+            (target, kind) if target.is_station() => {
                 let stops = matches!(kind, Kind::Kill { disk: DiskAfterKill::Kept } | Kind::Freeze {});
                 (
                     stops || kind.is_for_packets(),
-                    "a forwarder can be killed or frozen, or have its packets harmed",
+                    "a station can be killed or frozen, or have its packets harmed",
                 )
             }
             (Target::Role(Role::Sink), kind) => {
