@@ -1,6 +1,6 @@
 """A headset that the recovered log does not know can dispute it, although it has had to connect again.
 
-Only its seal shows that the session ever served it. Nothing else knows of its inputs, since every disk goes back.
+Only its seal shows that the session ever served it.
 """
 
 import shutil
