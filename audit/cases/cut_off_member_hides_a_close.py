@@ -3,7 +3,7 @@
 One follower is cut off from the other hosts before the close, but not from the terminal.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 
 def check(is_cut_off):
@@ -22,7 +22,6 @@ def check(is_cut_off):
 
 
 @case("R95", seconds=25)
-@expected_to_fail("it is not told of the close")
 def from_a_new_client():
     check(is_cut_off=True)
 

@@ -125,8 +125,6 @@ pub(crate) const SEARCH_AFTER: Duration = ms(250);
 pub(crate) const COMPLAIN_AFTER: Duration = ms(600);
 /// After this long, it reports a refusal to its application.
 pub(crate) const REFUSE_AFTER: Duration = ms(1800);
-/// A client that is told of the session's end by a host which is not serving it asks the other hosts for this long first.
-pub(crate) const BELIEVE_END_AFTER: Duration = ms(1000);
 /// A source answers for as long as its lease outlives its crew. So an outage is backdated, by at most this.
 pub(crate) const LONGEST_BACKDATING: Duration = ms(400);
 /// How long serving an input may take without any fault.
