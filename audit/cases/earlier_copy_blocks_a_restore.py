@@ -1,6 +1,6 @@
 """A copy that was closed before an effect was even made must not keep a later save with that effect from being restored."""
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, wait_for
+from harness import Cluster, Service, apps, case, demand, need, wait_for
 
 
 def check(has_power_cut):
@@ -30,7 +30,6 @@ def check(has_power_cut):
 
 
 @case("O130")
-@expected_to_fail("the restore was refused")
 def after_a_forced_close():
     check(True)
 

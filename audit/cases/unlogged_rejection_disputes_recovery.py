@@ -4,7 +4,7 @@ import json
 import shutil
 import time
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, Service, apps, case, demand, need, say, wait, wait_for
 from harness.histories import send_away
 
 
@@ -191,7 +191,6 @@ def never_called_before_a_forced_close_without_a_source():
 
 
 @case("O92")
-@expected_to_fail("was refused")
 def never_called_by_a_service_that_keeps_no_position():
     cluster = Cluster()
     service, _, _, saved = save_with_five_unanswered(cluster)

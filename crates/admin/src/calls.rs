@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use statite_cluster::{LayoutOrigin, Signed, Stamp};
 use statite_net::{Lane, StationId, Versions};
 use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Entry, Index, Position, ServicePosition, SessionId, SessionSpec, Term};
+use statite_protocol::{Entry, Index, Position, SessionId, SessionSpec};
 
 use super::{Cursor, Page, Removal, StationCall, StationReply, Topic};
 
@@ -64,12 +64,6 @@ pub enum Call {
         to: LayoutOrigin,
         offer: Vec<Signed>,
     },
-    /// Has the host ask the outside service at this address for its record of a session that has ended.
-    ServicePosition {
-        service: String,
-        session: SessionId,
-        term: Term,
-    },
     /// Asks the host to decline every other `ChangeLayout` up to the number of `to`, which `offer` must have. It takes
     /// nothing of the offer. Answered with `Reservation`.
     ReserveLayout {
@@ -113,8 +107,6 @@ pub enum Reply {
     },
     Certificates(Vec<Vec<u8>>),
     RivalLayout,
-    /// `None` if the service keeps none.
-    ServicePosition(Option<ServicePosition>),
     Reservation(Reservation),
     /// The answer to every call while the host cannot tell whether the operator's key has been retired.
     OutOfTouch,

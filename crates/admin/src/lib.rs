@@ -111,7 +111,6 @@ pub struct Operator {
     confirmed_layout: Option<LayoutOrigin>,
     /// For a command that is to deliver the operator's own version, or compare it with the hosts'.
     pub keeps_own_version: bool,
-    disregarded_caller: Option<SessionId>,
     /// The stations that have been waited for in vain.
     silent_stations: BTreeSet<StationId>,
 }
@@ -140,7 +139,6 @@ impl Operator {
             is_ahead: None,
             confirmed_layout: None,
             keeps_own_version: false,
-            disregarded_caller: None,
             silent_stations: BTreeSet::new(),
         })
     }

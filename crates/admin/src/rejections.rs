@@ -70,8 +70,6 @@ impl Awaited {
 pub struct Callers {
     all: Vec<Caller>,
     have_all_answered: bool,
-    /// See [`Operator::disregard_calls_of`].
-    disregarded: Option<SessionId>,
 }
 
 impl Callers {
@@ -95,13 +93,6 @@ impl Callers {
             [(owner.epoch > epoch).then_some(owner.session), (owner.epoch > epoch + 1).then_some(session)]
         };
         records.flat_map(owners).flatten().collect()
-    }
-
-    /// Whether `session` is closed, and has left no record of how it fared with effects that are still to be called.
-    pub fn has_ended_unrecorded(&self, session: SessionId, awaited: &Awaited) -> bool {
-        self.of(session).next().is_some()
-            && self.of(session).all(|it| it.open.is_none() && !it.is_confirmed)
-            && !self.unrejected(awaited).is_empty()
     }
 
     /// Fails if there could be more than [`rejections`](Self::rejections) finds.
@@ -129,9 +120,7 @@ impl Callers {
                 it.open.as_ref().is_none_or(|open| open.tenure == Tenure::Never)
                     || it.owner.map_or(0, |owner| owner.epoch) >= epoch
             };
-            if !self.of(session).any(|it| it.is_confirmed && is_recent(it))
-                && !self.may_disregard(session, awaited)
-            {
+            if !self.of(session).any(|it| it.is_confirmed && is_recent(it)) {
                 return Err(CallError::Unrecorded(session));
             }
             let may_have = |it: &Caller| {
@@ -144,15 +133,6 @@ impl Callers {
             }
         }
         Ok(())
-    }
-
-    /// A session that was restored from a later save has taken the rejections in that as answered, and its own effects
-    /// are in another record of the service's. So no other session may have had the state since.
-    fn may_disregard(&self, session: SessionId, awaited: &Awaited) -> bool {
-        let mut owners = self.all.iter().filter_map(|it| it.owner);
-        self.disregarded == Some(session)
-            && self.of(session).all(|it| it.open.is_none())
-            && owners.all(|owner| owner.session == session || !awaited.is_other(owner.session))
     }
 
     /// Fails if another session may yet call one of the effects, and have it rejected.
@@ -214,12 +194,7 @@ impl Operator {
             let rejections = PastRejections::unknown_through(facts.last_rejected.unwrap_or_default());
             all.push(Caller { session, owner: facts.owner, is_confirmed, rejections, open: None });
         }
-        Callers { all, have_all_answered: silent.is_empty(), disregarded: self.disregarded_caller }
-    }
-
-    /// For a closed session of which the service has applied none of the effects that are awaited, and no later one.
-    pub fn disregard_calls_of(&mut self, session: SessionId) {
-        self.disregarded_caller = Some(session);
+        Callers { all, have_all_answered: silent.is_empty() }
     }
 
     /// A session can be saved with a rejection that it has yet to report. One that is restored from that goes on to later
@@ -305,7 +280,7 @@ mod tests {
         let rejections = wire::decode(&wire::encode(&(kept, Seq(2)))).unwrap();
         let rejected = Rejected { status: 500, body: Default::default(), original: 500 };
         let original = Caller { session: ORIGINAL, owner: None, is_confirmed: true, rejections, open: None };
-        let callers = Callers { all: vec![original], have_all_answered: true, disregarded: None };
+        let callers = Callers { all: vec![original], have_all_answered: true };
         let awaiting = |numbers: &[Seq]| Awaited::in_save_of(ORIGINAL, &[], numbers);
 
         assert_eq!(callers.rejections(&awaiting(&[Seq(2), Seq(3)])), [(Seq(3), rejected)]);

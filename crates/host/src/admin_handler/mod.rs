@@ -20,7 +20,6 @@ use self::download::Downloads;
 use self::upload::Uploads;
 use crate::configuration::Configurator;
 use crate::mail::{Mail, Mailbox};
-use crate::service::position_of_ended;
 use crate::telemetry::Telemetry;
 use crate::threads::{Spawner, Worker};
 use crate::{HostError, bundles};
@@ -34,8 +33,6 @@ const PART_BYTES: usize = 1 << 20;
 pub(crate) struct AdminHandler {
     admin_worker: Arc<AdminWorker>,
     worker: Worker,
-    /// So that a slow service holds up no other call, such as a revocation.
-    service_worker: Worker,
 }
 
 struct AdminWorker {
@@ -62,11 +59,7 @@ impl AdminHandler {
         let downloads = Downloads::new(bases, spawner.clone());
         let admin_worker =
             Arc::new(AdminWorker { configurator, log, downloads, bundles, uploads, telemetry, mailbox });
-        Self {
-            admin_worker,
-            worker: Worker::new("admin-worker", spawner),
-            service_worker: Worker::new("admin-service", spawner),
-        }
+        Self { admin_worker, worker: Worker::new("admin-worker", spawner) }
     }
 
     /// Returns `None` if the call went to the worker, which posts the reply later.
@@ -78,11 +71,6 @@ impl AdminHandler {
         operate: impl FnOnce(Request) -> Response,
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
-        let worker = if matches!(call, Some(Call::ServicePosition { .. })) {
-            &mut self.service_worker
-        } else {
-            &mut self.worker
-        };
         Some(match call {
             Some(Call::Node(Request::Found(spec))) if !spec.ancestors.is_empty() => {
                 Reply::Refused("a restored session must be founded from its base".into())
@@ -101,10 +89,12 @@ impl AdminHandler {
                 return stations::pass_call(endpoint, operator, station, call);
             }
             Some(Call::Node(request)) => Reply::Node(operate(request)),
-            _ if worker.backlog() >= MOST_WAITING => Reply::Refused("the host is busy; try again".into()),
+            _ if self.worker.backlog() >= MOST_WAITING => {
+                Reply::Refused("the host is busy; try again".into())
+            }
             _ => {
                 let (admin_worker, bytes) = (self.admin_worker.clone(), bytes.clone());
-                worker.run(move || admin_worker.serve(operator, &bytes));
+                self.worker.run(move || admin_worker.serve(operator, &bytes));
                 return None;
             }
         })
@@ -188,9 +178,6 @@ impl AdminWorker {
             }
             Call::ReserveLayout { from, to, offer } => {
                 Reply::Reservation(self.configurator.reserve_layout(from, to, &offer))
-            }
-            Call::ServicePosition { service, session, term } => {
-                Reply::ServicePosition(position_of_ended(&service, session, term)?)
             }
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))

@@ -19,8 +19,6 @@ pub struct SavedState {
     /// How many of the unanswered effects may never have been committed. The original may have made others under their
     /// keys, and the service would give the answers to those.
     pub doubtful_effects: u64,
-    /// The address of the app's outside service.
-    pub service: Option<String>,
     bundle: Bytes,
     base_metadata: BaseMetadata,
     first_base: Base,
@@ -42,7 +40,6 @@ impl Archive {
         let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));
         statite_membrane::admit(machine.app.program().bundle()).map_err(app_error)?;
         let bundle = machine.app.program().bundle().bytes().clone();
-        let service = machine.app.program().bundle().manifest().capabilities.service.clone();
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base =
             Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
@@ -51,7 +48,6 @@ impl Archive {
             saved,
             ledger,
             doubtful_effects,
-            service,
             bundle,
             base_metadata,
             first_base,

@@ -11,12 +11,10 @@ mod trim;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use statite_protocol::{
-    BundleHash, Call, Input, ServiceAnswer, ServicePosition, SessionId, SessionSpec, Term,
-};
+use statite_protocol::{BundleHash, Call, Input, ServiceAnswer, SessionId, SessionSpec, Term};
 use statite_store::Bundles;
 
 use self::gate::LeaseEnd;
@@ -127,22 +125,6 @@ impl ServiceCallers {
             telemetry.metrics.calls.inc();
             report(outcome.unwrap_or(ServiceAnswer::Failed));
         });
-    }
-}
-
-/// Asks for an operator, who is to restore the session. So there is no lease to keep within.
-pub(crate) fn position_of_ended(
-    address: &str,
-    session: SessionId,
-    term: Term,
-) -> Result<Option<ServicePosition>, String> {
-    let not_after = Instant::now() + Duration::from_secs(60);
-    let service = Arc::new(ServiceClient::new(session, address));
-    match Requests::new(term, Call::Position).attempt(&service, not_after.into()) {
-        Ok(ServiceAnswer::Postponed { status, .. }) => Err(format!("the service answered {status}")),
-        Ok(ServiceAnswer::Position(position)) => Ok(position),
-        Ok(_) => unreachable!("only an effect has any other answer"),
-        Err(why) => Err(why.to_string()),
     }
 }
 

@@ -80,11 +80,6 @@ impl Rejections {
         has_forgotten || has_all || self.records.into_iter().zip(LEFT_OUT_FROM).any(fits)
     }
 
-    pub fn is_record_of_successes(&self, effects: &Backlog, position: ServicePosition) -> bool {
-        let [.., Record { left_out, digest }] = self.records;
-        position.effects.0.checked_add(left_out) == Some(effects.settled().0) && position.digest == digest
-    }
-
     /// Whether further rejections of unanswered effects explain the position. A record that is merely shorter than the
     /// log may hold effects that the log lacks, so its digest must be matched. The fewest rejections are tried first.
     pub fn allow_with_unlogged(&self, effects: &Backlog, position: ServicePosition) -> bool {

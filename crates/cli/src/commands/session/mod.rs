@@ -10,7 +10,6 @@ mod later_owners;
 mod restore;
 mod resume;
 mod save;
-mod uncalled_effects;
 mod unlogged_save;
 mod upgrade;
 

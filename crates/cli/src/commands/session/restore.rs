@@ -20,7 +20,6 @@ use super::create::{NameCheck, namesakes, site_in_force};
 use super::doubtful_bases;
 use super::later_owners::LaterOwner;
 use super::save::{UNCONFIRMED, left_out};
-use super::uncalled_effects::term_if_none_was_applied;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
@@ -117,13 +116,6 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // This is checked again once the last owner has stopped calling, but a refusal then would leave the state with nobody.
     let awaited = Awaited::in_save_of(original.id(), &original.ancestors, &state.effects_to_call());
     if !args.accept_doubtful_effects {
-        let (callers, id) = (operator.callers(&survey, search.lineage[0]), original.id());
-        if callers.has_ended_unrecorded(id, &awaited)
-            && let Some(term) = term_if_none_was_applied(operator, &survey, &state)
-        {
-            operator.disregard_calls_of(id);
-            state.term = term;
-        }
         operator.callers(&survey, search.lineage[0]).check_complete(&awaited).map_err(explain_doubt)?;
     }
     name_check?;
