@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Backlog, Digest, Seq, ServicePosition};
+use crate::{Backlog, Digest, Seq};
 
 /// Stands for the status of an effect that the host could not send.
 pub(crate) const UNSENT: u16 = u16::MAX;
@@ -16,10 +16,6 @@ pub(crate) const REJECTED_FROM: u16 = 300;
 /// success.
 const LEFT_OUT_FROM: [u16; 3] = [UNSENT, 500, REJECTED_FROM];
 const SUCCESS: u16 = 200;
-/// A search for unlogged rejections hashes at most so many bytes, which takes milliseconds.
-const SEARCH_BYTES: usize = 32 << 20;
-/// Charged for each of its steps beside the body.
-const STEP_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Rejections {
@@ -79,49 +75,6 @@ impl Rejections {
         let has_all = count >= effects.settled() && effects.accounts_for(count, Some(digest));
         has_forgotten || has_all || self.records.into_iter().zip(LEFT_OUT_FROM).any(fits)
     }
-
-    /// Whether further rejections of unanswered effects explain the position. A record that is merely shorter than the
-    /// log may hold effects that the log lacks, so its digest must be matched. The fewest rejections are tried first.
-    pub fn allow_with_unlogged(&self, effects: &Backlog, position: ServicePosition) -> bool {
-        let mut search = Search { effects, statuses: &self.unsettled, position, budget: SEARCH_BYTES };
-        (1..=effects.last().beyond(effects.settled())).any(|unlogged| {
-            let mut records = self.records.into_iter().zip(LEFT_OUT_FROM);
-            records.any(|(record, least)| search.finds(record, least, effects.settled(), unlogged))
-        })
-    }
-}
-
-struct Search<'a> {
-    effects: &'a Backlog,
-    statuses: &'a BTreeMap<Seq, u16>,
-    position: ServicePosition,
-    /// The bytes that may still be hashed.
-    budget: usize,
-}
-
-impl Search<'_> {
-    /// Whether the record of the effects up to `through` leads to the position, with at most so many unlogged rejections.
-    fn finds(&mut self, record: Record, least: u16, through: Seq, unlogged: u64) -> bool {
-        let (end, number) = (self.position.effects.0.saturating_add(record.left_out), through.next());
-        if end <= through.0 {
-            return end == through.0 && record.digest == self.position.digest;
-        }
-        let Some(body) = self.effects.get(number).filter(|_| end <= self.effects.last().0 && self.budget > 0)
-        else {
-            return false;
-        };
-        self.budget = self.budget.saturating_sub(STEP_BYTES + body.len());
-        let status = self.statuses.get(&number).copied();
-        let mut goes_on = |is_left_out, unlogged| {
-            let mut record = record;
-            record.add(self.effects, number, is_left_out);
-            self.finds(record, least, number, unlogged)
-        };
-        match status {
-            Some(status) => goes_on(status >= least, unlogged),
-            None => goes_on(false, unlogged) || (unlogged > 0 && goes_on(true, unlogged - 1)),
-        }
-    }
 }
 
 #[cfg(test)]
@@ -158,32 +111,5 @@ mod tests {
         };
         assert!(["", "bcde", "cde", "ce", "c"].into_iter().all(allows));
         assert!(!["acde", "de", "cef"].into_iter().any(allows));
-    }
-
-    /// Whether unlogged rejections of effects 1 to `unanswered` explain a record of `applied`. Each body is its number.
-    fn explains(unanswered: u64, applied: impl Iterator<Item = u64> + Clone) -> bool {
-        let mut effects = Backlog::default();
-        (1..=unanswered).for_each(|body| effects.push(&body.to_le_bytes()));
-        let digest =
-            applied.clone().fold(Digest::default(), |digest, body| digest.chain(&body.to_le_bytes()));
-        let position =
-            ServicePosition { effects: Seq(applied.count() as u64), digest, term: Default::default() };
-        Rejections::default().allow_with_unlogged(&effects, position)
-    }
-
-    #[test]
-    fn unlogged_rejections_explain_only_a_record_of_the_logs_own_effects_in_their_order() {
-        assert!(explains(5, [1, 4, 5].into_iter()) && explains(5, [3].into_iter()));
-        assert!(!explains(5, [1, 4, 5, 6].into_iter()) && !explains(5, [4, 1].into_iter()));
-        assert!(explains(14, (2..=14).step_by(2)));
-        assert!(explains(256, (1..=256).filter(|&it| it != 2)));
-        assert!(!explains(256, 200..=257));
-    }
-
-    /// Known issue R72.
-    #[test]
-    #[should_panic(expected = "the log is disputed")]
-    fn many_unlogged_rejections_among_many_effects_are_found() {
-        assert!(explains(256, (2..=256).step_by(2)), "the log is disputed");
     }
 }

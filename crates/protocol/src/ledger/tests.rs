@@ -276,16 +276,3 @@ fn nothing_reopens_a_session_that_is_closed() {
     [Closure::Closed, Closure::Closing].into_iter().for_each(|closure| ledger.noting(Note::Closure(closure)));
     assert_eq!(ledger.closure, Closure::Closed);
 }
-
-#[test]
-fn a_service_that_lacks_an_unanswered_effect_is_explained_only_if_another_session_may_have_had_it_rejected() {
-    let mut ledger = Ledger::default();
-    ["first", "second"]
-        .into_iter()
-        .for_each(|body| ledger.then(Step::Effect(Effect { path: "/".into(), body: body.into() }.into())));
-    let seen =
-        |body| ServicePosition { effects: Seq(1), digest: Digest::default().chain(body), term: Term(1) };
-    assert!(!ledger.accounts_for(seen(b"second")));
-    ledger.ownership.tenure = Tenure::Past;
-    assert!(ledger.accounts_for(seen(b"second")) && !ledger.accounts_for(seen(b"others")));
-}

@@ -242,6 +242,9 @@ impl Confirmation {
         // After a loss the service may have applied effects that the log lacks, so only an operator can do without it.
         let does_without = match &self.waiver {
             Some(resume) if resume.without_service => true,
+            // The state's owner calls these effects under this session's keys. This log cannot account for what the service
+            // has made of them, and the question would shut the owner's calls out.
+            _ if self.marks == Marks::Held && !ledger.may_call() => true,
             _ => {
                 (self.marks == Marks::Held || (self.is_seeded && self.waiver.is_none())) && ctx.is_due(until)
             }

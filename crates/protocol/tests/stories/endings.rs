@@ -187,3 +187,26 @@ fn a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns() 
     stage.run(15_000);
     assert_eq!(stage.state(), Some(State::Unsaved), "inputs were deleted");
 }
+
+/// R72: the original was disputed unless a search could find which effects its copy had had rejected. Its question to the
+/// service also shut the copy's calls out, which was O21.
+#[test]
+fn a_session_that_has_given_up_its_state_is_recovered_without_its_service() {
+    let (mut stage, _) = backed_up();
+    let pid = stage.join(1);
+    stage.sink_away = true;
+    stage.send_many(pid, "effect", 200);
+    stage.settle(pid);
+    stage.record(Facts { owner: Some(Owner { epoch: 1, session: COPY }), ..Facts::default() });
+    let stopped = stage.await_state(|state| matches!(state, State::Disputed(_)));
+    stage.run(1000);
+
+    let ledger = stage.ledger().clone();
+    let every_second = ledger.effects_to_call().skip(1).step_by(2);
+    stage.applied.truncate(ledger.effects.settled().0 as usize);
+    stage.applied.extend(every_second.map(|effect| ledger.effect(effect).unwrap().body));
+    stage.sink_away = false;
+    stage.cut_power();
+    stage.run(6000);
+    assert_eq!((stage.state(), stage.position_calls), (Some(stopped), 0));
+}

@@ -188,19 +188,6 @@ fn over_https_only_a_trusted_service_is_called() {
     assert_eq!(status(call(&trusting(ours.cert.der()), &effect("/"))), 204);
 }
 
-/// Known issue O21: a recovery raises a term by far more than can be counted, and neither this service nor a host says how far.
-#[test]
-#[should_panic(expected = "the term has only reached")]
-fn an_inherited_effect_gets_past_a_service_that_does_not_say_which_term_it_has_seen() {
-    let answers = [("409 Conflict\r\nStatite-Stale-Term: yes", ""), ("404 None", "")].repeat(100);
-    let (service, _requests) = service_answering(&answers);
-    let original = Ancestor { session: SessionId([1; 16]), effects: Seq(7), term: Term(5) };
-    let service = service.restored_from(std::slice::from_ref(&original));
-    (0..100).for_each(|_| assert!(matches!(call(&service, &effect("/")), Err(Unanswered::Stale))));
-    let term = service.inherited_terms.lock()[&original.session];
-    assert!(term >= Term(1 << 20), "after 100 rejections the term has only reached {term}");
-}
-
 #[test]
 fn an_answer_is_taken_however_many_headers_and_chunk_extensions_it_has() {
     let many: String = (0..500).map(|number| format!("\r\nH{number}: v")).collect();
