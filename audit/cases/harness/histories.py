@@ -57,13 +57,18 @@ def cut_the_power(cluster, session, client, crew, how="plain"):
     client.must_be_served(apps.note("given up"))
 
 
-def carry_on_from_the_backups(cluster, session, client, running=()):
-    """Every other host stays down, but for those `running`. Notes 2 to 31 are then acknowledged."""
+def put_the_backups_back(cluster, running=()):
+    """Every other host stays down, but for those `running`."""
     cluster.kill(*(host for host in cluster.hosts if host in cluster.processes and host not in running))
     for host in FIRST:
         cluster.empty(host)
         shutil.copytree(cluster.directory / f"backup-{host}", cluster.data(host))
     cluster.start(*FIRST)
+
+
+def carry_on_from_the_backups(cluster, session, client, running=()):
+    """Notes 2 to 31 are then acknowledged."""
+    put_the_backups_back(cluster, running)
     client.come_back()
     resume(cluster, session, client)
     for _ in range(30):
