@@ -140,10 +140,10 @@ impl Operator {
 
     /// Sites without stations are left out: nothing but their crews ever knows of their sessions.
     fn gaps(&self, survey: &Survey, records: &Records) -> Vec<Gap> {
-        let (file, now) = (&self.cluster.file, self.cluster.sky_time(Instant::now()));
+        let (file, sky, now) = (&self.cluster.file, &self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let answering = BTreeSet::from_iter(survey.answering_in(None));
         let gap = |site: SiteName| {
-            let near = self.cluster.sky.possible_holders(&site, &[], now, now);
+            let near = sky.possible_holders(&site, &sky.hosts_near(sky.site_named(&site)?, now), now, now);
             let mut unheard = BTreeMap::<_, Vec<_>>::new();
             for process in near.into_iter().flat_map(|host| host.processes(file.book.cells())) {
                 if file.is_usable(process) && !answering.contains(&process) && !records.covers(site, process)
