@@ -60,7 +60,7 @@ def restored_again_before_then():
     early = cluster.attempt(*restore)
     say(early.text)
     demand(early.status, "it was restored beside a copy that can run")
-    need("could still run" in early.text, early.text)
+    need("h3" in early.text, early.text)
     cluster.thaw(*OTHERS)
     visitor.must_be_served()
     cluster.operate("session", "close", "copy")

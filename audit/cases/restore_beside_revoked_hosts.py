@@ -1,4 +1,7 @@
-"""Two hosts of a crew are cut off with the site's terminal, and serve on. No restore without a flag may succeed beside them."""
+"""Two hosts of a crew are cut off with the site's terminal, and serve on. No restore without a flag may succeed beside them.
+
+Stations would stop them. So the site has none, but for the last case.
+"""
 
 import json
 import re
@@ -9,8 +12,10 @@ from forwarder import FIRST_HOST, FIRST_TERMINAL, OPERATOR
 from harness import Cluster, Service, apps, case, demand, need, say, wait_for
 
 
-def serve_through_the_sites_terminal():
-    cluster = Cluster(5, keys="file_pool_mib = 8", has_network=True, terminals=2, start=False)
+def serve_through_the_sites_terminal(stations=0):
+    cluster = Cluster(5, keys="file_pool_mib = 8", has_network=True, terminals=2, start=False, stations=stations)
+    # No cut reaches this address.
+    cluster.stations.flags = {name: ["--bind", f"127.{cluster.net}.0.{FIRST_TERMINAL + 1}"] for name in cluster.stations.names}
     cluster.start(*cluster.hosts, "t1")
     cluster.terminal_file = cluster.directory / "site.toml"
     cluster.terminal_file.write_text(f'bind = "127.{cluster.net}.0.{FIRST_TERMINAL}:0"\n' + cluster.file.read_text())
@@ -159,3 +164,20 @@ def after_the_crew_has_moved_to_removed_hosts():
 @case("O96", seconds=40)
 def after_the_crew_has_moved_and_a_voter_has_an_old_disk():
     restore_after_the_crew_has_left_every_last_voter("revoke", has_old_disk=True)
+
+
+@case("O96", seconds=35)
+def stations_stop_the_original_before_a_restore_succeeds():
+    cluster, service, original, client = serve_through_the_sites_terminal(stations=2)
+    client.stream(20, b"E")
+    client.must_be_served()
+    cut_off(cluster, [client.source, next(host for host in cluster.members(original) if host != client.source)])
+    saved = cluster.directory / "saved"
+    cluster.operate("session", "save", "job", "--out", saved)
+    need(client.is_served(10), "the original stopped by itself")
+    cluster.operate("session", "close", "job", "--force")
+    time.sleep(0.5)
+    before = client.acknowledged, service.applied(original)
+    cluster.operate("session", "restore", "job", "--from", saved, "--accept-doubtful-effects")
+    cluster.client("job", terminal="t1").must_be_served()
+    demand((client.acknowledged, service.applied(original)) == before, "the original ran on after its close")

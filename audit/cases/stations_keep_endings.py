@@ -18,6 +18,10 @@ def restart_stations(cluster, disks):
     cluster.stations.start(*disks)
 
 
+def unwrapped(result):
+    return " ".join(result.text.replace("│", "").split())
+
+
 def create(cluster, name, *flags):
     return cluster.attempt("session", "create", name, "--app", apps.echo(), *flags)
 
@@ -35,7 +39,7 @@ def forget_a_silent_crew(has_old_disks):
     restart_stations(cluster, disks)
     for words in (("session", "list"), ("session", "create", "job", "--app", apps.echo()), ("session", "close", "job")):
         told = cluster.attempt(*words)
-        demand(told.status and "do not answer" in " ".join(told.text.split()), f"{words[1]} said: {told.text}")
+        demand(told.status and "do not answer" in unwrapped(told), f"{words[1]} said: {told.text}")
 
     cluster.thaw(*crew)
     wait_for(lambda: cluster.state(session) == "serving", "its return", every=0.2)
@@ -138,7 +142,7 @@ def a_suspended_original_comes_back_from_backups_beside_a_silent_copy_at_another
     wait_for(lambda: cluster.state(session) == "unconfirmed", "the recovery", every=0.3)
     resumed = cluster.attempt("session", "resume", session, "--accept-loss")
     demand(resumed.status and not cluster.client(session, 1).is_served(3), "it was resumed beside its copy")
-    need("could still run" in " ".join(resumed.text.split()), resumed.text)
+    need("could still run" in unwrapped(resumed), resumed.text)
 
 
 @case("O122", seconds=30)

@@ -343,5 +343,6 @@ def rollback_to_when_a_copy_had_the_state():
     shutil.copytree(cluster.directory / "backup", cluster.directory / "data", dirs_exist_ok=True)
     cluster.start(*cluster.hosts)
     client.come_back()
-    wait_for(lambda: cluster.state(session) in ("suspended", "disputed"), "the recovery", every=0.2)
-    demand(cluster.state(session) == "disputed", "the log was confirmed without an effect that the service has applied")
+    wait_for(lambda: cluster.state(session) in ("suspended", "unconfirmed"), "the recovery", every=0.2)
+    time.sleep(5)
+    demand(cluster.state(session) == "unconfirmed", "the log was confirmed without an effect that the service has applied")
