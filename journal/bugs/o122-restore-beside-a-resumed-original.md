@@ -1,4 +1,4 @@
-Open, and fixed in part. **O122: an original that is resumed from backups, after it was closed and restored, does not take the state back.** It served beside the copy for good, and a later restore needed no flag while the original's hosts were silent. It now stops once it reaches a host that knows of the copy.
+Fixed, where the site has stations. **O122: an original that was resumed from backups, after it was closed and restored, served beside its copy.**
 
 ## How it showed
 Found by a tester of the fix of [R83](r83-given-up-close-ends-clients.md), in builds from before that too. A session was closed with a save, and restored on three other hosts. While those were frozen, the first three were put back and a loss was accepted, with a warning that the session might run twice.
@@ -7,12 +7,12 @@ Once all were up, both served, and `status` said nothing of it. With the copy cl
 ## Cause
 By reading: the old disks know of no later owner, so the original resumes as the first. The search for the owner starts at the newest, which is the closed copy, and never asks about the original.
 
-## Fix
+## First fix
 A crew with a waiver takes a census every 5 s. Its source now asks each host that answers for the newest owner of the state, and reads that from a tombstone of its own close too (`node/owner.rs`).
 If another session has a later epoch, the source logs that owner, and so runs no more turns and calls the service no more. It is shown as `disputed`, its clients are told that it is suspended, and all that it has acknowledged is kept.
 `session resume --accept-loss` then takes the state back in the usual way, so it is refused while the copy runs, and the copy's tombstones name the original.
 
-**Still open:** the time until then, which is for good if only hosts over another site or in another cell know of the copy. Take two histories:
+**That left open:** the time until then, which is for good if only hosts over another site or in another cell know of the copy. Take two histories:
 
 1. A session is closed and restored on hosts that fall silent. Its first hosts are put back to before the close.
 2. The session is never closed. The same hosts fall silent, and the first are put back in the same way.
@@ -32,7 +32,7 @@ An earlier build shows a session that has stopped like this as `restoring`, and 
 In `audit/cases/restore_beside_a_resumed_original.py`, `while_its_hosts_are_silent` is the finder's case with the copy closed. It needed the original to go on serving, and demanded that the restore fail. It now demands that they do not both happen, and that an original whose state was restored is `disputed`. A tester checked that change, added the second demand, and put the time that the original has to stop back from 30 s to the first case's 12 s.
 `beside_a_copy_that_runs` is the finder's first case, and goes on to take the state back. Both failed without the fix.
 
-Expected to fail: `before_its_hosts_have_reached_the_copys` and `restored_again_before_then`.
+These still failed: `before_its_hosts_have_reached_the_copys` and `restored_again_before_then`.
 
 ## Attacks
 `beside_a_copy_that_runs` tries to resume the stopped original beside its copy, and to restore the copy's save beside the resumed original. Both are refused, and the original has all of its notes.
@@ -41,3 +41,10 @@ A tester tried to have the rule stop the owner, and could not. A third restore, 
 An original with a waiver did stop when it had been frozen and a copy had been restored with `--original-will-never-run` and closed. `resume --accept-loss` brought it back with its note.
 An original that was taking inputs stopped within a second of the thaw, and another 2 s after the copy's hosts were restarted. The first stayed stopped through a power cut, and once resumed had each note exactly once. A stopped one was closed with `--save`, and its restore had every note and named the copy.
 Closing and restoring the original before the thaw left two sessions serving, which is `restored_again_before_then`. An app that makes effects from a timer made no more while it was stopped, and went on once resumed. Hosts of an earlier build were not tried.
+
+## With stations
+The [stations](../endings-at-stations.md) tell those two histories apart. They have the close, so the backups are never confirmed. If the original was only suspended they have the later owner, which its source logs before it runs a turn.
+A restore reads the newest owner from every site's stations, and records the next at all of both sites'. An original that an operator wrongly vouched for is shut out too.
+
+The cases above resumed a closed session, so they now demand that this is refused, and that the backups can be restored as a new session once the copy has stopped.
+`audit/cases/stations_keep_endings.py` has a suspended original with its copy at another site, and one that was vouched for. The story is `accepting_a_loss_does_not_undo_a_change_of_owner`.

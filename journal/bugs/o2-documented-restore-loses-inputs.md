@@ -1,4 +1,4 @@
-Open. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two. What is left needs a save from hosts that never reach the session again, and then a plain close from another machine.
+Fixed, where the site has stations. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two.
 
 ## How it showed
 
@@ -11,7 +11,7 @@ The case is `audit/cases/documented_restore_loses_inputs.py`.
 
 A session ran on after its save, and a close knew nothing of saves. No command stopped the turns without also deleting the state ten seconds later.
 
-## Fix
+## First fix
 
 The ledger records what has been saved (`Saving`), and the last entry with an input, an effect or an upgrade. A closing session whose last save lacks
 one of those stops, tells its clients how far they got, and waits as `unsaved`. The hosts decide this in the order of the log, so it has no race
@@ -55,8 +55,8 @@ Three other attacks succeeded. Their fixes were then only read, and nothing more
   The stories `a_save_without_a_source_is_logged_by_the_next_one_and_outlives_the_host_that_gave_it` and `a_host_that_was_replaced_is_not_released_before_its_save_is_logged` lose that host before the close.
   It costs a request, two messages between hosts, a field in a replica's metadata and status, and one sync for such a save.
 
-**Still open:** every host that answered the save stays out of reach from then until a plain close from another machine, while the others serve on.
-`a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns` is expected to fail. Take two histories:
+**That left open:** every host that answered the save stays out of reach from then until a plain close from another machine, while the others serve on.
+`a_close_keeps_inputs_that_came_after_a_save_from_a_host_that_never_returns` still failed. Take two histories:
 
 1. A host is cut off and gives a save. Its crew replaces it and takes more inputs. A plain close comes from another machine.
 2. The same, with no save.
@@ -71,3 +71,10 @@ and statuses equal. So whatever keeps the session in the first history keeps it 
 The save says that it is unconfirmed and has not been logged, and how to close the session. Its `--json` has `logged`. A close that overtook a save was another bug, [O57](o57-close-overtakes-a-save.md).
 
 In one more attack the only host that had answered a save rejoined and was then emptied. A plain close from another machine kept the session, and `--discard-unsaved` closed it.
+
+## With stations
+A save that no source can log is recorded at all of the site's [stations](../endings-at-stations.md) before the copying begins, and is otherwise refused without `--unrecorded`. The next source logs it, and a station declines the close of one that has not.
+One station would not do, since a close needs only one, and that can be the other.
+
+The story that still failed now passes, with the save recorded as the command does it. The one that showed the two histories equal is deleted, since they no longer are.
+`a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine` in `audit/cases/stations_keep_endings.py` runs the commands.

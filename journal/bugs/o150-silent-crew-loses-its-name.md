@@ -1,0 +1,23 @@
+Fixed, where the site has stations. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
+
+## How it showed
+Found by the review of `bf8c219`, by freezing the three members of a session among eight hosts.
+By reading, there were more forms. With an earlier session of that name still lingering, `session close NAME` said that it was closed and `token NAME` opened it. `status` did not count the silent session.
+
+## Cause
+Names were known only to crews, and commands took silence for absence.
+
+## Fix
+[Stations record names](../endings-at-stations.md) before a session is founded. The list and `status` show a session that no answering host holds as `silent` or `missing`, `token` opens it, and other commands say what it waits for.
+If the stations have restarted and two hosts that they have not heard from are silent, the commands say so and fail. `--name-is-unused` lets a creation go on.
+
+A site without stations behaves as before. So does one whose stations are both emptied while the crew is silent and every other host restarts too, which looks exactly like a new site.
+
+## Cost
+`create` and `restore` need every station of the site, and a sync at each. A name may have at most 1,024 bytes.
+
+## Tests
+Both cases in `audit/cases/silent_crew_loses_its_name.py` failed without the fix. `audit/cases/stations_keep_endings.py` has empty and old station disks, an earlier namesake, two sites, and creations that race.
+
+## Attacks
+Only those cases, by the fix's author.
