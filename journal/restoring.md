@@ -58,7 +58,7 @@ The wrong guess was that one look is enough, because a stopped session stays so 
 | The original records the copy, and then the copy is founded | After a crash between the two, the record names a session that may not exist. A founder that was wiped looks just like one that was never told |
 | **Found the copy stopped, have the present owner record it, and then start it** | Two more commits, a new state, and a crashed restore leaves a session to resume or close |
 
-Only the last was built. [The protocol](../docs/protocol.md#restored-copies) describes it. The record carries an epoch because ownership can return: the original
+Only the last was built. [The protocol](../docs/life-cycle.md#owners) describes it. The record carries an epoch because ownership can return: the original
 may be resumed once its copy is closed.
 
 A majority of tombstones would not do. Three rivals can split three votes for good, and one old disk lets two majorities disagree. So all the last voters answer, as in a recovery, and are written in order.
