@@ -8,6 +8,11 @@ from harness import Cluster, apps, case, changes, demand, need, wait, wait_for
 from harness.cluster import still_sky
 
 
+def back_up_stations(cluster):
+    stations = cluster.stations
+    return {name: shutil.copytree(stations.data(name), stations.file(name, "old")) for name in stations.names}
+
+
 def restart_stations(cluster, disks):
     """`disks` has each one's directory, or None for an empty disk."""
     cluster.stations.kill(*disks)
@@ -32,7 +37,7 @@ def forget_a_silent_crew(has_old_disks):
     if has_old_disks:
         cluster.create("earlier", apps.echo())
         cluster.operate("session", "close", "earlier")
-        disks = {name: shutil.copytree(cluster.stations.data(name), cluster.stations.file(name, "old")) for name in disks}
+        disks = back_up_stations(cluster)
     session, _ = cluster.serve("job", apps.echo())
     crew = list(cluster.members(session))
     cluster.freeze(*crew)
@@ -157,6 +162,24 @@ def an_original_that_was_vouched_for_stops_when_it_returns():
     cluster.thaw(*crew)
     demand(not client.is_served(5), "both serve")
     demand(cluster.state(session) == "disputed" and cluster.client(copy).is_served(10), "the wrong one has stopped")
+
+
+@case("O122", seconds=30)
+def stations_that_have_forgotten_a_silent_copy_allow_no_second():
+    cluster = Cluster(6)
+    for host in (3, 4, 5):
+        cluster.operate("host", "drain", host)
+    cluster.serve("job", apps.echo())
+    restore = ("--from", cluster.directory / "saved", "--name-is-unused")
+    cluster.operate("session", "close", "job", "--save", cluster.directory / "saved")
+    disks = back_up_stations(cluster)
+    cluster.operate("session", "restore", "first", *restore)
+    for host in (3, 4, 5):
+        cluster.operate("host", "drain", host, "--undo")
+    cluster.freeze(0, 1, 2)
+    restart_stations(cluster, disks)
+    second = cluster.attempt("session", "restore", "second", *restore)
+    demand(second.status and "could still run" in unwrapped(second), second.text)
 
 
 @case("R12", seconds=25)

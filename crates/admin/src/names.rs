@@ -139,7 +139,7 @@ impl Operator {
     }
 
     /// Sites without stations are left out: nothing but their crews ever knows of their sessions.
-    fn gaps(&self, survey: &Survey, records: &Records) -> Vec<Gap> {
+    pub(super) fn gaps(&self, survey: &Survey, records: &Records) -> Vec<Gap> {
         let (file, sky, now) = (&self.cluster.file, &self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let answering = BTreeSet::from_iter(survey.answering_in(None));
         let gap = |site: SiteName| {

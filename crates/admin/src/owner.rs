@@ -229,10 +229,13 @@ impl Operator {
         records: &Records,
         new_owner: Option<SessionId>,
     ) -> Result<(Owner, Ownership), OwnerError> {
+        // Stations that have restarted may have a close, and have forgotten the silent owner that came after it.
+        let none = Records::default();
+        let closes = if self.gaps(search.survey, records).is_empty() { records } else { &none };
         let (mut owner, give_up) =
-            (self.first_owner(search, records, new_owner), self.give_up_after(DECISION_TIME));
+            (self.first_owner(search, records, closes, new_owner), self.give_up_after(DECISION_TIME));
         loop {
-            let record = self.read_ownership(search.survey, owner.session).given(records);
+            let record = self.read_ownership(search.survey, owner.session).given(closes);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
             let is_in_doubt = record.is_in_doubt();
             // Its records cannot be read, so it may be the next owner, and it runs again if its disks return.
@@ -271,6 +274,7 @@ impl Operator {
         &mut self,
         Search { survey, lineage, .. }: &Search,
         records: &Records,
+        closes: &Records,
         new_owner: Option<SessionId>,
     ) -> Owner {
         let copies = survey.sessions().into_iter().filter(|copy| copy.origin() == lineage[0]);
@@ -285,7 +289,7 @@ impl Operator {
         let newest_visible = visible.max_by_key(|owner| owner.epoch);
         // A restored session that never became the owner knows of none, so its ancestors are asked.
         let mut newest_first =
-            lineage.iter().rev().map(|&session| self.read_ownership(survey, session).given(records));
+            lineage.iter().rev().map(|&session| self.read_ownership(survey, session).given(closes));
         let of_lineage = newest_first.find(|record| {
             record.owner.is_some() || (record.is_in_doubt() && new_owner != Some(record.session))
         });

@@ -71,13 +71,12 @@ impl<P> Refill<P> {
         self.watched.entry(session).and_modify(|it| *it = Silence { since: Some(now), ..Silence::default() });
     }
 
-    /// An empty disk looks like a new site's, so some host must have had the chance to tell of an earlier session.
+    /// An empty disk looks like a new site's, so the hosts in reach must have had the chance to tell of an earlier session.
     pub fn coverage(&self) -> Coverage {
         let listed = self.lists.iter().filter(|(_, next)| next.is_none()).map(|(&process, _)| process);
-        match BTreeSet::from_iter(listed) {
-            listed if self.announced.is_none() || listed.is_empty() => Coverage::Of(listed),
-            _ => Coverage::Whole,
-        }
+        let listed = BTreeSet::from_iter(listed);
+        let have_all_listed = !listed.is_empty() && self.in_reach.iter().all(|(it, _)| listed.contains(it));
+        if have_all_listed && self.announced.is_some() { Coverage::Whole } else { Coverage::Of(listed) }
     }
 
     fn note_sign_of(&mut self, session: SessionId) {
