@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use statite_protocol::{Index, Position, Rank, StationRecord, Term};
+use statite_protocol::{Crew, Entry, EntryKind, Index, Position, Rank, StationRecord, Term, wire};
 
 use super::Oracle;
 use crate::report::{Checked, ensure};
@@ -12,6 +12,8 @@ use crate::station::STATIONS;
 pub(super) struct Marks {
     /// The furthest that any station has ever noted each generation.
     noted: BTreeMap<Term, Position>,
+    /// Where each recovery was first logged as confirmed.
+    confirmations: BTreeMap<Term, Position>,
     stations: [Memory; STATIONS],
 }
 
@@ -47,6 +49,22 @@ impl Oracle {
         let noted = self.marks.noted.entry(generation).or_default();
         *noted = end.max(*noted);
         Ok(())
+    }
+
+    pub(super) fn note_confirmation(&mut self, entry: &Entry) {
+        if entry.kind == EntryKind::Crew
+            && let Ok(Crew { confirmed, .. }) = wire::decode(&entry.data)
+            && confirmed > Term(0)
+        {
+            self.marks.confirmations.entry(confirmed).or_insert(entry.position);
+        }
+    }
+
+    /// The loss that the fault model allows: no station remembers this entry, and a crew has been confirmed without it.
+    pub fn is_beyond_the_fault_model(&self, entry: Position) -> bool {
+        let has_it = |end: &Position| self.entries.leads_to(entry, *end);
+        self.marks.confirmations.values().any(|it| it.term > entry.term && !has_it(it))
+            && !self.marks.stations.iter().flat_map(|memory| memory.binding.values()).any(has_it)
     }
 
     pub fn has_a_mark(&self) -> bool {

@@ -142,6 +142,7 @@ impl Oracle {
     }
 
     pub fn written(&mut self, before: Position, entries: &[Entry]) -> Checked {
+        entries.iter().for_each(|entry| self.note_confirmation(entry));
         self.entries.add(before, entries)
     }
 
