@@ -3,7 +3,7 @@
 import math
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 # An input of under ten bytes sends 60 kB to the client whose number is its length.
 APP = """(module (import "statite_v1" "send" (func $send (param i32 i32 i32) (result i32))) (memory 1)
@@ -32,7 +32,6 @@ def beside_one_that_confirms_nothing(connects_again):
 
 
 @case("O148", seconds=25)
-@expected_to_fail("still held up")
 def every_two_seconds():
     beside_one_that_confirms_nothing(True)
 

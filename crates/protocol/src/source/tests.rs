@@ -270,7 +270,9 @@ fn every_turn_waits_for_the_only_client_while_it_connects_again() {
         assert_eq!((it.may_run_turns(0), it.has_notes()), (!waits, Some(true)));
         it.commit();
         it.serve();
-        assert!(!it.may_run_turns(0));
+        assert_eq!(it.may_run_turns(0), !waits, "a backlog that it came with holds up nobody else (T19)");
+        it.ledger.weigh_down(Some(CLIENT.0), 4 << 20);
+        assert!(!it.may_run_turns(0), "one that grows does");
         it.now = 10_000;
         assert!(it.may_run_turns(0), "it has confirmed nothing");
     }

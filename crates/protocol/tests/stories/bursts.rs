@@ -128,7 +128,7 @@ fn inputs_that_cannot_be_run_yet_are_pushed_back_and_none_is_lost() {
 /// others complained within that second, so the session moved again, without end.
 #[test]
 fn a_client_that_is_far_behind_does_not_hold_up_every_new_source() {
-    for (is_cut_off, longest_wait) in [(true, 200), (false, 1300)] {
+    for (is_cut_off, longest_wait) in [(true, 200), (false, 200)] {
         let mut stage = Stage::without_clients();
         let [sender, slow] = [1, 2].map(|client| stage.join(client));
         stage.processes[slow].hoards = true;
