@@ -1,7 +1,7 @@
 //! The configuration, the reserved layout, operators' notices, peers' keys and the agreed time, as stored on a host's
 //! disk. Other hosts have them too, so an unreadable file is passed over.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::SystemTime;
 use std::{fs, io};
 
@@ -34,12 +34,8 @@ impl Stored {
 
     /// The cluster file, brought up to date with what was learnt before the restart.
     pub fn recall(&self, file: Configuration) -> Configuration {
-        let recalled = self.paths(CONFIGURATION).iter().fold(file.clone(), |known, path| {
-            recall_from(path, &known).unwrap_or_else(|problem| {
-                tracing::warn!(problem, path = %path.display(), "ignored the stored configuration");
-                known
-            })
-        });
+        let recalled =
+            self.paths(CONFIGURATION).iter().fold(file.clone(), |known, path| known.recall_from(path));
         if recalled.stamp.version > file.stamp.version {
             tracing::info!(
                 version = recalled.stamp.version,
@@ -123,14 +119,5 @@ impl Stored {
     pub fn save_time(&self, time: SystemTime) -> Result<(), FileError> {
         let text = humantime_serde::re::humantime::format_rfc3339_seconds(time).to_string();
         replace_file(&self.time_path(), text.as_bytes(), 0o600)
-    }
-}
-
-fn recall_from(path: &Path, known: &Configuration) -> Result<Configuration, String> {
-    match fs::read(path).map(|bytes| Message::decode(&bytes)) {
-        Ok(Some(Message::Offer(versions))) => known.recall(versions).map_err(|it| it.to_string()),
-        Ok(_) => Err("it is damaged".into()),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(known.clone()),
-        Err(error) => Err(error.to_string()),
     }
 }
