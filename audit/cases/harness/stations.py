@@ -29,16 +29,19 @@ class Stations:
         # More words for a station's command, and more for every station's environment.
         self.flags: dict[str, list[str]] = {}
         self.environment: dict[str, str] = {}
-        self.install()
+        self.install(*tomllib.loads(cluster.file.read_text())["book"].get("stations", []))
 
-    def install(self) -> list[str]:
-        """Prepares a machine for each station that is new in the operator's file, and returns those."""
-        listed = tomllib.loads(self.cluster.file.read_text())["book"].get("stations", [])
-        new = [name for name in listed if name not in self.names]
-        for name in new:
+    def install(self, *names: str) -> None:
+        for name in names:
             shutil.copy(self.cluster.file, self.file(name, "toml"))
-        self.names += new
-        return new
+        self.names += names
+
+    def add(self, *names: str) -> None:
+        """These must be the stations that the cluster lacks."""
+        self.cluster.attempt("cluster", "add-stations", "--wait", "0s")
+        self.install(*names)
+        self.start(*names)
+        self.cluster.operate("cluster", "add-stations")
 
     def file(self, name: str, extension: str) -> Path:
         return self.cluster.directory / f"station-{name.replace('/', '-')}.{extension}"

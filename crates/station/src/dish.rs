@@ -155,7 +155,9 @@ impl Dish {
     fn take_configuration(&mut self) -> Result<(), StationError> {
         let Self { id, cluster, credential, bind, uplinks, .. } = self;
         if !cluster.file.stations().any(|listed| listed == *id) {
-            tracing::warn!("the configuration does not list station {id}, so no session uses it");
+            tracing::warn!(
+                "the configuration does not list station {id} yet; `statite cluster add-stations` adds it"
+            );
         }
         for cell in CellId::all(cluster.file.book.cells()).skip(uplinks.len()) {
             uplinks.push(Uplink::bind(cluster.clone(), credential.clone(), id.site, cell, *bind)?);

@@ -1,18 +1,25 @@
 //! `statite cluster add-stations`: for a new site, a cluster from before stations, or in place of a revoked one.
+//!
+//! A station is listed only once it runs. Otherwise a site's sessions would stop until somebody had started its first.
 
 use std::path::Path;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
+use serde_json::json;
+use statite_admin::Operator;
 use statite_cluster::{Cluster, ClusterFile};
-use statite_sky::FarHandovers;
+use statite_sky::{FarHandovers, StationId};
 
 use super::apply::apply;
 use super::change::{catch_up, connect};
 use crate::cluster_files::{choose_site, signing_key};
+use crate::exit;
 use crate::lifetime::Lifetime;
 use crate::new_stations::{self, MOST_STATIONS, STATIONS_PER_SITE};
 use crate::operator_args::OperatorArgs;
+use crate::output::list;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -29,29 +36,71 @@ pub struct Args {
     /// The time after which their credentials expire, or `never`
     #[arg(long, default_value = "365d", value_name = "TIME")]
     expires: Lifetime,
+    /// How long to wait for the new stations to be started
+    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Duration,
 }
 
 pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<ExitCode> {
     let mut operator = connect(out)?;
     catch_up(&mut operator)?;
-    let cluster @ Cluster { file: old, sky, .. } = operator.cluster();
+    let cluster @ Cluster { file, sky, .. } = operator.cluster();
     let key = signing_key(cluster, out.cluster_path(), key_path)?;
     let sites = match args.site {
         Some(name) => vec![choose_site(sky, Some(&name))?.1],
         None => sky.sites().filter_map(|site| sky.stable_name(site)).collect(),
     };
-    let mut file = ClusterFile::clone(old);
-    // The credentials come first, so that no station is ever listed without one.
-    for station in new_stations::list_missing(&mut file, sites, args.stations)? {
+    let mut new = new_stations::missing(file, sites, args.stations)?;
+    for &station in &new {
         let (expires, directory) = (args.expires.end(operator.time()), out.cluster_path().with_file_name(""));
         let path = new_stations::issue(station, &key, expires, &directory)?;
         out.say(&format!("Start station {station} with: statite station {}", path.display()));
     }
-    let has_had_none = old.book.stations.is_empty() && old.revoked.stations.is_empty();
+
+    let silent = await_stations(&mut operator, &new, args.wait);
+    new.retain(|station| silent.iter().all(|it| it.site != station.site));
+    if silent.is_empty() {
+        return list_stations(out, key_path, &mut operator, new);
+    }
+    let advice = format!(
+        "These do not answer, so their sites are left as they are: {}. Start them, and repeat the command",
+        list(&silent)
+    );
+    if new.is_empty() {
+        out.print(json!({ "silent_stations": silent }), &advice);
+    } else {
+        list_stations(out, key_path, &mut operator, new)?;
+        eprintln!("{advice}");
+    }
+    Ok(exit::verdict(false))
+}
+
+/// Returns those that have not answered in time.
+fn await_stations(operator: &mut Operator, stations: &[StationId], time: Duration) -> Vec<StationId> {
+    let mut silent = stations.to_vec();
+    operator.within(time, |operator| {
+        let mut infos = operator.info_of_stations(&silent).into_iter();
+        silent.retain(|_| !matches!(infos.next(), Some(Ok(_))));
+        silent.is_empty().then_some(())
+    });
+    silent
+}
+
+fn list_stations(
+    out: &OperatorArgs,
+    key: Option<&Path>,
+    operator: &mut Operator,
+    new: Vec<StationId>,
+) -> Result<ExitCode> {
+    // Another operator may have made a change during the wait.
+    catch_up(operator)?;
+    let mut file = ClusterFile::clone(&operator.cluster().file);
+    let has_had_none = file.book.stations.is_empty() && file.revoked.stations.is_empty();
     if has_had_none && file.sky.far_handovers == FarHandovers::Plain {
         file.sky.far_handovers = FarHandovers::Forwarded;
     }
+    file.book.stations.extend(new);
     let edited = tempfile::NamedTempFile::new().into_diagnostic()?;
     file.save(edited.path()).into_diagnostic()?;
-    apply(out, key_path, Some(edited.path()), false, false)
+    apply(out, key, Some(edited.path()), false, false)
 }

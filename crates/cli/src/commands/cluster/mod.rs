@@ -73,7 +73,7 @@ enum Action {
         #[arg(long)]
         without_majority: bool,
     },
-    /// Give each site the stations that it lacks, and write their credentials beside the cluster file
+    /// Write credentials for the stations that sites lack, wait until those run, and add them. Exits with 1 if one does not run
     AddStations(add_stations::Args),
     /// Let every recovered session carry on that no station has a record of, as after an upgrade from a build without stations
     SeedStations(seed_stations::Args),
