@@ -185,3 +185,31 @@ fn a_bulk_port_that_is_held_admits_nobody_and_closes_its_connections() {
     shared.hold_bulk(true);
     run(pair.both(), |[_, host]| !host.endpoint.is_connected(A));
 }
+
+#[test]
+fn a_client_is_at_a_station_only_on_a_connection_that_the_stations_key_has_signed() {
+    let (world, station) = (World::new(), "farm/1".parse().unwrap());
+    let (host_config, token) = (world.host(B), world.key.token(grant()));
+    let mut host = Party::new(host_config.clone());
+    let client = |station| Party::new(Config { station, ..world.caller(token.clone()) });
+    let held_by = |host: &Party| host.endpoint.station_of(Peer::Client(grant()));
+    let speak_at_station = |at_station: &mut Party, host: &mut Party| {
+        call(at_station, host).unwrap();
+        run([at_station, host], |[_, host]| held_by(host) == Some(station));
+    };
+
+    let mut at_station = client(Some(world.key.station(station)));
+    for claim in [None, Some(token.clone()), Some(ClusterKey::generate().station(station))] {
+        speak_at_station(&mut at_station, &mut host);
+        let mut plain = client(claim);
+        call(&mut plain, &mut host).unwrap();
+        run_for([&mut plain, &mut host], Duration::from_millis(100));
+        call(&mut plain, &mut host).unwrap();
+        assert_eq!(held_by(&host), None);
+    }
+
+    speak_at_station(&mut at_station, &mut host);
+    let revoking = Trust { revoked_stations: [station].into(), ..world.key.authority().into() };
+    host_config.shared.set_cluster(AddressBook::default(), revoking);
+    run([&mut host], |[host]| held_by(host).is_none());
+}

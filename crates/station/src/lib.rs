@@ -9,6 +9,8 @@ mod dish;
 mod error;
 mod records;
 mod syncer;
+#[cfg(test)]
+mod tests;
 mod witness;
 
 use std::net::SocketAddr;
