@@ -1,0 +1,59 @@
+# The station process and its disk
+
+`statite_protocol::Station` decides what is noted and granted. This entry is about what surrounds it.
+
+## How operators reach a station
+
+The plan was an address for each station in the cluster file. But `keys new --hosts …` has to make two stations a site with no further step, and knows no address on the ground.
+
+| Option | |
+|---|---|
+| Guess loopback ports | Right on one machine, and silently wrong on any real cluster |
+| Require `--stations IP,…` | A further step, with two addresses for each of hundreds of sites, and each site must accept connections |
+| An optional address, and a relay without one | Two ways to do one thing |
+| **Only a relay, through a host that the station has dialled** | Chosen. A site's link is its dish, so a direct call would cross the same satellite |
+
+The host keeps no state for this: the number of the operator's connection travels with the call. The cost is that a station is out of reach while no host over its site answers,
+and that `status` cannot say why a silent one is silent. Only the question of who is connected goes to many hosts at once. The call itself goes through one, so that it is not repeated by design.
+
+## How a host knows that a client is at a station
+
+A source may send unnoted messages only to a client whose station will note them.
+
+- A flag in `Hello` would let any holder of a token see what no station has noted.
+- The station could name its clients on its own connection. But several connections may hold one token, and a host answers whichever spoke last. So the claim must be tied to a connection.
+- Unnoted messages could all go over the station's connection. That puts a second thread in the way of every message. It belongs with a design that has one connection for all sessions.
+- **Chosen:** the station's key signs a value exported from the client's own TLS session, as a renewal does. The host looks again just before it sends. Until the proof arrives, the client is served as any other.
+
+A headset's thread takes the station's lock, notes, and writes the record itself. Queueing the write for another thread was rejected: a second headset could then pass on a mark that was not written yet.
+A station whose sync hangs would starve its own headsets, although the other station is well. So it closes their connections, and opens the next ones without the proof.
+
+## The disk
+
+A note must be with the operating system at once and synced later, by another thread.
+
+- The hosts' log writes whole sectors directly, from a thread of its own, and syncs each frame. It has no "written and not synced" state to return in.
+- An embedded database was not tried. One that discards a torn tail does not say whether that tail had been synced, which is the difference between damage and a power cut.
+- A fixed slot for each session would need no compaction, but records vary in size, and a torn write would destroy a grant that had been synced.
+- **Chosen:** append whole records. After each sync, the header is rewritten with the synced length, and is not itself synced. So it can lag and never leads, and a truncated file shows too.
+
+Compaction switches to the new file first, and then copies 1,024 records at a time between other writes. Since the latest record wins, their order does not matter.
+
+After damage there were three choices. Refusing to start turns one bad sector into a site that cannot recover. Dropping the earlier records forgets marks that could still refuse a rollback.
+Keeping them as they are lets a mark that is known to be stale confirm one. So they are kept, and lose `is_relied_on`.
+
+## What went wrong
+
+- The list was first `[[book.stations]]` tables with `site = "farm"`. Tests that add a site replace the first `"farm"` in the file, and broke. Scripts would too. It is now `["farm/1", "farm/2"]`, as in commands.
+- `add-stations` first signed the new list and then told the operator to start the stations. Its first case showed clients refused meanwhile: once a site lists a station, nothing is shown without a note.
+  That would have stopped a whole fleet until every machine was set up. It now lists only stations that already answer.
+
+## Left alone
+
+- Records of closed sessions are never dropped, since a close must outlast any backup. They are in memory too.
+- Each note writes the whole record, name included. A short frame for a mark that has only risen would save most of those bytes.
+- Damage to what the very last sync covered passes for a torn write if the power failed before the header reached the disk.
+- A `write` that blocks, unlike a sync, holds the lock. The station is then `silent`, not `lagging`.
+- A station has no `/metrics` or `/health`, and its directory's lock and owner file repeat a little of a host's.
+- `keys new` followed by hosts and a terminal alone no longer serves. `--stations 0` does.
+- The cases' power cuts drop unsynced contents, and not unsynced names of files.
