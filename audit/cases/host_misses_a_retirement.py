@@ -61,8 +61,8 @@ def and_the_holder_runs_hosts_at_its_peers_addresses():
 @case("S2", seconds=20)
 def a_host_whose_neighbours_stay_dead_needs_no_operator():
     cluster = Cluster(12, terminals=0)
-    # Hosts tell each other of further hosts' keys every 5 s.
-    time.sleep(11)
+    # Hosts tell each other of further hosts' keys every 5 s, and store their first keys within 13 s.
+    time.sleep(16)
     cluster.kill(*cluster.hosts)
     machine.run("keys", "renew", "--key", cluster.key, *cluster.directory.glob("host-*.credential"))
     cluster.start(0, 6)

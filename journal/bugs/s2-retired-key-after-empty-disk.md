@@ -30,6 +30,7 @@ Only the stored configuration knew of the new key. And a version signed by the o
   So the holder can no longer read a session through it, or move its peers away. SIGHUP stands in for a peer for an hour, so the last host's sessions can still be saved.
 - A peer is known by a key that follows from the half of its seed that renewals keep. Its certificate's key would not do: after every credential had been renewed during a power cut, no host would know any other. Nor would the fingerprint in its certificate, which the issuer chooses.
   A host also learns up to 64 keys from its peers, and dials those while its neighbours are silent. Otherwise the one survivor of a plane would need a person.
+  At first each key was stored at once. A case then failed in which hosts were killed just after their first start, and one no longer answered operators, by all signs because it had stored only a peer that stayed down. So a host stores its first keys only once it has them all, or after 13 s.
 - Every revocation exits with 1 unless a majority has it, whichever key signs it. That replaced two special rules. The announcement of a retirement is now on disk. A change of the hosts hands the former hosts' revocations on before those stop counting.
 - Letting only the added key sign was considered. `retire` would still need a round to make sure that a majority knows of that key, which is the announcement, and commands that work today would fail.
 

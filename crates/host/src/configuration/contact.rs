@@ -22,6 +22,8 @@ const SEARCH_WITH_LEFT: Duration = Duration::from_secs(48);
 const FROZEN_AFTER: Duration = Duration::from_millis(2500);
 /// A host asks its peers for the keys of others until it has this many, so that it does not depend on its neighbours.
 const WANTED_KEYS: usize = 64;
+/// Two rounds of challenges, in which a host that knew no keys learns those that its neighbours know.
+const COLLECT_FOR: Duration = Duration::from_secs(13);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KnownPeers {
@@ -35,6 +37,8 @@ pub(super) struct Contact {
     key: LastingKey,
     known: BTreeMap<HostId, LastingPublicKey>,
     is_stored: bool,
+    /// Set when a host that knew no keys learns its first.
+    collecting_until: Option<Instant>,
     nonce: [u8; 16],
     nonce_made_at: Instant,
     /// The peers that have signed the nonce with the key that is known for them.
@@ -52,6 +56,7 @@ impl Contact {
             key,
             known,
             is_stored: true,
+            collecting_until: None,
             nonce,
             nonce_made_at: now,
             proven,
@@ -104,6 +109,9 @@ impl Contact {
             return;
         }
         let before = self.known.len();
+        if before == 0 {
+            self.collecting_until = Some(now + COLLECT_FOR);
+        }
         self.known.insert(peer, proof.key);
         for (host, key) in
             proof.others.into_iter().filter(|it| it.0 != self.id).take(WANTED_KEYS.saturating_sub(before))
@@ -149,7 +157,11 @@ impl Contact {
         }
     }
 
-    pub fn take_unstored(&mut self) -> Option<KnownPeers> {
+    /// The first few keys are not stored, or a host that lost power just then would depend on those few of its `peers`.
+    pub fn take_unstored(&mut self, now: Instant, peers: usize) -> Option<KnownPeers> {
+        if self.known.len() < peers.min(WANTED_KEYS) && self.collecting_until.is_some_and(|it| now < it) {
+            return None;
+        }
         let was_stored = std::mem::replace(&mut self.is_stored, true);
         (!was_stored).then(|| KnownPeers { own: self.key.public(), keys: self.known.clone() })
     }
@@ -190,10 +202,18 @@ mod tests {
         let credentials = [0, 1, 2].map(|id| key.host(HostId(id)));
         let [mut host, mut peer, far] = [0, 1, 2].map(|id| start(id, &credentials[id as usize], None, now));
         assert!(compare(&mut peer, &far, now) && compare(&mut host, &peer, now));
-        let stored = host.take_unstored();
+        let stored = host.take_unstored(now, 2);
         let counts = |peer| compare(&mut start(0, &credentials[0], stored.clone(), now), &peer, now);
         assert!(counts(far) && counts(start(1, &key.renew(&credentials[1], None), None, now)));
         assert!(![1, 7].into_iter().any(|id| counts(start(id, &key.host(HostId(id)), None, now))));
+    }
+
+    #[test]
+    fn the_first_key_is_not_stored_until_others_have_had_time_to_arrive() {
+        let now = Instant::now();
+        let [mut host, _] = pair(now);
+        assert!(host.take_unstored(now, 4).is_none());
+        assert!(host.take_unstored(now + COLLECT_FOR, 4).is_some());
     }
 
     #[test]

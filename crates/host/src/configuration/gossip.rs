@@ -47,6 +47,8 @@ pub(crate) struct Gossip {
     admission: Admission,
     contact: Contact,
     needs_contact: bool,
+    /// How many are in the book.
+    hosts: usize,
     search: Search,
     /// Offers that came while this host was out of touch, from peers that have not shown who they are.
     unproven_offers: BTreeMap<Peer, Vec<Signed>>,
@@ -90,6 +92,7 @@ impl Gossip {
             contact: Contact::new(own.host, configurator.lasting_key(), configurator.known_peers(), now),
             search: Search::new(now),
             unproven_offers: BTreeMap::new(),
+            hosts: cluster.file.book.host_ids().len(),
             needs_contact: needs_contact(&cluster, own),
             credential_problem: configurator.own_credential_problem(),
             holds_bulk: true,
@@ -289,6 +292,7 @@ impl Gossip {
             self.contact.assume_in_touch(Instant::now());
         }
         self.cluster = self.cluster.newest();
+        self.hosts = self.cluster.file.book.host_ids().len();
         self.needs_contact = needs_contact(&self.cluster, self.own);
         self.credential_problem = self.configurator.own_credential_problem();
         self.offered.clear();
@@ -346,7 +350,7 @@ impl Gossip {
         std::mem::take(&mut self.unproven_offers)
             .into_iter()
             .for_each(|(from, offer)| self.on_offer(from, offer));
-        if let Some(peers) = self.contact.take_unstored() {
+        if let Some(peers) = self.contact.take_unstored(now, self.hosts.saturating_sub(1)) {
             let configurator = self.configurator.clone();
             self.worker.run(move || configurator.store_known_peers(&peers));
         }
