@@ -47,9 +47,12 @@ Keeping them as they are lets a mark that is known to be stale confirm one. So t
 - The list was first `[[book.stations]]` tables with `site = "farm"`. Tests that add a site replace the first `"farm"` in the file, and broke. Scripts would too. It is now `["farm/1", "farm/2"]`, as in commands.
 - `add-stations` first signed the new list and then told the operator to start the stations. Its first case showed clients refused meanwhile: once a site lists a station, nothing is shown without a note.
   That would have stopped a whole fleet until every machine was set up. It now lists only stations that already answer.
+- Two processes with one credential replaced each other's connections seven times a second, and `status` said that all was well. Such a station is now `flapping`.
+  It does not stop, because neither process can tell which is the right one, or that the cause is not the network.
 
 ## Left alone
 
+- A station believes the keys of its cluster file and their successors, as a terminal does. Unlike a host, it does not start with an empty disk, an old file and a credential of a newer key.
 - Records of closed sessions are never dropped, since a close must outlast any backup. They are in memory too.
 - Each note writes the whole record, name included. A short frame for a mark that has only risen would save most of those bytes.
 - Damage to what the very last sync covered passes for a torn write if the power failed before the header reached the disk.

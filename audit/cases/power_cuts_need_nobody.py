@@ -50,7 +50,7 @@ def sole_crew(cluster, session):
     return len(crew) == 3 and sorted(cluster.members(session)) == crew and crew
 
 
-@case("R120", seconds=45, cores=1)
+@case("stations", seconds=45, cores=1)
 def of_any_hosts_and_stations():
     (cluster, power, witness), draw, times = start(5), random.Random(SEED), []
     stations = cluster.stations.names
@@ -80,7 +80,7 @@ def of_any_hosts_and_stations():
     )
 
 
-@case("R120", seconds=30, cores=1)
+@case("stations", seconds=30, cores=1)
 def so_long_that_the_crew_has_set():
     sets_at = 20
     cluster, power, witness = start(6, sky_of([(-10, sets_at)] * 3 + [(sets_at, 100_000)] * 3))

@@ -18,7 +18,7 @@ def survive_a_power_cut(cluster, client):
     demand(client.is_served(15), f"with stations, a power cut still needs an operator: {client}")
 
 
-@case("O160", seconds=15)
+@case("stations", seconds=15)
 def to_a_cluster_that_serves():
     cluster = Cluster(stations=0)
     _, client = cluster.serve("notes", apps.notes())
@@ -33,7 +33,7 @@ def to_a_cluster_that_serves():
     survive_a_power_cut(cluster, client)
 
 
-@case("O160", seconds=20)
+@case("stations", seconds=20)
 def in_place_of_one_that_is_gone():
     cluster = Cluster()
     session, client = cluster.serve("notes", apps.notes())
@@ -50,7 +50,7 @@ def in_place_of_one_that_is_gone():
     survive_a_power_cut(cluster, client)
 
 
-@case("O160", seconds=15)
+@case("stations", seconds=15)
 def a_headset_at_a_station_waits_for_no_note():
     """Only the stations are far from the hosts. The terminal's client waits for a note, and the station's must not."""
     cluster, trip_s = Cluster(start=False, has_network=True), 0.3

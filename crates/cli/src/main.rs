@@ -15,6 +15,7 @@ mod scenario_args;
 mod server;
 mod story;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -38,7 +39,8 @@ fn main() -> ExitCode {
     statite_sys::sweep_heap_in_background().expect("a new process can start a thread");
     end_quietly_when_unread();
     Cli::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("{error:?}");
+        // Standard error may be a file on the very disk that has failed.
+        let _ = writeln!(io::stderr(), "{error:?}");
         ExitCode::from(COULD_NOT_RUN)
     })
 }

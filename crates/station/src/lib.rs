@@ -7,6 +7,7 @@ mod configuration;
 mod directory;
 mod dish;
 mod error;
+mod reconnections;
 mod records;
 mod syncer;
 #[cfg(test)]

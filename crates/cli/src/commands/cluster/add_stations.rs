@@ -54,7 +54,11 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
     for &station in &new {
         let (expires, directory) = (args.expires.end(operator.time()), out.cluster_path().with_file_name(""));
         let path = new_stations::issue(station, &key, expires, &directory)?;
-        out.say(&format!("Start station {station} with: statite station {}", path.display()));
+        let path = path.to_string_lossy();
+        out.say(&format!(
+            "Start station {station} with: statite station {}",
+            shlex::try_quote(&path).into_diagnostic()?
+        ));
     }
 
     let silent = await_stations(&mut operator, &new, args.wait);

@@ -45,7 +45,7 @@ pub fn run(out: &OperatorArgs, args: &Args) -> Result<ExitCode> {
                 seeded.insert(session.id().to_string(), session.status().name.clone());
             }
         }
-        left.is_empty().then_some(())
+        left.iter().all(|it| matches!(it.state(), Some(State::BehindStations(_) | State::Lost))).then_some(())
     });
     let text = format!(
         "Took your word for {}{}",
