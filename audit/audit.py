@@ -24,6 +24,7 @@ from forwarder import FIRST_HOST, FIRST_STATION, FIRST_TERMINAL, Forwarder
 from load import Ground, clock_for
 from machines import MachineFaults
 from paths import PathFaults, start_forwarder
+from stations import StationFaults
 
 # The lab takes any block of loopback addresses that it likes, with port 7400.
 PORT = 7600
@@ -55,6 +56,8 @@ def start_host(deployment, process, options):
 def faults_for(options):
     if options.plan in MachineFaults.PLANS:
         return MachineFaults
+    if options.plan in StationFaults.PLANS:
+        return StationFaults
     return CellFaults if options.cells > 1 else PathFaults
 
 
@@ -173,12 +176,14 @@ def main():
             command.add_argument("--speedup", type=float, default=10, help="of the sky; a host rises every 70 s of its time")
         if action in (local, load):
             command.add_argument("--sessions", type=int, default=3)
+            command.add_argument("--at-stations", type=int, default=0, choices=range(3), help="clients of a session that use stations")
             command.add_argument("--rate", type=float, default=1000, help="inputs a second in each session")
             command.add_argument("--reference", action="store_true", help="offer the reference load's rate and sizes instead")
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
     plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
     plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays", "rebounds", "satellites"]
     plans += ["crossings", "relays", "stripes", "backlogs", "overload", "pauses", "disasters", *MachineFaults.PLANS]
+    plans += ["power", *StationFaults.PLANS]
     commands[local].add_argument("--plan", choices=plans, required=True)
     commands[local].add_argument("--hosts", type=int, default=6)
     commands[local].add_argument("--cells", type=int, default=1, help="processes on each host")

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 from faults import Faults
-from forwarder import FIRST_HOST, FIRST_TERMINAL
+from forwarder import FIRST_HOST, GROUND
 
 
 class CellFaults(Faults):
@@ -31,7 +31,7 @@ class CellFaults(Faults):
 
     def cut_satellite(self):
         inside = [FIRST_HOST + process for process in self.satellite_of(self.victim())]
-        parties = [FIRST_HOST + process for process in self.everyone] + [FIRST_TERMINAL, FIRST_TERMINAL + 1]
+        parties = [FIRST_HOST + process for process in self.everyone] + GROUND
         links = [(one, other) for one in parties for other in parties if (one in inside) != (other in inside)]
         self.disturb("single", f"cut off {[party - FIRST_HOST for party in inside]}", links, loss=1)
 

@@ -49,11 +49,11 @@ class Deployment:
         shutil.copy(self.cluster, self.directory / "installing.toml")
         (self.directory / "installing.toml").rename(self.installed)
 
-    def start_station(self, number, listen, bind, out):
-        """One of the two that `keys new` has made. Its records and its log go in `out`."""
+    def start_station(self, number, listen, bind, out, directory, environment):
+        """One of the two that `keys new` has made. Its log goes in `out`."""
         command = [self.statite, "station", self.directory / f"station-farm-{number}.credential", "--cluster", self.installed]
-        command += ["--directory", out / f"station-{number}", "--listen", "%s:%d" % listen, *["--bind", bind] * bool(bind)]
-        return Program(command, out / f"station-{number}.log")
+        command += ["--directory", directory, "--listen", "%s:%d" % listen, *["--bind", bind] * bool(bind)]
+        return Program(command, out / f"station-{number}.log", environment)
 
     def use_large_packets(self):
         """The audit's network cannot carry full-size bases in small ones. A file of version 0 needs no signature."""

@@ -61,6 +61,15 @@ RUNS += [
     ("audit", "disks", 1, f"{FULL_SIZE} --await-repair --amid upgrades"),
     ("audit", "crews", 1, f"{FULL_SIZE} --await-repair"),
 ]
+RUNS += [
+    ("audit", "stations", 1, "--at-stations 1 --duration 75"),
+    ("audit", "stations", 1, "--at-stations 2 --duration 100 --amid changes clocks"),
+    ("audit", "stations-and-hosts", 1, "--at-stations 1 --duration 100"),
+    ("audit", "stations-and-hosts", 2, "--at-stations 2 --duration 100"),
+    ("audit", "links", 1, "--at-stations 1 --duration 70"),
+    ("audit", "crews", 1, "--at-stations 2"),
+    ("attacks", "stations-and-hosts", 1, "--duration 70"),
+]
 
 
 def run(options, index):

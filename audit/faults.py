@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from deployment import in_range
-from forwarder import FIRST_HOST, FIRST_TERMINAL
+from forwarder import FIRST_HOST, GROUND
 
 # After a fault ends, the crew gets this long to be whole again before the next, so each is a single one.
 REST_S = 3
@@ -117,15 +117,15 @@ class Faults:
     def cut(self, among, ways="both ways", **rule):
         host = self.victim()
         peers = [FIRST_HOST + other for other in self.everyone]
-        terminals = [FIRST_TERMINAL, FIRST_TERMINAL + 1]
-        others = {"hosts": peers, "terminals": terminals, "one terminal": terminals[:1], "all": peers + terminals}
+        others = {"hosts": peers, "the ground": GROUND, "terminals": GROUND[:2], "one terminal": GROUND[:1]}
+        others |= {"stations": GROUND[2:], "all": peers + GROUND}
         outward = [(FIRST_HOST + host, other) for other in others[among]]
         inward = [link[::-1] for link in outward]
         links = {"outward": outward, "inward": inward, "both ways": outward + inward}[ways]
         self.disturb("single", f"{rule or 'cut'} {host} and {among}, {ways}", links, **(rule or {"loss": 1}))
 
     def all_links(self, what, **rule):
-        parties = [FIRST_HOST + host for host in self.everyone] + [FIRST_TERMINAL, FIRST_TERMINAL + 1]
+        parties = [FIRST_HOST + host for host in self.everyone] + GROUND
         self.disturb("multiple", what, [(one, other) for one in parties for other in parties], **rule)
 
     def gamble(self):
@@ -212,7 +212,7 @@ class Faults:
     def bedlam(self):
         """Kills and freezes with no rest between, on bad links. Only the first kill spoils a disk."""
         self.note("multiple", "bedlam")
-        parties = [FIRST_HOST + host for host in self.everyone] + [FIRST_TERMINAL, FIRST_TERMINAL + 1]
+        parties = [FIRST_HOST + host for host in self.everyone] + GROUND
         links = [(one, other) for one in parties for other in parties]
         disks, until = [self.draw.choice(["emptied", "rolled back", "corrupted", "truncated"])], time.time() + 6
         while time.time() < until:
@@ -267,6 +267,8 @@ class Faults:
                 lambda: self.cut("hosts"),
                 lambda: self.cut("terminals"),
                 lambda: self.cut("one terminal"),
+                lambda: self.cut("stations"),
+                lambda: self.cut("the ground"),
                 lambda: self.cut("all", "inward"),
                 lambda: self.cut("all", "outward"),
                 lambda: self.cut("all", hold_s=2),

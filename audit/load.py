@@ -12,6 +12,7 @@ from client import Client
 from deployment import Program
 from record import Record
 from sink import Sink
+from station_client import StationClient
 
 SETTLE_S, GUEST_SHARE, LOOK_FOR_TOKENS_S = 25, 0.2, 0.2
 # The reference load is 500 video packets and 3,500 of telemetry a second.
@@ -54,8 +55,12 @@ class Ground:
             for index, ((ip, port), bind) in enumerate(zip(self.addresses, terminal_binds))
         ]
         self.station_addresses = [(options.listen[0], options.listen[1] + 10 + number) for number in (1, 2)]
+        self.station_disks = out.resolve() / "data"
         self.stations = [
-            deployment.start_station(number, listen, bind, out)
+            deployment.start_station(
+                number, listen, bind, out, self.station_disks / f"station-{number}/records",
+                clock_for(deployment, options, f"station-{number}", -1800 * (number == 1)),
+            )
             for number, listen, bind in zip((1, 2), self.station_addresses, station_binds)
         ]
         self.programs |= {f"station {number}": station for number, station in enumerate(self.stations, 1)}
@@ -104,6 +109,8 @@ class Ground:
         self.sink.socket.close()
         record, draw = Record(self.out / f"{name}.jsonl"), random.Random(name)
         clients = [Client(number, token, self.addresses[number], record) for number, token in enumerate(tokens)]
+        for number in range(self.options.at_stations):
+            clients[number] = StationClient(number, tokens[number], self.station_addresses[:: (-1) ** index], record)
 
         renew_at = 0
 

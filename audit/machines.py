@@ -66,7 +66,7 @@ class MachineFaults(Faults):
         self.jump([f"host-{host}"], self.draw.choice(ALONE_S), [host] * is_restarted)
 
     def jump_several(self):
-        names = [f"host-{host}" for host in self.everyone] + ["terminal-0", "terminal-1"]
+        names = [f"host-{host}" for host in self.everyone] + ["terminal-0", "terminal-1", "station-1", "station-2"]
         restarted = self.draw.sample(self.everyone, self.draw.choice([0, 1, 2]))
         self.jump(self.draw.sample(names, self.draw.choice([2, 3, len(names)])), self.draw.choice(TOGETHER_S), restarted)
 
@@ -109,6 +109,7 @@ class MachineFaults(Faults):
                 self.jump_one,
                 lambda: self.jump_one(is_restarted=True),
                 lambda: self.jump([f"terminal-{self.draw.randrange(2)}"], self.draw.choice(ALONE_S)),
+                lambda: self.jump([f"station-{self.draw.choice([1, 2])}"], self.draw.choice(ALONE_S)),
                 self.jump_several,
             ],
             "memory": [lambda: self.starve([self.source()]), lambda: self.starve([self.victim()]), lambda: self.starve(self.everyone)],
