@@ -13,6 +13,9 @@ But while the shortage lasted, the session changed source ten times a second, 40
 
 A fix needs a suspension that keeps the event and ends by itself. Followers must agree on that, so it needs a new note in the log, which has not been built.
 
+By reading, `Machine::judge` would give that note in place of a suspending `Failed` when the app `lacks_memory`, and the source would call `LifeCycle::resume` some seconds later. Bases must then say which kind a suspension is, which changes their format.
+An operator's `resume` should still drop the event, or a timer that no host ever has the memory for would stop its session for good.
+
 ## Cost
 None.
 
