@@ -8,7 +8,7 @@ import shutil
 import time
 
 import model
-from harness import Witness, advisory, case, demand, expected_to_fail, machine, mixed_cluster, need, say, sky_of, wait, wait_for
+from harness import Witness, advisory, case, demand, machine, mixed_cluster, need, say, sky_of, wait, wait_for
 
 
 def add_hosts(cluster, hosts):
@@ -125,7 +125,6 @@ def no_disk_is_new():
 
 
 @case("R29", seconds=45)
-@expected_to_fail("the former crew serves")
 def while_the_added_hosts_are_silent():
     returned = revive_the_former_crew(pause_s=None).clients[1]
     demand(not returned.is_served(40), "the former crew serves")

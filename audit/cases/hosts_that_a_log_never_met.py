@@ -3,8 +3,7 @@
 import itertools
 
 from forwarder import FIRST_HOST
-from harness import Cluster, apps, case, demand, expected_to_fail, one_line, sky_of, sleep_until, wait
-from later_crew_has_new_disks import identity
+from harness import Cluster, apps, case, demand, one_line, sky_of, sleep_until
 
 RISE_S, REACH_S = 40, 10
 
@@ -16,8 +15,6 @@ def demand_service(cluster, session, client):
 @case("R67", seconds=20)
 def since_they_were_down():
     cluster = Cluster(5)
-    stored = lambda host: b"".join(it.read_bytes() for it in cluster.data(host).glob("bases/disks"))
-    wait(lambda: all(identity(cluster, other) in stored(host) for host in (0, 1, 2) for other in cluster.hosts), 30)
     cluster.kill(3, 4)
     cluster.restart(0, 1, 2)
     session, client = cluster.serve("notes", apps.notes())
@@ -28,7 +25,6 @@ def since_they_were_down():
 
 
 @case("R66", seconds=75)
-@expected_to_fail("have new disks")
 def since_they_were_out_of_reach():
     sky = sky_of([(-10, 5000)] * 3 + [(RISE_S, 9000)] * 3, more=f"reach_before_s = {REACH_S}")
     cluster = Cluster(6, sky, has_network=True, start=False)

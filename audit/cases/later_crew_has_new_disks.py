@@ -10,18 +10,6 @@ from pathlib import Path
 from harness import FormerCrew, case, demand, need, wait, wait_for
 
 
-def identity(cluster, host):
-    """That of this host's disk, as other hosts store it."""
-    *_, pair, since = next((cluster.data(host) / "log").glob("*.owner")).stem.split("-")
-    disk = int(pair, 16) ^ int(since)
-    return bytes(disk >> shift & 127 | 128 * (disk >> shift > 127) for shift in range(0, disk.bit_length(), 7))
-
-
-def is_logged(cluster, host):
-    """Whether host 1's log names this host's disk."""
-    return any(identity(cluster, host) in segment.read_bytes() for segment in (cluster.data(1) / "log").glob("*.log"))
-
-
 def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_known=True, loses=(), lose=Path.unlink):
     """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came. With `loses`, they
     keep their own, but for the files of the log that match those patterns."""
@@ -30,7 +18,7 @@ def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_know
     aside = lambda name, host: cluster.directory / f"{name}-{host}"
     if is_known:
         cluster.start(3, 4, 5)
-        wait_for(lambda: all(is_logged(cluster, host) for host in (3, 4, 5)), "their disks to be logged", every=0.2)
+        cluster.operate("status")
         cluster.kill(3, 4, 5)
     load.send_all_away()
     for host in (1, 2):
@@ -71,7 +59,7 @@ def while_they_are_away():
     cluster, session, client = revive_the_former_crew(has_old_disks=False)
     demand(not client.is_served(15), "the former crew serves")
     said = lambda: " ".join(cluster.attempt("session", "show", session).output.split())
-    demand(wait(lambda: "have new disks" in said(), 30, every=0.5), f"the operator is not told why it waits: {said()}")
+    demand(wait(lambda: "as shown by station" in said(), 30, every=0.5), f"the operator is not told why it waits: {said()}")
     wait_for(lambda: cluster.attempt("session", "resume", session, "--accept-loss").status == 0, "the resumption", every=0.5)
     demand(client.is_served(30), "an operator cannot end the wait")
 

@@ -1,4 +1,4 @@
-"""Logs that name no disks are recovered after an upgrade, but not on the word of hosts that have lost theirs since.
+"""Logs from before stations are recovered after an upgrade on an operator's word, and not on that of other hosts.
 
 The archives were written by commit 0a8102b. `session` has a session on hosts 0 to 2 that no client has joined. `recoveries` has one
 that has been through 19 power cuts, and left a tombstone on a drained host after the first.
@@ -24,6 +24,11 @@ def upgraded(hosts, archive):
 
 def only_session(cluster):
     return wait_for(cluster.sessions, "the session to be listed", every=0.2)[0]["id"]
+
+
+def seed(cluster, session):
+    wait_for(lambda: "operator" in (cluster.show(session).get("waits_for") or ""), "the recovery", every=0.3)
+    cluster.operate("cluster", "seed-stations", "--disks-are-current")
 
 
 def is_served_beside(harm, seconds):
@@ -74,16 +79,17 @@ def beside_logs_that_have_lost_all_but_their_marks():
 
 @case("R65", seconds=20)
 def control():
-    """No other hosts can have been a later crew."""
     cluster = upgraded(3, "session")
     cluster.start(*cluster.hosts)
-    client = cluster.client(only_session(cluster))
+    session = only_session(cluster)
+    client = cluster.client(session)
+    seed(cluster, session)
     demand(wait(lambda: client.served, 60), "the upgrade has stopped the session")
 
 
 @case("R65", seconds=10)
 def beside_idle_hosts_on_an_operators_word():
-    """The log then names the disks, so the next power cut needs no operator."""
+    """The stations then have marks, so the next power cut needs no operator."""
     cluster = upgraded(6, "session")
     cluster.start(*cluster.hosts)
     session = only_session(cluster)
@@ -101,6 +107,7 @@ def after_many_recoveries():
     cluster = upgraded(4, "recoveries")
     cluster.start(*cluster.hosts)
     session = only_session(cluster)
+    seed(cluster, session)
+    demand(wait(lambda: cluster.state(session) == "serving", 30, every=0.3), cluster.show(session).get("waits_for"))
     waits_for = lambda: cluster.show(session).get("waits_for") or ""
-    wait_for(lambda: "client" in waits_for() or "operator" in waits_for(), "the recovery", every=0.3)
     demand(not wait(lambda: "operator" in waits_for(), 5, every=0.3), waits_for())

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Witness, case, demand, expected_to_fail, mixed_cluster
+from harness import Witness, case, demand, mixed_cluster
 
 
 def check(first_client_leaves):
@@ -21,7 +21,6 @@ def check(first_client_leaves):
 
 
 @case("R17", seconds=55)
-@expected_to_fail("the session is unconfirmed")
 def at_the_end_of_a_shift():
     check(first_client_leaves=True)
 

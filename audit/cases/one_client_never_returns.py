@@ -3,7 +3,7 @@
 Its colleague was connected when the power went, and goes home before it is back.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 BACK_WITHIN_S = 45
 
@@ -23,7 +23,6 @@ def check(goes_home):
 
 
 @case("R51", seconds=50)
-@expected_to_fail("the session is unconfirmed")
 def after_a_power_cut():
     check(goes_home=True)
 

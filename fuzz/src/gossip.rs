@@ -1,23 +1,14 @@
-//! What hosts tell each other of the configuration and of their disks.
-
-#[allow(dead_code, reason = "its file holds the same message")]
-#[path = "../../crates/host/src/disk_gossip.rs"]
-mod disk_gossip;
+//! What hosts tell each other of the configuration.
 
 use std::sync::LazyLock;
 use std::time::SystemTime;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use statite_cluster::gossip::{DiskVersion, Message};
+use statite_cluster::gossip::Message;
 use statite_cluster::{ClusterFile, Configuration, Signed};
-use statite_net::{AddressBook, AddressRule, ClusterKey, Config, Endpoint, HostId, Plane};
-use statite_protocol::DiskId;
+use statite_net::{AddressBook, AddressRule, ClusterKey, HostId};
 
-use self::disk_gossip::DiskGossip;
 use crate::{SEPARATOR, pieces};
-
-const OWN: HostId = HostId(0);
-const OWN_DISK: DiskId = DiskId(7);
 
 /// The cluster's key and two that may replace it. They are fixed, because inputs name them.
 static KEYS: LazyLock<[ClusterKey; 3]> = LazyLock::new(|| {
@@ -36,11 +27,6 @@ fn first_file() -> ClusterFile {
 /// Each piece is a message, or else a key's number and a text, which is offered with that key's signature.
 pub fn message(data: &[u8]) {
     let mut known = Configuration::unsigned(first_file());
-    let mut disks = DiskGossip::new(OWN.into(), OWN_DISK);
-    // With an empty book it dials nobody.
-    let (any_port, key) = (([127, 0, 0, 1], 0).into(), &KEYS[0]);
-    let config = Config::new(any_port, Plane::Live, AddressBook::default(), key.authority(), key.host(OWN));
-    let mut endpoint = Endpoint::bind(config).expect("a port is free");
     for message in pieces(data).filter_map(|piece| Message::decode(piece).or_else(|| signed_offer(piece))) {
         match message {
             Message::Challenge(_) => {}
@@ -48,11 +34,7 @@ pub fn message(data: &[u8]) {
             Message::Have(stamp) => _ = (known.stamp.may_lack(&stamp), known.may_trust_more_than(&stamp)),
             Message::Want => _ = Configuration::unsigned(first_file()).recall(known.offer()),
             Message::Offer(offer) => known = known.merge(&offer).unwrap_or(known),
-            Message::HaveDisks(hash) => disks.on_hash(HostId(1), hash, &mut endpoint),
-            Message::Disks(heard) => disks.on_disks(heard, &known.file),
         }
-        let news = disks.poll(&known.file, &mut endpoint);
-        assert!(news.is_none_or(|all| all.of(OWN) == Some(OWN_DISK)), "a peer has replaced this host's disk");
     }
 }
 
@@ -64,14 +46,10 @@ fn signed_offer(piece: &[u8]) -> Option<Message> {
 }
 
 pub fn messages() -> Vec<Vec<u8>> {
-    let disk = |host, generation| (HostId(host), DiskVersion { generation, disk: 9 });
     let plain = [
         Message::Have(Configuration::unsigned(first_file()).stamp),
         Message::Offer(vec![Signed::new(&ClusterFile { version: 1, ..first_file() }, &KEYS[0])]),
         Message::Want,
-        Message::HaveDisks(1),
-        Message::Disks(vec![disk(0, 1), disk(1, 0), disk(99, 0)]),
-        Message::Disks(vec![disk(0, u64::MAX)]),
     ]
     .map(|message| message.encode());
 

@@ -11,19 +11,7 @@ mod saves;
 mod service;
 mod store;
 mod text;
-#[allow(dead_code, reason = "the gossip of disks names it, for its file")]
-#[path = "../../crates/host/src/threads.rs"]
-mod threads;
 mod transfer;
-
-/// The gossip of disks asks the host's module of this name whom to dial, and here there is nobody.
-mod configuration {
-    use statite_net::ProcessId;
-
-    pub fn neighbours(_: &statite_cluster::ClusterFile, _: ProcessId) -> Vec<ProcessId> {
-        Vec::new()
-    }
-}
 
 pub struct Target {
     pub name: &'static str,

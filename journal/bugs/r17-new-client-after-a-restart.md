@@ -1,4 +1,4 @@
-Open. **R17: after a plain restart of two hosts, a session whose earlier clients have left refuses new ones until an operator accepts a loss.**
+Fixed. **R17: after a plain restart of two hosts, a session whose earlier clients had left refused new ones until an operator accepted a loss.**
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -9,6 +9,13 @@ Found by the independent review of `171906a`.
 Only a client that remembers the session can confirm a recovered log.
 
 ## Fix
+[Stations](../stations.md) note all that any client is shown, so a log that holds their marks needs no client.
+
+`a_new_client_is_served_after_a_restart_although_the_earlier_ones_have_left` and the case pass with the same faults.
+
+## Before there were stations
+The rest of this page is about hosts alone. Rules and tests that it names may have gone.
+
 No safe fix is known, and the refusal keeps the answer right. Take two histories. In one, two hosts restart. In the other, the third is cut off, a client comes back, has inputs acknowledged and leaves, and the two restart
 from old disks. Every host, the service and the new client see the same in both, so serving in the first would lose inputs in the second. The model has this for three old disks,
 `a_rollback_cannot_be_seen_while_the_client_that_saw_more_is_away`, and [six shortcuts](../confirming-a-recovery.md) with survivors.
@@ -19,11 +26,11 @@ and the first terminal's record is then the same in both. Nor can a client's lea
 
 A session with two hosts gone for good now gets advice from `session show`.
 
-## Cost
+### Cost
 The wait.
 
-## Tests
-Expected to fail: `a_new_client_is_served_after_a_restart_although_the_earlier_ones_have_left`, and the first case.
+### Tests
+These failed: `a_new_client_is_served_after_a_restart_although_the_earlier_ones_have_left`, and the first case.
 
-## Attacks
+### Attacks
 The two histories were gone through again, with a survivor that never restarted too. Nothing on any host tells them apart, and the first case still fails for its reason.

@@ -1,4 +1,4 @@
-Open. **R19: a rollback that no present client sees, and three other admitted risks.** What is left needs two or more disks that are put back to before the only client that saw more had connected, and has no fix.
+Fixed. **R19: disks that were put back to before the only client that saw more had connected lost its acknowledged inputs.**
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -9,6 +9,14 @@ The documents admitted these. A story now shows the first.
 Any one client confirmed a recovered log, and a recovery did not use what the disks themselves showed of being old.
 
 ## Fix
+[Stations](../stations.md) note each commit before anyone is shown it, and grant no recovery to a log that lacks it. They also note the last effect that may have been sent.
+So after an accepted loss, a session whose service keeps no position waits for `--without-service` before it uses a key again. A rollback is now unseen only if the stations forget too.
+
+`a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from` and `no_key_is_used_again_for_a_service_that_keeps_no_position` pass with the same faults.
+
+## Before there were stations
+The rest of this page is about hosts alone. Rules and tests that it names may have gone.
+
 - **Every client that the log has as connected must confirm it.** `session show` names those that have not, and `session resume --accept-loss` does without them.
 - **A base from beyond the log holds the session** for an operator. The first attempt counted any such base, and about one simulator seed in 1,000 then waited after a power cut (77003499), since a copy runs ahead of its log.
   So a member now writes down that a base is on its way, and saves it once that is synced. Only a base that its own log did not expect counts.
@@ -26,17 +34,17 @@ would need an operator after any power cut within an hour of a client's leaving,
 A service that keeps no position says the same in both histories. So in the second, with or without `--accept-loss`, new effects get keys that it has seen, and it answers them without applying them.
 Skipping numbers would leave a gap in its effects in the first. Refusing in both would mean that no session with such a service outlives a power cut. An operator who knows of a rollback gets new keys by saving and restoring.
 
-## Cost
+### Cost
 A recovery needs an operator if a client that was connected never returns, or returns without its record. That includes one that left under 2 s before the log ended. So does one in which a single log has lost synced entries without a sign of damage, if its base is beyond the other logs: simulator seed 50001834 is such a wait.
 A save of a base waits for one sync, and adds two writes of the metadata.
 The metadata, a census's answer and a probe's answer are larger. Terms after a recovery are larger.
 
-## Tests
+### Tests
 `a_rollback_that_only_an_absent_client_saw_is_not_carried_on_from`, `a_base_from_beyond_the_recovered_log_holds_the_session_for_an_operator` and `disks_that_are_mounted_again_after_their_hosts_ran_without_them_do_not_pass_for_whole`
 each failed with "the session carried on without an acknowledged input". The other stories in `rollbacks.rs` show what still reopens by itself. The model has `a_recovery_must_hear_from_every_client_that_was_connected`.
-Expected to fail: `a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from` and `no_key_is_used_again_for_a_service_that_keeps_no_position`.
+These failed: `a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from` and `no_key_is_used_again_for_a_service_that_keeps_no_position`.
 
-## Attacks
+### Attacks
 The proof holds only if no disk is current. A learner that restarted held more and said nothing, and it now stops the recovery ([R7](r7-learner-released-by-a-recovery.md)).
 One old disk is enough if the newest log is damaged, and its host restarted within a second of the commit. That too now needs a writer that the old log does not have as connected.
 

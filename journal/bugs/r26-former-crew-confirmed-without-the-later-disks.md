@@ -1,4 +1,4 @@
-Open. **R26: a former crew serves if every disk of the later one is put back too.** It carries on without acknowledged inputs. It used to serve on the word of empty disks as well, then of those that a slow clock had dated or that had lost their logs, and to go on when the later crew's disks returned.
+Fixed. **R26: a former crew served, without acknowledged inputs, if every disk of the later one was put back too.**
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -10,6 +10,13 @@ The same can happen if the later crew is out of reach, and every host in between
 A host with an empty disk answered a census as one that never held the session. And the census was taken only before the confirmation, and what was older than a confirmation counted for nothing in later ones.
 
 ## Fix
+The former crew's log lacks the marks of the [stations](../stations.md). The identities of disks are deleted. A host that returns with a later commit still stops a crew.
+
+`a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back` passes with the same faults.
+
+## Before there were stations
+The rest of this page is about hosts alone. Rules and tests that it names may have gone.
+
 A host that knows of a commit which a confirmed crew lacks tells that crew's hosts (`node/contradictions.rs`). One log or one tombstone is enough. They give up their identities, and the recovery that follows is held by its census,
 which names the host. So no new state was needed, the wait outlasts restarts, and `session resume --accept-loss` ends it. To keep the later history instead, stop the former crew's hosts and empty their disks.
 
@@ -23,22 +30,22 @@ The first attempt counted a recovery's own first entry as a commit. A host whose
 One case that is left has no fix. If the later crew's disks are put back to before they held the session, and the former crew's to before it left, every disk is byte for byte what a power cut at that time would have left.
 That is [R19](r19-unseen-rollback.md), and refusing would mean an operator after every power cut.
 
-## Cost
+### Cost
 New messages between hosts and a new note in the log, so connections speak version 4, and all hosts must be upgraded together. Earlier logs, bases and saves are read, but earlier builds cannot read the new ones.
 An earlier build's log names no disks, so its first recovery still goes by dates. A base has about 11 bytes more for each host, and each session logs an entry when a host gets a new disk.
 Two hosts that a recovery asks make it wait for an operator if they got new disks, lost records or were first started since the crew last served, or had never been in touch until then. One holds it up for 10 s.
 The dates allowed 5 s of grace for that, and identities allow none. A crew learns nothing while it waits, so disks that are replaced one by one count together if no recovery is confirmed in between, unless [one census has heard from the earlier ones](r81-second-bad-disk-during-the-wait.md).
 A session that is serving stops if such a disk turns up.
 
-## Tests
+### Tests
 `a_former_crew_stops_when_the_later_ones_disks_return` failed with "the former crew goes on serving". `a_former_crew_that_one_returning_disk_has_stopped_waits_for_an_operator_even_after_a_power_cut` has one log, and one tombstone.
 `a_former_crew_does_not_take_the_word_of_new_disks_that_the_session_was_never_there`, and both cases of `audit/cases/later_crew_has_new_disks.py`, failed too.
 The model finds the bug in `a_disk_that_returns_must_stop_a_crew_that_was_confirmed_without_it`.
 The stories in `new_disks.rs` have the identities. The cases `whose_slow_clocks_are_put_right_at_a_restart`, `of_hosts_that_the_former_crew_never_heard_of`, `that_have_lost_their_segments` and
 `that_have_lost_all_but_their_marks` failed with "the former crew serves". The model has no new disks, and does not check that rule.
-Expected to fail: `a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back`.
+These failed: `a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back`.
 
-## Attacks
+### Attacks
 Fresh simulator seeds, plain and harsh, found no sound crew that was stopped.
 
 Two earlier fixes dated each disk by its host's clock, and compared that with the crew's last service. Hosts that had lost the time with their disks passed for old ones (`whose_clocks_are_slow`), and two that were first started with

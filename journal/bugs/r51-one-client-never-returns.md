@@ -1,4 +1,4 @@
-Open. **R51: after a plain power cut, one client that never returns keeps the others out until an operator accepts a loss.** Nothing is lost. The fix of [R19](r19-unseen-rollback.md) brought this in, and lists it as a cost.
+Fixed. **R51: after a plain power cut, one client that never returned kept the others out until an operator accepted a loss.**
 
 ## How it showed
 Found by the check of `da18376`. In seed 517050 a session whose visitors came and went was `unconfirmed` for a minute, with its steady client present, until `session resume --accept-loss`.
@@ -10,6 +10,13 @@ Promise 11 says that a session whose data survives reopens by itself, so the wai
 A recovered log must be confirmed by every client that it has as connected, since the absent one may have seen more.
 
 ## Fix
+[Stations](../stations.md) are the record outside the hosts that every acknowledgement waits for. A client now has 2 s to object.
+
+`a_recovery_does_not_wait_for_a_connected_client_that_never_returns` and `audit/cases/one_client_never_returns.py` pass with the same faults.
+
+## Before there were stations
+The rest of this page is about hosts alone. Rules and tests that it names may have gone.
+
 None is possible without losing acknowledged inputs elsewhere. Take a log that has clients A and B as connected.
 
 1. The power is cut, and B dies with it.
@@ -26,11 +33,11 @@ Refusing in both is the present wait. These ways round it were reasoned through,
 
 What would settle it is a counter on each host that cannot be put back, or a record outside the hosts that every acknowledgement waits for. Statite assumes neither.
 
-## Cost
+### Cost
 The wait.
 
-## Tests
-Expected to fail: `after_a_power_cut` in `audit/cases/one_client_never_returns.py`. Its control passes.
+### Tests
+These failed: `after_a_power_cut` in `audit/cases/one_client_never_returns.py`. Its control passes.
 
-## Attacks
+### Attacks
 The three rows above.

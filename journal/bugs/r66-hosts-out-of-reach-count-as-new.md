@@ -1,4 +1,4 @@
-Open. **R66: after a plain power cut a session waits for an operator, if two hosts that had never been in reach have risen meanwhile.** Nothing is lost. The fix of [R26](r26-former-crew-confirmed-without-the-later-disks.md) brought this in.
+Fixed. **R66: after a plain power cut a session waited for an operator, if two hosts that had never been in reach had risen meanwhile.**
 
 ## How it showed
 Found by a tester of that fix.
@@ -10,6 +10,13 @@ With the usual reach it takes an outage of five minutes, in a sky that does not 
 A log knows only the disks that its source had heard of, and any other counts as new.
 
 ## Fix
+[Stations](../stations.md) say whether the session went on, so it no longer matters whose disks are new.
+
+`since_they_were_out_of_reach` in `audit/cases/hosts_that_a_log_never_met.py` passes with the same faults.
+
+## Before there were stations
+The rest of this page is about hosts alone. Rules and tests that it names may have gone.
+
 None is possible without losing acknowledged inputs elsewhere. Copy the disks of the hosts that the log knows.
 
 1. The power is cut, and comes back after the other hosts have risen.
@@ -20,11 +27,11 @@ The copies and the present clients are the same in both, and the other hosts hav
 
 What would settle it is a record of each disk that does not depend on reaching its host, such as in the signed configuration. Statite has none, and none has been built.
 
-## Cost
+### Cost
 The operator's `--accept-loss`.
 
-## Tests
-`since_they_were_out_of_reach` in `audit/cases/hosts_that_a_log_never_met.py` is expected to fail.
+### Tests
+`since_they_were_out_of_reach` in `audit/cases/hosts_that_a_log_never_met.py` failed.
 
-## Attacks
+### Attacks
 None yet.

@@ -22,18 +22,6 @@ pub enum Message {
     /// Between the hosts of a cell. It is answered with `Proof`, after any `Have` that is due.
     Challenge(Challenge),
     Proof(Proof),
-    /// Between the hosts of a cell: a hash of the disks that the sender has heard of. One that has heard otherwise
-    /// answers with all of its own.
-    HaveDisks(u64),
-    Disks(Vec<(HostId, DiskVersion)>),
-}
-
-/// Which disk a host runs on. The greater of two is the later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DiskVersion {
-    /// Only the host itself raises this, when it hears that it is said to have another disk.
-    pub generation: u64,
-    pub disk: u64,
 }
 
 /// Asks a host to show, with its lasting key, that it is the one that had that name before.

@@ -6,7 +6,7 @@ use std::{fmt, fs, io, thread};
 
 use statite_cluster::ClusterFile;
 use statite_net::Fingerprint;
-use statite_protocol::{DiskId, Position, Stored};
+use statite_protocol::{Position, Stored};
 use statite_sky::{CellId, HostId, ProcessId};
 use statite_store::{Disk, RealDisk, Store, StoreError, with_retries};
 
@@ -15,9 +15,6 @@ use crate::{HostConfig, HostError};
 /// What the two directories hold, in the order in which they are listed here.
 const USES: [&str; 2] = ["log", "bases"];
 
-/// Added to the time of a mark that this build has made, or whose log it has found short of records. Such a disk is
-/// newer than any log of protocol 3, whatever clock has dated it.
-const NEWER_THAN_PROTOCOL_3: u64 = 1 << 31;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The name of an empty file, which says whose a directory is. Unlike contents, a name cannot be half written.
@@ -29,7 +26,7 @@ struct Mark {
     authority: Fingerprint,
     /// Drawn at random, and the same in a log directory and the base directory that goes with it.
     pair: u64,
-    /// When the directory was first used, in seconds of Unix time. Each loss of records adds one.
+    /// When the directory was first used, in seconds of Unix time. Nothing depends on it.
     since: u64,
 }
 
@@ -39,7 +36,6 @@ pub(crate) struct Directories {
     process: ProcessId,
     /// As they were found.
     marks: [Option<Mark>; 2],
-    new_log_mark: Option<Mark>,
     /// Two processes writing one log would destroy it. The locks end with the process, however it ends.
     _locks: Vec<fs::File>,
 }
@@ -69,7 +65,7 @@ impl Directories {
             let [path, bases] = paths;
             return Err(HostError::MissingLog { path, mark: bases.join(mark.to_string()) });
         }
-        Ok(Self { paths, process, marks, new_log_mark: None, _locks: locks })
+        Ok(Self { paths, process, marks, _locks: locks })
     }
 
     pub fn check_cluster(&self, file: &ClusterFile) -> Result<(), HostError> {
@@ -83,32 +79,6 @@ impl Directories {
             Some((path, mark)) => Err(HostError::OtherCluster { path: path.clone(), mark: mark.to_string() }),
             None => Ok(()),
         }
-    }
-
-    /// Which log directory this is, and the Unix time of its first use. Call it once that has been marked.
-    pub fn log_disk(&self) -> (DiskId, Duration) {
-        let mark = self.marks[0].or(self.new_log_mark).expect("it has been marked");
-        (mark.disk(), Duration::from_secs(mark.since & !NEWER_THAN_PROTOCOL_3))
-    }
-
-    /// Call it once the log directory has been marked.
-    pub fn is_log_newer_than_protocol_3(&self) -> bool {
-        self.marks[0].or(self.new_log_mark).is_some_and(|mark| mark.since & NEWER_THAN_PROTOCOL_3 != 0)
-    }
-
-    pub fn is_log_new(&self) -> bool {
-        self.marks[0].is_none()
-    }
-
-    /// Makes the log directory count as a new disk. One that `is_blank` may only be an idle host's of protocol 3.
-    pub fn renew_log_mark(&mut self, is_blank: bool) -> Result<(), HostError> {
-        let (path, Some(old)) = (&self.paths[0], self.marks[0]) else { return Ok(()) };
-        let flag = if is_blank { 0 } else { NEWER_THAN_PROTOCOL_3 };
-        let new = Mark { since: old.since.wrapping_add(1) | flag, ..old };
-        on_disk(path, || RealDisk.rename(&path.join(old.to_string()), &path.join(new.to_string())))?;
-        on_disk(path, || RealDisk.sync_directory(path))?;
-        self.marks[0] = Some(new);
-        Ok(())
     }
 
     /// The file of the log's mark, if the base directory has none.
@@ -143,14 +113,13 @@ impl Directories {
     /// directory, any earlier log would be accepted.
     pub fn mark(&mut self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
-        let since = unix_seconds() | NEWER_THAN_PROTOCOL_3;
+        let since = unix_seconds();
         let new = Mark { used_for: USES[0], process, authority, pair: rand::random(), since };
         let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
         for (n, path) in self.paths.iter().enumerate().rev().filter(|&(n, _)| self.marks[n].is_none()) {
             let name = Mark { used_for: USES[n], since, ..model }.to_string();
             on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;
         }
-        self.new_log_mark = self.marks[0].is_none().then_some(Mark { used_for: USES[0], since, ..model });
         Ok(())
     }
 }
@@ -206,12 +175,6 @@ fn on_disk<T>(path: &Path, step: impl Fn() -> io::Result<T>) -> Result<T, StoreE
 }
 
 impl Mark {
-    /// The number alone would not do. A log directory keeps it when it is renewed, and a new one takes that of a base
-    /// directory which holds only its mark.
-    fn disk(self) -> DiskId {
-        DiskId(self.pair ^ self.since)
-    }
-
     fn parse(name: &str) -> Option<Self> {
         let fields: Vec<_> = name.strip_suffix(".owner")?.split('-').collect();
         let [used_for, host, cell, authority, pair, since] = fields[..] else { return None };

@@ -29,7 +29,6 @@ mod copy;
 mod core_affinity;
 mod dependencies;
 mod directories;
-mod disk_gossip;
 mod environment;
 mod error;
 mod host;

@@ -9,13 +9,9 @@ use statite_cluster::Cluster;
 use statite_protocol::{Input, SessionId};
 use statite_sky::{CellId, HostId, SiteName, Situation, Sky, SkyTime};
 
-use crate::mail::{Mail, Mailbox};
+use crate::mail::Mailbox;
 use crate::telemetry::{Telemetry, unknown_site};
 use crate::threads::{Spawner, Worker};
-
-const LIST_HOLDERS_EVERY: Duration = Duration::from_secs(5);
-/// A source makes sure of the disks that a recovery would ask after an outage this long.
-const LOOK_AHEAD: Duration = Duration::from_secs(300);
 
 pub(crate) struct Planner {
     cluster: Cluster,
@@ -27,8 +23,6 @@ pub(crate) struct Planner {
     worker: Worker,
     /// The hosts that each session last avoided or insisted on.
     constraints: HashMap<SessionId, (Vec<HostId>, Option<HostId>)>,
-    /// When each site's possible holders were last listed.
-    listed_at: HashMap<SiteName, Instant>,
 }
 
 impl Planner {
@@ -46,7 +40,6 @@ impl Planner {
             telemetry,
             mailbox,
             constraints: HashMap::new(),
-            listed_at: HashMap::new(),
             worker: Worker::new("planner", spawner),
         }
     }
@@ -62,7 +55,7 @@ impl Planner {
         situation.avoid.extend(&self.absent);
         let constraints = (situation.avoid.clone(), situation.pinned);
         let constraints_changed = self.constraints.insert(session, constraints.clone()) != Some(constraints);
-        let (cluster, site, source) = (self.cluster.clone(), situation.site, situation.source);
+        let cluster = self.cluster.clone();
         let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
         self.worker.run(move || {
             let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
@@ -74,21 +67,6 @@ impl Planner {
                 telemetry.explain(session, FeedEvent::Weighed { chosen: next.to, candidates });
             }
             mailbox.input(Input::Advice { session, advice: Box::new(advice) });
-        });
-        self.list_holders_if_due(site, source);
-    }
-
-    fn list_holders_if_due(&mut self, site: SiteName, source: HostId) {
-        if self.listed_at.get(&site).is_some_and(|at| at.elapsed() < LIST_HOLDERS_EVERY) {
-            return;
-        }
-        self.listed_at.insert(site, Instant::now());
-        let (cluster, absent, mailbox) = (self.cluster.clone(), self.absent.clone(), self.mailbox.clone());
-        self.worker.run(move || {
-            let now = cluster.sky_time(Instant::now());
-            let at = |time| cluster.sky.possible_holders(&site, &[source], now, time);
-            let hosts = [now, now + LOOK_AHEAD].into_iter().flat_map(at);
-            mailbox.post(Mail::PossibleHolders(hosts.filter(|host| !absent.contains(host)).collect()));
         });
     }
 

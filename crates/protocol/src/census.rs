@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use statite_sky::SkyTime;
 
-pub(crate) use self::findings::Finding;
 use crate::context::Context;
 use crate::wire::{CensusAnswer, Hello, Layout, PeerBody};
-use crate::{Action, ClientId, Crew, DiskId, Evidence, HostId, MemberId, SiteName, Time};
+use crate::{Action, ClientId, Crew, Evidence, HostId, MemberId, SiteName, Term, Time};
 
 /// How often a host is asked that has not answered yet, at first and later.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,14 +51,12 @@ pub(crate) struct Census {
     ask_at: Time,
     /// With when each was asked for.
     answers: BTreeMap<HostId, (CensusAnswer, Time)>,
-    /// The last answer from each disk that its host has since replaced.
-    replaced: BTreeMap<HostId, BTreeMap<Option<DiskId>, CensusAnswer>>,
     /// What the asker would answer itself.
     own: Option<CensusAnswer>,
     /// The latest first answer from a host that had just started.
     start_heard_at: Option<Time>,
-    /// What a source has made of the answers, with what earlier sources have logged. None is ever withdrawn.
-    pub findings: BTreeSet<Finding>,
+    /// The hosts that have proved to this source or an earlier one that the session went on. None is ever withdrawn.
+    pub proven_ahead: BTreeSet<HostId>,
 }
 
 impl Census {
@@ -81,10 +78,9 @@ impl Census {
             list_at: now,
             ask_at: now,
             answers: BTreeMap::new(),
-            replaced: BTreeMap::new(),
             own: None,
             start_heard_at: None,
-            findings: BTreeSet::new(),
+            proven_ahead: BTreeSet::new(),
         }
     }
 
@@ -146,12 +142,7 @@ impl Census {
             if answer.has_just_started && !self.answers.contains_key(&from) {
                 self.start_heard_at = Some(now);
             }
-            let disk = answer.disk;
-            if let Some((earlier, _)) = self.answers.insert(from, (answer, asked_at))
-                && earlier.disk != disk
-            {
-                self.replaced.entry(from).or_default().insert(earlier.disk, earlier);
-            }
+            self.answers.insert(from, (answer, asked_at));
         }
     }
 
@@ -169,14 +160,14 @@ impl Census {
     /// For a crew that has been confirmed. A newer configuration or a corrected clock may yet name other hosts. One that
     /// runs in another crew is asked until it has stopped, since each of its answers has that crew contradicted.
     ///
-    /// The tombstone of a history that has been given up can come back to any host, so a crew with a waiver asks them all.
+    /// A crew that has accepted a loss asks them all, since any may know of a later owner of its state.
     pub fn poll_late(&mut self, ctx: &mut Context, crew: &Crew) {
         self.list_hosts(ctx, crew, LATE_INTERVAL);
         if ctx.now >= self.ask_at {
             self.ask_at = ctx.now + LATE_INTERVAL;
             let is_rival = |it: &Evidence| it.is_running && it.crew.reformed != crew.reformed;
             let is_open = |host: &HostId| {
-                !crew.waivers().is_empty()
+                crew.loss_accepted > Term(0)
                     || self
                         .answers
                         .get(host)
@@ -230,17 +221,6 @@ impl Census {
     pub fn answers(&self, me: HostId) -> impl Iterator<Item = (HostId, &CensusAnswer)> {
         let others = self.answers.iter().map(|(&host, (answer, _))| (host, answer));
         self.own.iter().map(move |own| (me, own)).chain(others)
-    }
-
-    /// The last answers from the disks that `host` had earlier in this census.
-    pub fn answers_of_replaced_disks(&self, host: HostId) -> impl Iterator<Item = &CensusAnswer> {
-        self.replaced.get(&host).into_iter().flat_map(BTreeMap::values)
-    }
-
-    /// Whether it is still among those whose answers are renewed.
-    pub fn asks(&self, crew: &Crew, host: HostId) -> bool {
-        self.hosts.as_ref().is_none_or(|hosts| hosts.contains(&host))
-            || crew.electors().any(|it| it.host() == host)
     }
 
     pub fn has_answered_lately(&self, now: Time, host: HostId) -> bool {

@@ -9,8 +9,8 @@ use crate::peer_speeds::PeerSpeeds;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage, Shown};
 use crate::{
-    Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, KnownDisks, MemberId, Needs, Notice,
-    Order, Position, SessionId, Settings, SiteName, SiteRoute, SpeedReport, StationList, Ticket, Time, Write,
+    Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, MemberId, Needs, Notice, Order, Position,
+    SessionId, Settings, SiteName, SiteRoute, SpeedReport, StationList, Ticket, Time, Write,
 };
 
 /// A route through a site closes this long after it was last requested. That keeps it open after a fence for the
@@ -56,16 +56,11 @@ pub(crate) struct Host {
     pub sky_time: statite_sky::SkyTime,
     /// See [`ProbeReply::lacks_a_disk`](crate::wire::ProbeReply::lacks_a_disk).
     pub lacks_a_disk: bool,
-    /// See [`CensusAnswer::disk_since`](crate::wire::CensusAnswer::disk_since).
-    pub disk_since: statite_sky::SkyTime,
-    pub is_disk_newer_than_protocol_3: bool,
     /// Its configuration, from which the hosts that a recovery asks are listed.
     pub configuration: Layout,
     /// The hosts that it has revoked. They will never answer again.
     pub revoked: BTreeSet<HostId>,
     pub stations: StationList,
-    /// The disks that it has heard of, and its own.
-    pub disks: KnownDisks,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
@@ -102,12 +97,9 @@ impl Host {
             missing_bundles: BTreeSet::new(),
             sky_time: Duration::ZERO,
             lacks_a_disk: false,
-            disk_since: Duration::ZERO,
-            is_disk_newer_than_protocol_3: false,
             configuration: Layout::default(),
             revoked: BTreeSet::new(),
             stations: StationList::default(),
-            disks: KnownDisks::default(),
             replicas: 0,
             sync_times: SyncTimes::default(),
             speed: None,

@@ -55,8 +55,8 @@ pub struct Crew {
     pub reformed: Term,
     /// For each recovery, oldest first, where the recovered log ended and the term in which it carried on.
     /// Nothing between the two is in this crew's log. Entries whose term is zero come first, and are no gaps: they
-    /// hold its [waivers](Self::waivers), how much of the list is exact, and its [findings](Self::findings), so
-    /// that earlier records need no new field.
+    /// say how much of the list is exact, and list the [hosts that are ahead](Self::hosts_ahead). Earlier builds wrote
+    /// other kinds, which mean nothing now.
     pub gaps: Vec<(Position, Term)>,
     /// The latest recovery that has been confirmed. It is logged before any turn, so that every disk which holds
     /// acknowledged work says so, without the log being replayed.

@@ -80,14 +80,7 @@ pub fn outline(start: Position, end: Position) -> StoredLog {
 
 /// Of a crew that is not running.
 pub fn evidence(crew: &Crew, committed: Position) -> Evidence {
-    Evidence {
-        crew: crew.clone(),
-        committed,
-        least_end: committed,
-        is_running: false,
-        ended: None,
-        unexpected_base: Position::GENESIS,
-    }
+    Evidence { crew: crew.clone(), committed, least_end: committed, is_running: false, ended: None }
 }
 
 /// Host 0's member, with an empty log and a copy that has this ledger.

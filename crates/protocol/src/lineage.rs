@@ -2,21 +2,15 @@
 //!
 //! Old disks can bring back a crew that the session has left. Two crews of one session can then use the same terms,
 //! so positions do not say which of them holds more. Their recoveries do: each crew lists its own.
-//!
-//! Nor do terms say which of two operators spoke last. So a crew also lists its *waivers*: the recoveries at which an
-//! operator gave up every other history. It overrules a crew only if it has all of that one's waivers, and another.
-
-use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, HostId, Index, MemberId, Position, Rank, Term};
+use crate::{Crew, Index, MemberId, Position, Rank, Term};
 
 /// An earlier build merged the oldest of a crew's gaps, and its list was then longer than this.
 const SURELY_EXACT: usize = 8;
-/// An entry of the list whose term is zero is no gap. The index of its position says what that position's term is.
-const WAIVER: Index = Index(0);
+/// An entry of the list with a zero term and this index is no gap, and says from which term on the list is exact.
 const EXACT_FROM: Index = Index(1);
 
 /// What one host can show of a session, from its log or its tombstone.
@@ -32,8 +26,6 @@ pub struct Evidence {
     pub is_running: bool,
     /// Its tombstone, if the session has been closed.
     pub ended: Option<Tombstone>,
-    /// A base that shows that its log was put back; the genesis if it has found none.
-    pub unexpected_base: Position,
 }
 
 impl Crew {
@@ -49,46 +41,30 @@ impl Crew {
         Rank { generation, end: self.gap_after(generation).map_or(Position::LAST, |(end, _)| end) }
     }
 
+    /// The rank of a log of this crew that ends here. It may not have reached the crew's latest recoveries.
+    pub(crate) fn rank_at(&self, end: Position) -> Rank {
+        let highest = self.rank();
+        Rank { generation: highest.generation.min(self.recovery_before(end)), end: highest.end.min(end) }
+    }
+
     /// Whether a recovery made this crew. Its members are told of it before its first entry is committed.
     pub(crate) fn is_made_by_recovery(&self) -> bool {
         self.gaps.last().is_some_and(|&(end, term)| self.since == Position { term, index: end.index.next() })
     }
 
-    /// The hosts of its voters, if it was made by the first recovery since the session served.
-    pub(crate) fn recovered_voters(&self) -> Vec<HostId> {
-        let is_first =
-            self.is_made_by_recovery() && self.served_end() == self.gaps.last().map(|&(end, _)| end);
-        self.electors().map(MemberId::host).filter(|_| is_first).collect()
-    }
-
-    /// Its own, and those of the crews that were known when one of its own was given.
-    pub(crate) fn waivers(&self) -> BTreeSet<Term> {
-        self.noted(WAIVER).collect()
-    }
-
     /// Earlier gaps may have been merged, and then cover work that is in the log.
     fn exact_from(&self) -> Term {
         let second = self.recoveries().nth(1).filter(|_| self.recoveries().count() > SURELY_EXACT);
-        self.noted(EXACT_FROM).next().or(second.map(|(_, term)| term)).unwrap_or_default()
+        self.listed_exact_from().or(second.map(|(_, term)| term)).unwrap_or_default()
     }
 
-    fn noted(&self, kind: Index) -> impl Iterator<Item = Term> {
-        self.gaps
-            .iter()
-            .filter(move |&&(it, term)| term == Term(0) && it.index == kind)
-            .map(|(it, _)| it.term)
+    fn listed_exact_from(&self) -> Option<Term> {
+        self.gaps.iter().find(|&&(it, term)| term == Term(0) && it.index == EXACT_FROM).map(|(it, _)| it.term)
     }
 
-    /// The crew once an operator has given up every other history, of which some are known to have these waivers.
-    pub(crate) fn overruling(&self, others: impl IntoIterator<Item = Term>) -> Self {
-        let new: BTreeSet<_> = others.into_iter().chain([self.reformed]).collect();
-        let waivers =
-            (&new - &self.waivers()).into_iter().map(|term| (Position { term, index: WAIVER }, Term(0)));
-        Self {
-            gaps: waivers.chain(self.gaps.iter().copied()).collect(),
-            loss_accepted: self.reformed,
-            ..self.clone()
-        }
+    /// The crew once an operator has accepted that its latest recovery may have lost something.
+    pub(crate) fn accepting_loss(&self) -> Self {
+        Self { loss_accepted: self.reformed, ..self.clone() }
     }
 
     /// Its gaps, without the other entries of that list.
@@ -108,6 +84,12 @@ impl Crew {
         let is_close = self.is_close_to(it.term, term);
         let follows = |recovery| is_close && (recovery..=term).contains(&it.term);
         self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
+    }
+
+    /// Whether this base may be all that is left of acknowledged work. Once the log is confirmed, one from beyond it is
+    /// only that of a copy which ran ahead of its log.
+    pub(crate) fn may_need_base(&self, base: Position, term: Term) -> bool {
+        !self.is_confirmed() && self.may_lack(base, term)
     }
 
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
@@ -140,39 +122,23 @@ impl Crew {
 
     /// A tombstone does not say where the close was logged. But a log that was closed never serves again, so a
     /// confirmed recovery that it does not list began from an older one. Only a close that has the totals was committed.
+    /// No operator can accept this loss.
     pub(crate) fn has_lost_close(&self, Evidence { crew: other, ended, .. }: &Evidence) -> bool {
-        ended.as_ref().is_some_and(|it| it.progress.is_some())
-            && !other.has_recovery(self.confirmed)
-            && self.waivers().is_subset(&other.waivers())
+        ended.as_ref().is_some_and(|it| it.progress.is_some()) && !other.has_recovery(self.confirmed)
     }
 
-    /// Whether the close knows nothing of this crew's confirmed recovery, or of one of its waivers. One by force may have
-    /// been meant for this crew all the same, but an operator can repeat a close, and cannot undo a deletion.
+    /// Whether the close knows nothing of this crew's confirmed recovery. One by force may have been meant for this crew
+    /// all the same, but an operator can repeat a close, and cannot undo a deletion.
     pub(crate) fn has_outlived_close(&self, tombstone: &Tombstone) -> bool {
-        self.has_waiver_unknown_to(&tombstone.crew) || !tombstone.crew.has_recovery(self.confirmed)
+        !tombstone.crew.has_recovery(self.confirmed)
     }
 
-    /// Whether an operator has given up the history that was closed, in favour of this crew's.
-    pub(crate) fn has_given_up_close(&self, Tombstone { crew: other, ending, .. }: &Tombstone) -> bool {
-        ending.is_some() && self.has_waiver_unknown_to(other) && self.waivers().is_superset(&other.waivers())
-    }
-
-    /// Whether an operator has accepted a loss in each history that the other does not know of, and no waiver says
+    /// Whether an operator has accepted a loss in each history that the other does not know of, and no station says
     /// which came last.
     pub fn is_accepted_apart_from(&self, other: &Self) -> bool {
-        let (own, theirs) = (self.waivers(), other.waivers());
-        own.is_subset(&theirs) == theirs.is_subset(&own)
+        self.loss_accepted.max(other.loss_accepted) < Term::FIRST_GENERATION
             && !other.has_recovery(self.loss_accepted)
             && !self.has_recovery(other.loss_accepted)
-    }
-
-    fn has_waiver_unknown_to(&self, other: &Self) -> bool {
-        self.waivers().difference(&other.waivers()).any(|&it| !other.has_recovery(it))
-    }
-
-    /// Whether a source of this term was of this crew's history, or of one that its recoveries cut short.
-    pub(crate) fn knows_term(&self, term: Term) -> bool {
-        term.0 < Term::LEAST_JUMP || self.is_close_to(term, self.since.term)
     }
 
     /// A term does not name its recoveries. But terms rise by one between jumps, so this crew's own are all close to one
@@ -189,14 +155,17 @@ impl Crew {
     }
 
     /// Whether it has done so with an operator's consent, so that `other`'s history is over whatever its term.
+    ///
+    /// That consent covers another recovery only if it came later. Stations grant generations in order, and without
+    /// them the terms of two histories say nothing of theirs.
     pub(crate) fn has_given_up(&self, other: &Self, position: Position) -> bool {
-        let (recovery, own, theirs) = (other.recovery_before(position), self.waivers(), other.waivers());
+        let recovery = other.recovery_before(position);
         let is_accepted = if self.has_recovery(recovery) {
             self.gap_after(recovery).is_some_and(|(_, term)| term <= self.loss_accepted)
         } else {
-            own.len() > theirs.len()
+            self.loss_accepted > other.rank().generation.max(Term::FIRST_GENERATION)
         };
-        is_accepted && own.is_superset(&theirs) && self.has_left_out(other, position)
+        is_accepted && self.has_left_out(other, position)
     }
 
     /// Whether `writer`'s host has become a voter of this crew under an identity that its disk, on which `stored` is
@@ -253,7 +222,7 @@ impl Crew {
         // An earlier recovery whose term the log has not reached has left nothing in it, and has cut nothing off.
         gaps.retain(|&(_, earlier)| earlier <= end.term);
         gaps.push((end, term));
-        if self.recoveries().count() >= SURELY_EXACT && self.noted(EXACT_FROM).next().is_none() {
+        if self.recoveries().count() >= SURELY_EXACT && self.listed_exact_from().is_none() {
             gaps.insert(0, (Position { term: self.exact_from(), index: EXACT_FROM }, Term(0)));
         }
         gaps
@@ -378,29 +347,32 @@ mod tests {
     }
 
     #[test]
-    fn a_waiver_gives_up_other_histories_for_good_whatever_their_terms() {
-        for (own, theirs) in [(10, 90), (90, 10)] {
-            let (mut kept, given_up) =
-                (fork(own).overruling([]), Crew { loss_accepted: Term(theirs), ..fork(theirs) });
-            assert!(stops(&kept, &given_up) && !stops(&given_up, &kept));
-            (kept.gaps, kept.reformed) = (kept.gaps_after_recovery(at(own, 9), Term(own + 1)), Term(own + 1));
-            assert!(!contradicts(&given_up, at(theirs, 9), &kept), "a later recovery has forgotten it");
-        }
+    fn a_loss_that_is_accepted_with_the_stations_grant_gives_up_earlier_generations_for_good() {
+        let [theirs, own] = [10, 90].map(|it| Term::FIRST_GENERATION.0 + it);
+        let (mut kept, given_up) = (fork(own).accepting_loss(), fork(theirs).accepting_loss());
+        assert!(stops(&kept, &given_up) && !stops(&given_up, &kept) && !stops(&fork(10), &kept));
+        (kept.gaps, kept.reformed) = (kept.gaps_after_recovery(at(own, 9), Term(own + 1)), Term(own + 1));
+        assert!(!contradicts(&given_up, at(theirs, 9), &kept), "a later recovery has forgotten it");
     }
 
     #[test]
-    fn of_two_crews_with_waivers_neither_serves_until_an_operator_has_seen_both() {
-        for (own, theirs) in [(10, 90), (90, 10)] {
-            let (one, other) = (fork(own).overruling([]), fork(theirs).overruling([]));
-            assert!(stops(&one, &other) && stops(&other, &one));
-            let chosen = one.overruling(other.waivers());
-            assert!(stops(&chosen, &other) && !stops(&other, &chosen));
-        }
+    fn of_two_histories_that_were_accepted_without_stations_neither_serves() {
+        let (one, other) = (fork(10).accepting_loss(), fork(90).accepting_loss());
+        assert!(stops(&one, &other) && stops(&other, &one) && one.is_accepted_apart_from(&other));
     }
 
     #[test]
-    fn a_waiver_does_not_give_up_what_was_done_after_it() {
-        let earlier = fork(10).overruling([]);
+    fn only_a_confirmation_of_its_own_log_raises_a_crews_rank() {
+        let first = Rank { generation: Term(0), end: at(2, 5) };
+        let mut crew = recovered_crew(first.end, 9);
+        (crew.gaps, crew.reformed) = (crew.gaps_after_recovery(at(9, 8), Term(20)), Term(20));
+        let ranks = [0, 9, 15].map(|term| Crew { confirmed: Term(term), ..crew.clone() }.rank());
+        assert_eq!(ranks, [first, Rank { generation: Term(9), end: at(9, 8) }, first]);
+    }
+
+    #[test]
+    fn an_accepted_loss_does_not_give_up_what_was_done_after_it() {
+        let earlier = fork(10).accepting_loss();
         let gaps = earlier.gaps_after_recovery(at(10, 8), Term(20));
         assert!(stops(&confirmed(Crew { gaps, reformed: Term(20), ..earlier.clone() }), &earlier));
     }
@@ -434,7 +406,7 @@ mod tests {
     #[test]
     fn a_base_that_an_operator_has_given_up_is_not_lacked() {
         let crew = fork(9);
-        assert!(crew.may_lack(at(2, 6), Term(9)) && !crew.overruling([]).may_lack(at(2, 6), Term(9)));
+        assert!(crew.may_lack(at(2, 6), Term(9)) && !crew.accepting_loss().may_lack(at(2, 6), Term(9)));
     }
 
     #[test]

@@ -75,16 +75,6 @@ impl Store {
 }
 
 impl Unopened {
-    /// Whether the log may have held a session of which nothing is left. Opening it removes the traces of that.
-    pub fn has_lost_records(&self) -> bool {
-        self.log.has_lost_records
-    }
-
-    /// Whether nothing shows that the log was ever used. An earlier build left an idle host's like that.
-    pub fn is_blank(&self) -> bool {
-        self.log.is_blank
-    }
-
     pub fn open(
         self,
         base_directory: &Path,

@@ -24,7 +24,7 @@ use statite_protocol::wire::Layout;
 use statite_protocol::{Input, StationList};
 
 use self::contact::KnownPeers;
-pub(crate) use self::gossip::{Gossip, neighbours};
+pub(crate) use self::gossip::Gossip;
 use self::notices::Notices;
 pub(crate) use self::stored::Stored;
 use crate::mail::{Mail, Mailbox};

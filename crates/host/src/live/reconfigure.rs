@@ -83,7 +83,6 @@ impl Live {
         // Their senders' key may just have been retired.
         self.early_messages.clear();
         self.gossip.on_reconfigured(&mut self.endpoint);
-        self.disk_gossip.on_reconfigured(&mut self.endpoint);
         let cluster = self.gossip.cluster.clone();
         self.planner.reconfigure(&cluster);
         self.driver.set_configuration(crate::configuration::layout_of(&cluster));

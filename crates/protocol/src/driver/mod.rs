@@ -257,21 +257,6 @@ impl Driver {
         self.node.set_revoked_hosts(hosts);
     }
 
-    /// Says which disks this host has heard of, with its own. A new disk then cannot vouch for what came before it.
-    pub fn set_disks(&mut self, disks: crate::KnownDisks) {
-        self.node.set_disks(disks);
-    }
-
-    /// No log of that build can speak for this host's disk, whatever its date.
-    pub fn note_disk_newer_than_protocol_3(&mut self) {
-        self.node.note_disk_newer_than_protocol_3();
-    }
-
-    /// Says when the log directory was first used, which is all that a log from an earlier build can go by.
-    pub fn set_disk_since(&mut self, time: statite_sky::SkyTime) {
-        self.node.set_disk_since(time);
-    }
-
     /// The files that this host's members count on.
     pub fn held_bases(&self) -> Vec<(SessionId, Position)> {
         self.node.held_bases()

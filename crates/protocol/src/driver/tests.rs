@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use super::*;
 use crate::fixtures::{member, ms, spec};
-use crate::wire::{PeerBody, PeerMessage};
 use crate::{Ancestor, CopyId, CopySpec, Fetch, Needs, Origin, Seq, Term, TransferId};
 
 fn empty() -> Driver {
@@ -147,22 +146,6 @@ fn a_host_takes_no_session_while_either_disk_is_unfit() {
             assert_eq!(driver.is_base_disk_unfit(), is_unfit && number == 2);
         }
     }
-}
-
-#[test]
-fn a_census_is_told_the_hosts_time_and_disk() {
-    let (mut driver, time, disk) = (empty(), Duration::from_secs(77), crate::DiskId(5));
-    driver.set_sky_time(time);
-    driver.set_disks([(HostId(0), disk)].into_iter().collect());
-    let message = PeerMessage { session: spec().id(), body: PeerBody::Census { round: 0 } };
-    driver.handle(ms(0), Input::Peer { from: HostId(1), message });
-    let told = poll(&mut driver, 0).into_iter().find_map(|action| match action {
-        Action::Send { message: PeerMessage { body: PeerBody::CensusReply { answer, .. }, .. }, .. } => {
-            Some((answer.sky_time, answer.disk))
-        }
-        _ => None,
-    });
-    assert_eq!(told, Some((time, Some(disk))));
 }
 
 #[test]

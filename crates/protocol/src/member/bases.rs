@@ -105,12 +105,6 @@ impl Bases {
         newest.is_some_and(|base| base.index > consensus.applied() && !self.suspect.contains(base))
     }
 
-    /// Whether a base is being fetched or saved, or has got to the disk ahead of the log.
-    pub fn may_outrun_log(&self, consensus: &Consensus) -> bool {
-        let synced = consensus.unsynced().map_or(consensus.end(), |(_, synced)| synced);
-        self.job.is_some() || self.stored.last().is_some_and(|&base| base > synced)
-    }
-
     pub fn can_start(&self, ctx: &Context) -> bool {
         self.job.is_none() && ctx.now >= self.retry_at
     }
@@ -208,7 +202,8 @@ impl Bases {
     }
 }
 
-/// Such a base may hold the only copy of acknowledged work, so it is kept until an operator accepts the loss.
+/// Such a base may hold the only copy of acknowledged work, so it is kept until the recovery is confirmed.
 fn is_beyond_recovery(consensus: &Consensus, base: Position) -> bool {
-    consensus.crew().may_lack(base, consensus.term()) && consensus.log().outline.judge(base) != Verdict::Holds
+    consensus.crew().may_need_base(base, consensus.term())
+        && consensus.log().outline.judge(base) != Verdict::Holds
 }

@@ -25,10 +25,8 @@ pub(crate) struct LogBounds {
     pub served_at: SkyTime,
     /// An operator has saved the session, and the log is not known to say so.
     pub has_unlogged_save: bool,
-    /// A base may be on its way to the disk. It can be ahead of every log, since a copy does not wait for the log.
+    /// These two are no longer used, and are only part of the stored format.
     pub expects_base: bool,
-    /// A base that was found beyond this host's log when none was expected, so that log had been put back. It is
-    /// remembered until a crew has been confirmed.
     pub unexpected_base: Position,
     /// How large the state has become. After a restart, the host keeps that much memory for the copy.
     pub state_bytes: u64,

@@ -15,10 +15,6 @@ impl Node {
         CensusAnswer {
             evidence: self.evidence(session),
             copy_epoch: self.copy_epoch(session),
-            disk: self.host.disks.of(self.host.id),
-            is_newer_than_protocol_3: self.host.is_disk_newer_than_protocol_3,
-            disk_since: self.host.disk_since,
-            sky_time: self.host.sky_time,
             has_just_started: now.since(self.started_at) < CONFIGURED_WITHIN,
         }
     }
@@ -38,8 +34,7 @@ impl Node {
             let is_running = consensus.hears_leader() && member.base().is_some();
             Some(Evidence { is_running, ..evidence_of(&consensus.metadata(), &consensus.log().outline) })
         } else if let Some(recovered) = self.recovered_replicas.get(&session) {
-            let unexpected_base = recovered.unexpected_base();
-            Some(Evidence { unexpected_base, ..evidence_of(&recovered.metadata, &recovered.log) })
+            Some(evidence_of(&recovered.metadata, &recovered.log))
         } else {
             let tombstone = self.tombstones.get(&session)?;
             Some(Evidence {
@@ -48,15 +43,15 @@ impl Node {
                 least_end: tombstone.crew.since,
                 is_running: false,
                 ended: tombstone.ending.map(|_| tombstone.clone()),
-                unexpected_base: Position::GENESIS,
             })
         }
     }
 
     /// Whether joining `crew` would overwrite entries that it lacks, or the proof that there are such entries.
     ///
-    /// The whole log counts, but for what a full disk has never synced. A member is not told of a commit at once,
-    /// and forgets it when it restarts.
+    /// Against a crew of a lower rank the whole log counts, but for what a full disk has never synced: a member is not
+    /// told of a commit at once, and forgets it when it restarts. A crew of a higher rank has been found to hold all that
+    /// was shown, so only a known commit counts against it.
     pub(super) fn has_more_log_than(&self, crew: &Crew, session: SessionId) -> bool {
         let Some(evidence) = self.evidence(session) else { return false };
         if crew.has_lost_close(&evidence) {
@@ -64,9 +59,14 @@ impl Node {
         }
         let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
         let end = joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end));
+        let outranks = |&end: &Position| evidence.crew.rank_at(end) > crew.rank();
         // A tombstone is worth keeping only as proof.
         (end.is_some() || crew.is_contradicted_by(&evidence))
-            && end.into_iter().chain([evidence.committed]).any(|it| crew.lacks_work_of(&evidence.crew, it))
+            && end
+                .filter(outranks)
+                .into_iter()
+                .chain([evidence.committed])
+                .any(|it| crew.lacks_work_of(&evidence.crew, it))
     }
 
     /// The tombstone to leave if this host's crew came back from old disks, and the real one has all that it holds and
@@ -99,7 +99,7 @@ impl Node {
         let recovered = || self.recovered_replicas.get(&session).map(|it| it.log.lacking(&it.bases));
         let bases = joined.or_else(recovered).unwrap_or_default();
         self.has_more_log_than(crew, session)
-            || bases.iter().any(|&base| crew.may_lack(base, crew.since.term))
+            || bases.iter().any(|&base| crew.may_need_base(base, crew.since.term))
     }
 }
 
@@ -110,6 +110,5 @@ fn evidence_of(metadata: &ReplicaMetadata, log: &StoredLog) -> Evidence {
         least_end: metadata.least_end(log),
         is_running: false,
         ended: None,
-        unexpected_base: metadata.bounds.unexpected_base,
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::wire::{self, CensusAnswer, PeerBody, Response};
-use crate::{HostId, Owner, SessionId, Time, Write};
+use crate::{HostId, Owner, SessionId, Term, Time, Write};
 
 impl Node {
     pub(super) fn logged_owner(&self, session: SessionId) -> Option<Owner> {
@@ -22,8 +22,8 @@ impl Node {
         records.max_by_key(|&(session, owner)| (owner.epoch, owner.session == session))
     }
 
-    /// The hosts that an operator's waiver did without may have a copy that had taken the state over. A crew with a
-    /// waiver goes on taking its census, so each answer is an occasion to ask.
+    /// The hosts that an operator did without may have a copy that had taken the state over. A crew that has accepted
+    /// a loss goes on taking its census, so each answer is an occasion to ask.
     pub(super) fn look_for_later_owner(
         &mut self,
         now: Time,
@@ -33,12 +33,11 @@ impl Node {
     ) {
         let Some(replica) = self.replicas.get(&session).filter(|it| it.source.is_some()) else { return };
         let consensus = &replica.member.consensus;
-        if consensus.crew().waivers().is_empty() || !consensus.crew().is_confirmed() {
+        if consensus.crew().loss_accepted == Term(0) || !consensus.crew().is_confirmed() {
             return;
         }
         let origin = consensus.spec.origin().unwrap_or(session);
         self.host.at(now, session).send(from, PeerBody::AskOwner(origin));
-        // The tombstone of a close that has been given up is about to be replaced.
         if let Some(owner) = answer.evidence.as_ref().and_then(|it| it.ended.as_ref()?.owner) {
             self.on_owner(now, session, owner);
         }

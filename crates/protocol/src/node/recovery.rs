@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use statite_sky::SkyTime;
 
-use crate::census::{self, Census};
+use crate::census::Census;
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
 use crate::wire::{HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
-use crate::{Crew, Evidence, HostId, Index, MemberId, Position, SiteName, StoredLog, Term, Time};
+use crate::{Crew, Evidence, HostId, Index, MemberId, Position, Rank, SiteName, StoredLog, Term, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and probes are sent less often.
@@ -310,10 +310,12 @@ impl Recovery {
         // Every host must answer, not just a majority. Any one disk may be old, and only another host's log can
         // reveal that.
         let mut logs = BTreeMap::from([(me, self.judged(own, &self.own.0, self.member))]);
+        let mut ranks = BTreeMap::from([(me, self.own.0.rank_at(own.end))]);
         let mut fresh = BTreeMap::new();
         for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {
             let (log, spare) = match self.answer(host)? {
                 Holding::Recovered { log, spare, stored, .. } => {
+                    ranks.insert(host, stored.0.rank_at(log.end));
                     (Some(self.judged(*log, &stored.0, stored.1)), *spare)
                 }
                 Holding::Nothing { spare } => (None, *spare),
@@ -322,6 +324,8 @@ impl Recovery {
             logs.extend(log.map(|log| (host, log)));
             fresh.insert(host, Some(spare).filter(|spare| spare.host() == host)?);
         }
+        let latest_term = logs.values().map(|log| log.end.term).fold(self.crew.since.term, Term::max);
+        logs.retain(|host, log| !is_failed_attempt(&self.crew, &ranks, *host, log));
         let census = self.census.as_ref()?;
         let have_all_answered = census.silent(ctx, &self.crew).is_some_and(|silent| silent.is_empty());
 
@@ -340,8 +344,7 @@ impl Recovery {
         let rename = |half: &[MemberId]| half.iter().map(|member| fresh[&member.host()]).collect();
         let end = own.end;
         let first = ctx.host.stations.at(self.site).next().map_or(Term(0), |_| Term::FIRST_GENERATION);
-        let term =
-            end.term.max(self.crew.since.term).max(self.shut_out_by).max(first).jump(ctx.host.random());
+        let term = latest_term.max(self.shut_out_by).max(first).jump(ctx.host.random());
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },
             voters: rename(&self.crew.voters),
@@ -352,14 +355,18 @@ impl Recovery {
             gaps: self.crew_of_own_log(end).gaps_after_recovery(end, term),
             ..self.crew
         };
-        let revoked =
-            crew.electors().map(MemberId::host).filter(|it| *it != me && ctx.host.revoked.contains(it));
-        let findings: BTreeSet<_> = crew.findings().chain(revoked.map(census::Finding::Unknown)).collect();
-        crew.is_well_formed().then(|| Finding::Reform(crew.with_findings(findings)))
+        crew.is_well_formed().then_some(Finding::Reform(crew))
     }
 }
 
 type Logs = BTreeMap<HostId, HeldLog>;
+
+/// Whether the log is that of an unconfirmed recovery which no majority would join, since their logs have a higher rank.
+/// That happens when newer disks are mounted again. It counts as an empty disk, or its term would make it the best.
+fn is_failed_attempt(crew: &Crew, ranks: &BTreeMap<HostId, Rank>, host: HostId, log: &HeldLog) -> bool {
+    let rank = ranks[&host];
+    rank.end < log.end && !crew.majority(|voter| ranks.get(&voter.host()).is_none_or(|&it| it <= rank))
+}
 
 /// The host whose log the crew carries on from, unless too little is left to be sure of any.
 ///

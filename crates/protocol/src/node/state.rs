@@ -34,7 +34,6 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         }
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_stations) => state,
-        _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_clients) => state,
         // It has never served, so no client could confirm it, and it cannot run unless it is made the owner.
         _ if ledger.ownership.tenure == Tenure::Never && ledger.suspension.is_none() => State::Restoring,
         _ if unconfirmed => {

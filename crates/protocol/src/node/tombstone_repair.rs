@@ -13,7 +13,6 @@ use crate::{HostId, MemberId, SessionId, Time, Write};
 
 const SESSIONS_AT_ONCE: usize = 64;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
-/// A disk that is put back to before a session began has no new identity, so only the next sweep finds it.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// A host names each of its closed sessions to the other voters in turn. The pause between such sweeps doubles.
@@ -31,17 +30,20 @@ impl TombstoneRepair {
         Self { last_sent_at: now, pause: SHORTEST_PAUSE, swept_through: None, senders: BTreeMap::new() }
     }
 
-    /// For when some host may have lost tombstones.
-    pub fn hasten(&mut self) {
-        self.pause = SHORTEST_PAUSE;
-    }
-
     pub fn deadline(&self) -> Time {
         self.last_sent_at + if self.swept_through.is_some() { SHORTEST_PAUSE } else { self.pause }
     }
 }
 
 impl Node {
+    /// The host may have lost its tombstones.
+    pub(super) fn hasten_sweep_for(&mut self, host: HostId) {
+        let mut closed = self.tombstones.values().filter(|it| it.ending.is_some());
+        if closed.any(|it| it.crew.electors().any(|voter| voter.host() == host)) {
+            self.tombstone_repair.pause = SHORTEST_PAUSE;
+        }
+    }
+
     pub(super) fn sweep_tombstones_if_due(&mut self, now: Time) {
         let repair = &mut self.tombstone_repair;
         if self.tombstones.is_empty() || now < repair.deadline() {
@@ -75,36 +77,11 @@ impl Node {
         }
     }
 
-    /// Has `host` replace its tombstone with a former member's, if the close has been given up. It would tell clients of it.
-    pub(super) fn overrule_tombstone(
-        &mut self,
-        now: Time,
-        host: HostId,
-        session: SessionId,
-        its: &Tombstone,
-    ) {
-        let crew = self.replicas.get(&session).map(|replica| replica.member.consensus.crew());
-        if let Some(crew) = crew.filter(|crew| crew.is_confirmed() && crew.has_given_up_close(its)) {
-            let released = Box::new(Tombstone::released_by(crew.clone()));
-            self.host.at(now, session).send(host, PeerBody::Tombstone(released));
-        }
-    }
-
     pub(super) fn on_tombstone(&mut self, now: Time, from: HostId, session: SessionId, tombstone: Tombstone) {
-        if tombstone.ending.is_none() {
-            let is_overruled =
-                |own| tombstone.crew.is_well_formed() && tombstone.crew.has_given_up_close(own);
-            if self.tombstones.get(&session).is_some_and(is_overruled) {
-                self.store_tombstone(now, session, tombstone);
-            }
-            return;
-        }
-        let knows_later = self.tombstones.get(&session).is_some_and(|own| {
-            // Terms of different histories say nothing of their order.
-            let is_later = own.crew.since > tombstone.crew.since;
-            is_later || own.crew.has_given_up_close(&tombstone)
-        });
-        if !self.lacks_tombstone(session) || knows_later || !tombstone.crew.is_well_formed() {
+        let knows_later =
+            self.tombstones.get(&session).is_some_and(|own| own.crew.since > tombstone.crew.since);
+        let is_sound = tombstone.ending.is_some() && tombstone.crew.is_well_formed();
+        if !self.lacks_tombstone(session) || knows_later || !is_sound {
             return;
         }
         // A close by force may have reached only a minority, while the others served on.

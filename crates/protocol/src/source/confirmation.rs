@@ -1,6 +1,6 @@
-//! A recovered log may have been read from old disks. The session does nothing with it until the other hosts, the
-//! clients that were connected and the outside service have shown that it holds all they know of, or an operator has
-//! accepted that it may not.
+//! A recovered log may have been read from old disks. The session does nothing with it until every station has granted
+//! the recovery, and the other hosts, the clients and the outside service have had time to object. If no station has a
+//! mark, or anyone has seen more than the log holds, it also needs an operator.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,13 +13,17 @@ use crate::context::Context;
 use crate::member::LocalClients;
 use crate::wire::{Hello, Resume, State};
 use crate::{
-    ClientId, Clients, Crew, Dispute, Ledger, Note, Objection, Rank, Removal, Seq, StationId, Term, Time,
+    ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Rank, Removal, Seq, StationId, Term,
+    Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
 const OBJECTION_WINDOW: Duration = Duration::from_millis(300);
-/// How long hosts, clients and the service get to object to a log that holds the stations' marks.
+/// How long hosts, clients and the service get to object to a log that holds the stations' marks. It counts from when
+/// the source joined the crew, or each handover would begin it again.
 const OBJECTIONS_WITHIN: Duration = Duration::from_secs(2);
+/// But each source listens for at least this long itself.
+const LEAST_LISTENING: Duration = Duration::from_millis(500);
 /// The service is asked last, and gets at least this long.
 const SERVICE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -30,9 +34,11 @@ pub(super) struct Confirmation {
     /// These two are as of the last look.
     marks: Marks,
     awaited_grants: Vec<StationId>,
-    /// An operator has said that the crew's disks are current.
-    is_seeded: bool,
-    /// Until when others may object, from the first look on, and whether that time is up.
+    /// An operator has said that the crew's disks are current, or an earlier source has confirmed them, or the log
+    /// shows that no turn can have followed it.
+    needs_no_mark: bool,
+    joined_at: Time,
+    /// Until when others may object, and whether that time is up.
     objections_until: Option<Time>,
     has_waited: bool,
     /// Likewise for the service, once it has been asked.
@@ -52,15 +58,16 @@ pub(super) struct Confirmation {
 
 impl Confirmation {
     /// `None` if the log needs no confirmation.
-    pub fn of(newest: &Ledger, crew: &Crew) -> Option<Self> {
+    pub fn of(newest: &Ledger, crew: &Crew, joined_at: Time) -> Option<Self> {
         let reformed = crew.reformed;
         let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
         (newest.vouched < reformed).then(|| Self {
             reformed,
             rank: crew.rank(),
+            joined_at,
             marks: Marks::default(),
             awaited_grants: Vec::new(),
-            is_seeded: false,
+            needs_no_mark: is_final || crew.is_confirmed(),
             objections_until: None,
             has_waited: false,
             service_until: None,
@@ -74,16 +81,9 @@ impl Confirmation {
         })
     }
 
-    pub fn awaits_clients(&self) -> bool {
-        !self.is_final
-            && (self.vouched_at.is_none() || !self.awaited.is_empty())
-            && self.waiver.is_none()
-            && !self.has_waited
-    }
-
-    /// The clients that are still waited for, once another has confirmed the log.
-    pub fn missing_clients(&self) -> Option<Vec<ClientId>> {
-        (self.awaits_clients() && self.vouched_at.is_some()).then(|| self.awaited.iter().copied().collect())
+    /// Whether the service is all that is waited for.
+    pub fn awaits_service(&self) -> bool {
+        self.service_until.is_some()
     }
 
     /// Nothing is concluded until the next review has taken this into account.
@@ -91,9 +91,10 @@ impl Confirmation {
         (self.rivals, self.is_concluded) = (rivals, false);
     }
 
-    /// Whether the other hosts have shown that no crew holds more.
+    /// Whether the other hosts or the stations have shown that no crew holds more.
     pub fn is_newest(&self) -> bool {
-        self.rivals.are_ruled_out() || (self.has_waited && self.rivals.ahead.is_empty())
+        self.rivals.are_ruled_out()
+            || (self.has_waited && self.marks == Marks::Held && self.rivals.ahead.is_empty())
     }
 
     /// The session's state, if the stations are what it waits for.
@@ -110,8 +111,8 @@ impl Confirmation {
     /// No operator can do without a station that is silent, since that would not shut earlier generations out.
     fn marks_agree(&self) -> bool {
         match self.marks {
-            Marks::Unlisted | Marks::Held => true,
-            Marks::Missing => self.is_seeded || self.waiver.is_some(),
+            Marks::Held => true,
+            Marks::Unlisted | Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
             Marks::Ahead(_) => self.waiver.is_some(),
             Marks::Unread(_) => false,
         }
@@ -124,16 +125,15 @@ impl Confirmation {
                 stations[0]
             ));
         }
-        self.is_seeded = true;
+        self.needs_no_mark = true;
         Ok(())
     }
 
-    /// The other hosts, if they are what the session waits for.
+    /// The other hosts, if some have objected.
     pub fn awaited_rivals(&self) -> Option<&Rivals> {
-        let Rivals { silent, ahead, emptied, running, lacks_configuration, is_early, .. } = &self.rivals;
-        let may_hide_more = *lacks_configuration || !emptied.is_empty() || (!silent.is_empty() && !is_early);
-        let is_in_doubt = !ahead.is_empty() || (may_hide_more && !self.has_waited);
-        (running.is_some() || (is_in_doubt && self.waiver.is_none())).then_some(&self.rivals)
+        let Rivals { ahead, running, irreconcilable, .. } = &self.rivals;
+        let stands = running.is_some() || irreconcilable.is_some();
+        (stands || (!ahead.is_empty() && self.waiver.is_none())).then_some(&self.rivals)
     }
 
     /// Whether some disk may have entries that follow on from this log. Anyone with a token can object, so that alone
@@ -157,6 +157,21 @@ impl Confirmation {
                  If that crew is running, this one came from old disks",
                 host.0
             ));
+        }
+        match self.rivals.irreconcilable {
+            Some((HostId(host), true)) => {
+                return Err(format!(
+                    "host {host} shows that the session has been closed, which is final. Save this copy, close it by \
+                     force, and restore it as a new session"
+                ));
+            }
+            Some((HostId(host), false)) => {
+                return Err(format!(
+                    "host {host} knows of another recovery of the session that has served, and only a station's grant \
+                     can give that one up. Add a station to the site if it has none, and try again"
+                ));
+            }
+            None => {}
         }
         if let Some((applied, held)) = self.unwaived_service(Some(&resume)) {
             return Err(format!(
@@ -219,15 +234,18 @@ impl Confirmation {
         awaits_position: bool,
     ) -> bool {
         self.marks = stations.marks(self.rank);
-        let until = *self.objections_until.get_or_insert(ctx.now + OBJECTIONS_WITHIN);
-        self.has_waited = self.marks != Marks::Unlisted && ctx.is_due(until);
+        let until = *self
+            .objections_until
+            .get_or_insert((self.joined_at + OBJECTIONS_WITHIN).max(ctx.now + LEAST_LISTENING));
+        self.has_waited = ctx.is_due(until);
         let clients_agree = match &self.waiver {
             Some(resume) => self.unbarred_objector(resume).is_none(),
             // Its clients have been told of the close and have gone, and none can have seen more than it holds.
             None if self.is_final || self.has_waited => self.dispute.is_empty(),
             None => self.dispute.is_empty() && self.clients_agree(ctx, &ledger.clients, local_clients),
         };
-        let hosts_agree = (self.has_waited || !self.rivals.is_early) && self.awaited_rivals().is_none();
+        let has_heard_hosts = self.rivals.are_ruled_out() || (self.waiver.is_some() && !self.rivals.is_early);
+        let hosts_agree = (self.has_waited || has_heard_hosts) && self.awaited_rivals().is_none();
         (self.is_concluded, self.awaited_grants) = (false, Vec::new());
         if !(clients_agree && hosts_agree && self.marks_agree())
             || self.unwaived_service(self.waiver.as_ref()).is_some()
@@ -245,24 +263,17 @@ impl Confirmation {
             // The state's owner calls these effects under this session's keys. This log cannot account for what the service
             // has made of them, and the question would shut the owner's calls out.
             _ if self.marks == Marks::Held && !ledger.may_call() => true,
-            _ => {
-                (self.marks == Marks::Held || (self.is_seeded && self.waiver.is_none())) && ctx.is_due(until)
-            }
+            waiver => waiver.is_none() && ctx.is_due(until),
         };
         self.is_concluded = does_without || !awaits_position;
         !self.is_concluded
     }
 
-    /// Once the log is confirmed, returns the crew that says so. An operator who has only done without a client has
-    /// given up no other crew.
+    /// Once the log is confirmed, returns the crew that says so.
     pub fn conclude(&self, crew: &Crew) -> Option<Crew> {
         self.is_concluded.then(|| {
-            let crew = Crew { confirmed: self.reformed, outgoing: Vec::new(), ..crew.with_findings([]) };
-            match (&self.waiver, &self.rivals.waivers) {
-                (None, _) => crew,
-                (Some(_), None) if self.is_newest() => Crew { loss_accepted: self.reformed, ..crew },
-                (Some(_), others) => crew.overruling(others.iter().flatten().copied()),
-            }
+            let crew = Crew { confirmed: self.reformed, outgoing: Vec::new(), ..crew.with_hosts_ahead([]) };
+            if self.waiver.is_some() { crew.accepting_loss() } else { crew }
         })
     }
 
@@ -322,10 +333,11 @@ mod tests {
     use super::*;
     use crate::fixtures::{at, members, ms, recovered_crew, spec};
     use crate::member::LocalClient;
-    use crate::{Digest, HostId, ServicePosition, Step};
+    use crate::{Digest, ServicePosition, Step};
 
     fn unopposed() -> Confirmation {
-        let mut confirmation = Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9)).unwrap();
+        let mut confirmation =
+            Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9), ms(0)).unwrap();
         confirmation.set_rivals(Rivals::default());
         confirmation
     }
@@ -342,22 +354,23 @@ mod tests {
     #[test]
     fn a_log_is_in_doubt_before_the_census_and_for_a_silent_host_a_seal_or_the_service() {
         assert!(!unopposed().is_in_doubt());
-        assert!(Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9)).unwrap().is_in_doubt());
+        assert!(
+            Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9), ms(0)).unwrap().is_in_doubt()
+        );
         assert!(with_silent_host().is_in_doubt());
         assert!(with(Dispute { has_seal: true, ..Dispute::default() }).is_in_doubt());
         assert!(with(Dispute { service: Some((Seq(2), Seq(1))), ..Dispute::default() }).is_in_doubt());
     }
 
     #[test]
-    fn an_operator_gives_up_other_histories_only_if_the_census_has_not_ruled_them_out() {
+    fn a_confirmed_crew_has_accepted_a_loss_only_if_an_operator_has() {
         let crew = Crew { outgoing: members(&[0, 1, 3]), ..recovered_crew(at(1, 5), 9) };
-        let concluded = |it| {
-            let waived = Confirmation { waiver: Some(Resume::default()), is_concluded: true, ..it };
-            waived.conclude(&crew).unwrap()
+        let concluded = |waiver| {
+            Confirmation { waiver, is_concluded: true, ..with_silent_host() }.conclude(&crew).unwrap()
         };
-        let crews = [unopposed(), with_silent_host()].map(concluded);
+        let crews = [None, Some(Resume::default())].map(concluded);
         assert!(crews.iter().all(|it| it.is_confirmed() && !it.is_joint()));
-        assert_eq!(crews.map(|it| it.waivers().len()), [0, 1]);
+        assert_eq!(crews.map(|it| it.loss_accepted), [Term(0), Term(9)]);
     }
 
     #[test]
@@ -371,12 +384,9 @@ mod tests {
     }
 
     #[test]
-    fn a_log_is_not_the_newest_while_a_host_is_ahead_or_has_a_new_disk() {
-        let ahead = Rivals { ahead: vec![HostId(5)], ..Rivals::default() };
-        let emptied = Rivals { emptied: vec![HostId(5)], ..Rivals::default() };
-        assert!(
-            [ahead, emptied].into_iter().all(|rivals| !Confirmation { rivals, ..unopposed() }.is_newest())
-        );
+    fn a_log_is_not_the_newest_while_a_host_is_ahead_whatever_the_stations_say() {
+        let rivals = Rivals { ahead: vec![HostId(5)], ..Rivals::default() };
+        assert!(!Confirmation { rivals, marks: Marks::Held, has_waited: true, ..unopposed() }.is_newest());
     }
 
     #[test]

@@ -9,11 +9,11 @@ use super::confirmation::Confirmation;
 use super::rivals::Rivals;
 use crate::context::Context;
 use crate::ledger::EVERY_RECOVERY;
-use crate::member::{LocalClients, Member};
+use crate::member::{Consensus, LocalClients, Member};
 use crate::wire::Resume;
 use crate::{
-    ClientId, Closure, Crew, End, Facts, HostId, Index, KnownDisks, Ledger, Note, Owner, Ownership, Saving,
-    Seq, SessionId, Tenure, Time,
+    ClientId, Closure, End, Facts, Index, Ledger, Note, Owner, Ownership, Saving, Seq, SessionId, Tenure,
+    Time,
 };
 
 pub(super) struct LifeCycle {
@@ -26,9 +26,6 @@ pub(super) struct LifeCycle {
     ownership: Ownership,
     upgrades: u64,
     saving: Saving,
-    disks: KnownDisks,
-    /// What the host had heard of when it was last compared with those.
-    compared_disks: KnownDisks,
     /// Set once the close is committed.
     collectors: Option<Collectors>,
     /// The clients that this pipeline has barred, whether or not that is committed yet.
@@ -50,18 +47,16 @@ const CLOSED_SINCE: &str = "the session has been closed since these disks were w
 
 impl LifeCycle {
     /// `ledger` is that of the whole log, committed or not.
-    pub fn of(ledger: &Ledger, crew: &Crew) -> Self {
+    pub fn of(ledger: &Ledger, consensus: &Consensus) -> Self {
         Self {
             notes: Vec::new(),
-            confirmation: Confirmation::of(ledger, crew),
+            confirmation: Confirmation::of(ledger, consensus.crew(), consensus.joined_at),
             suspended: ledger.suspension.is_some(),
             closure: ledger.closure,
             is_final: ledger.is_final,
             ownership: ledger.ownership,
             upgrades: ledger.upgrades.attempts,
             saving: ledger.saving,
-            disks: ledger.disks.clone(),
-            compared_disks: KnownDisks::default(),
             collectors: None,
             barred: BTreeSet::new(),
             recorded: None,
@@ -121,17 +116,13 @@ impl LifeCycle {
         self.upgrades += 1;
     }
 
-    /// Whether the clients have done their part in confirming a recovery, so that it waits for the service.
+    /// Whether a recovery waits only for the service.
     pub fn awaits_service(&self) -> bool {
-        self.confirmation.as_ref().is_some_and(|confirmation| !confirmation.awaits_clients())
+        self.confirmation.as_ref().is_some_and(Confirmation::awaits_service)
     }
 
     pub fn is_confirmed(&self) -> bool {
         self.confirmation.is_none()
-    }
-
-    pub fn missing_clients(&self) -> Option<Vec<ClientId>> {
-        self.confirmation.as_ref()?.missing_clients()
     }
 
     pub fn awaited_rivals(&self) -> Option<&Rivals> {
@@ -191,34 +182,6 @@ impl LifeCycle {
             self.notes.push(Note::Saving(saving));
         }
         is_noted && committed.saving == self.saving
-    }
-
-    /// Only while the session cannot be anywhere else. A source that wakes from a pause, or has a log that is not
-    /// confirmed, may hear of disks that have replaced those of a later crew. But the recovery has allowed for what the
-    /// logs of its own `voters` may lack, so their disks count although they are damaged.
-    pub fn log_disks(&mut self, ctx: &Context, member: &Member, voters: &[HostId]) {
-        let heard = &ctx.host.disks;
-        if self.closure == Closure::Closed
-            || *heard == self.compared_disks
-            || !member.consensus.has_lease(ctx.now)
-        {
-            return;
-        }
-        let new = if self.confirmation.is_some() {
-            heard.damaged_since(&self.disks, voters)
-        } else {
-            self.compared_disks = heard.clone();
-            heard.beyond(&self.disks)
-        };
-        if !new.is_empty() {
-            self.disks.add(&new);
-            self.notes.push(Note::Disks(new));
-        }
-    }
-
-    /// A log that has served and names no disks is taken for an earlier build's, so turns wait for this.
-    pub fn has_logged_disks(&self, ctx: &Context) -> bool {
-        !self.disks.is_empty() || ctx.host.disks.is_empty()
     }
 
     /// Waits while a recovered log is unconfirmed: without the client's account, any newcomer could confirm it.

@@ -148,13 +148,6 @@ impl Source {
     /// The session's state, if other hosts keep its recovered log from being confirmed.
     pub fn awaits_hosts(&self) -> Option<State> {
         let rivals = self.life_cycle()?.awaited_rivals()?;
-        if rivals.silent.is_empty() && rivals.ahead.is_empty() {
-            return Some(if rivals.lacks_configuration {
-                State::OldConfiguration
-            } else {
-                State::NewDisks(rivals.emptied.clone())
-            });
-        }
         Some(State::AwaitsHosts { silent: rivals.silent.clone(), ahead: rivals.ahead.clone() })
     }
 
@@ -181,11 +174,6 @@ impl Source {
     pub fn seed_mark(&mut self) -> Result<(), String> {
         let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
         pipeline.life_cycle.confirmation.as_mut().map_or(Ok(()), Confirmation::seed_mark)
-    }
-
-    /// The same, if some clients have confirmed it and others have yet to.
-    pub fn awaits_clients(&self) -> Option<State> {
-        self.life_cycle()?.missing_clients().map(State::AwaitsClients)
     }
 
     pub fn role(&self, now: Time) -> Role {

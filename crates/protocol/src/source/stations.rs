@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::station_link::StationLink;
 use crate::context::Context;
-use crate::member::Consensus;
+use crate::member::{Consensus, Member};
 use crate::wire::HostRequest;
-use crate::{HostId, Index, Rank, SiteName, StationId, StationRecord, Term, Time};
+use crate::{HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
 
 /// Every station is sent a note this often, whether or not anything waits for it.
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -30,12 +30,30 @@ pub(super) struct Stations {
     inherited: Index,
     /// The commit as of the last poll, if it may be noted.
     committed: Option<Rank>,
-    /// The highest rank that has been noted, that something waits for, and that has been sent to every station.
-    noted: Option<Rank>,
-    wanted: Option<Rank>,
-    sent: Option<Rank>,
+    /// The last effect that it has.
+    committed_effects: Seq,
+    ranks: Noting<Option<Rank>>,
+    effects: Noting<Seq>,
     /// The stations that may have started afresh.
     prompted: BTreeSet<u32>,
+}
+
+/// How far something has been noted, how far that is waited for, and how far every station has been asked.
+#[derive(Default)]
+struct Noting<T> {
+    noted: T,
+    wanted: T,
+    sent: T,
+}
+
+impl<T: Ord + Copy> Noting<T> {
+    fn is_awaited(&self) -> bool {
+        self.wanted > self.noted
+    }
+
+    fn is_unsent(&self) -> bool {
+        self.wanted > self.noted.max(self.sent)
+    }
 }
 
 /// What the stations say of a recovered log.
@@ -48,7 +66,7 @@ pub(super) enum Marks {
     Ahead(Vec<StationId>),
     /// These have yet to answer, and any of them might have.
     Unread(Vec<StationId>),
-    /// None has a mark.
+    /// None that is relied on has a mark.
     Missing,
     /// The log holds every mark.
     Held,
@@ -66,9 +84,9 @@ impl Stations {
             in_range: Vec::new(),
             inherited: consensus.end().index - 1,
             committed: None,
-            noted: None,
-            wanted: None,
-            sent: None,
+            committed_effects: Seq(0),
+            ranks: Noting::default(),
+            effects: Noting::default(),
             prompted: BTreeSet::new(),
         };
         stations.follow_list(ctx);
@@ -76,8 +94,10 @@ impl Stations {
     }
 
     /// Call it at the start of each poll.
-    pub fn observe(&mut self, ctx: &Context, consensus: &Consensus) {
+    pub fn observe(&mut self, ctx: &Context, member: &Member) {
         self.follow_list(ctx);
+        self.committed_effects = member.ledger().map_or(Seq(0), |ledger| ledger.effects.last());
+        let consensus = &member.consensus;
         let (crew, end) = (consensus.crew(), consensus.committed_position());
         let may_note = crew.is_confirmed() && end.index >= self.inherited && end > consensus.spec.start();
         self.committed = may_note.then_some(Rank { generation: crew.confirmed, end });
@@ -107,9 +127,13 @@ impl Stations {
         if record.is_relied_on {
             self.relied_on.extend(record.stations.iter().chain([&from.number]));
         }
-        let own = self.committed.map(|it| it.generation);
-        self.noted =
-            self.noted.max(record.mark.filter(|&it| Some(it.generation) == own && record.covers(it)));
+        if self
+            .committed
+            .is_some_and(|it| record.covers(Rank { generation: it.generation, end: Position::GENESIS }))
+        {
+            self.ranks.noted = self.ranks.noted.max(record.mark);
+            self.effects.noted = self.effects.noted.max(record.last_effect);
+        }
         record.stations.into_iter().for_each(|number| self.add(number));
         self.follow_list(ctx);
     }
@@ -129,12 +153,18 @@ impl Stations {
 
     /// Whether what has been committed up to `rank` may be shown. If not, the stations are asked to note it.
     pub fn await_note(&mut self, rank: Rank) -> bool {
-        self.wanted = self.wanted.max(Some(rank));
+        self.ranks.wanted = self.ranks.wanted.max(Some(rank));
         self.is_noted(rank)
     }
 
     pub fn is_noted(&self, rank: Rank) -> bool {
-        self.links.is_empty() || self.noted >= Some(rank)
+        self.links.is_empty() || self.ranks.noted >= Some(rank)
+    }
+
+    /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
+    pub fn await_effect(&mut self, effect: Seq) -> bool {
+        self.effects.wanted = effect.min(self.committed_effects);
+        self.links.is_empty() || self.effects.noted >= effect
     }
 
     /// A station passes nothing on until it has a mark, so one that has lost its own must not wait for the next second.
@@ -155,19 +185,24 @@ impl Stations {
         self.records().filter_map(|(_, record)| Some(record?.generation)).max().unwrap_or_default()
     }
 
+    /// The last effect that any source may have sent.
+    pub fn last_effect(&self) -> Seq {
+        self.records().filter_map(|(_, record)| Some(record?.last_effect)).max().unwrap_or_default()
+    }
+
     /// Sends the notes that are due. A crew that is not confirmed only reads the records.
     pub fn send_notes(&mut self, ctx: &mut Context, consensus: &Consensus) {
         if self.committed.is_none() && consensus.crew().is_confirmed() {
             return;
         }
-        let is_awaited = self.wanted > self.noted;
-        let is_new = is_awaited && self.wanted > self.sent;
+        let is_awaited = self.ranks.is_awaited() || self.effects.is_awaited();
+        let is_new = self.ranks.is_unsent() || self.effects.is_unsent();
         let is_unanswered = self.links.values().all(|link| !link.unanswered_for(ctx.now).is_zero());
         let mut due = Vec::new();
         for (&number, link) in &self.links {
             let is_untold = |it: &StationRecord| self.relied_on.contains(&number) && !it.is_relied_on;
             let is_urgent = match (&link.record, self.committed) {
-                (None, _) if self.noted.is_none() => true,
+                (None, _) if self.ranks.noted.is_none() => true,
                 (_, None) => false,
                 (record, Some(_)) => {
                     is_awaited
@@ -184,6 +219,7 @@ impl Stations {
         for number in due {
             let request = self.committed.map_or(HostRequest::Read, |rank| HostRequest::Note {
                 rank,
+                last_effect: self.committed_effects,
                 stations: self.links.keys().copied().collect(),
                 is_relied_on: self.relied_on.contains(&number),
             });
@@ -191,7 +227,7 @@ impl Stations {
             self.send(ctx, number, request);
         }
         if is_new {
-            self.sent = self.committed;
+            (self.ranks.sent, self.effects.sent) = (self.committed, self.committed_effects);
         }
     }
 
@@ -209,7 +245,9 @@ impl Stations {
             _ if self.links.is_empty() => Marks::Unlisted,
             _ if !ahead.is_empty() => Marks::Ahead(ahead),
             unread if !unread.is_empty() => Marks::Unread(unread),
-            _ if marks().next().is_none() => Marks::Missing,
+            _ if !self.records().any(|(_, record)| record.is_some_and(|it| it.is_relied_on)) => {
+                Marks::Missing
+            }
             _ => Marks::Held,
         }
     }

@@ -7,7 +7,7 @@ use super::stations::Stations;
 use crate::context::Context;
 use crate::member::LocalClients;
 use crate::wire::{HostMessage, Request, Shown};
-use crate::{ClientId, Rank, Seq, Time};
+use crate::{ClientId, Rank, Time};
 
 /// A message that has been held for this long is lost, and its client's stream repeats what it had.
 const MESSAGE_LIFE: Duration = Duration::from_secs(1);
@@ -17,9 +17,6 @@ const OUTCOME_LIFE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Unnoted {
     messages: VecDeque<(Held, ClientId, Shown)>,
-    /// The last effect that may be sent, and a later one with the commit that has it.
-    free_effects: Seq,
-    awaited_effects: Option<(Seq, Rank)>,
     /// The operators' requests whose outcomes are committed.
     outcomes: Vec<(Held, Request)>,
 }
@@ -62,22 +59,6 @@ impl Unnoted {
                 self.messages.push_back((Held { rank, since: now }, client, message));
             }
         }
-    }
-
-    /// Whether effect `next` may be sent, of those that are committed up to `last`.
-    pub fn may_call(&mut self, stations: &mut Stations, next: Seq, last: Seq) -> bool {
-        while next > self.free_effects && next <= last {
-            let Some((through, rank)) = self.awaited_effects.take().or(Some(last).zip(stations.committed()))
-            else {
-                return false;
-            };
-            if !stations.await_note(rank) {
-                self.awaited_effects = Some((through, rank));
-                return false;
-            }
-            self.free_effects = through;
-        }
-        true
     }
 
     /// Whether an operator may be told that this request's outcome is committed, as it is by now.

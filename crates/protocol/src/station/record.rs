@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::HostRequest;
-use crate::{End, Facts, Rank, SessionId, Term};
+use crate::{End, Facts, Rank, Seq, SessionId, Term};
 
 /// The default is the record of a session that the station has never heard of, or has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct StationRecord {
     pub generation: Term,
     /// The highest rank that it has noted.
     pub mark: Option<Rank>,
+    /// The last effect that a source of the mark's generation may have sent. Its key must not be used again.
+    pub last_effect: Seq,
     /// The numbers of all the site's stations that a source has known. A recovery asks them too, even if its hosts
     /// have a configuration from before they were added.
     pub stations: BTreeSet<u32>,
@@ -32,8 +34,9 @@ impl StationRecord {
     pub(super) fn apply(&mut self, session: SessionId, request: HostRequest) {
         match request {
             HostRequest::Read | HostRequest::Holdings(_) => {}
-            HostRequest::Note { rank, mut stations, is_relied_on } => {
+            HostRequest::Note { rank, last_effect, mut stations, is_relied_on } => {
                 if self.note(session, rank) {
+                    self.last_effect = self.last_effect.max(last_effect);
                     self.stations.append(&mut stations);
                     self.is_relied_on |= is_relied_on;
                 }
@@ -57,6 +60,9 @@ impl StationRecord {
     pub(super) fn note(&mut self, session: SessionId, rank: Rank) -> bool {
         let is_accepted = rank.generation >= self.generation && !self.facts.shut_out(session);
         if is_accepted {
+            if self.mark.is_some_and(|mark| mark.generation < rank.generation) {
+                self.last_effect = Seq(0);
+            }
             (self.generation, self.mark) = (rank.generation, self.mark.max(Some(rank)));
         }
         is_accepted

@@ -10,7 +10,7 @@ fn rank(generation: Term, index: u64) -> Rank {
 }
 
 fn note(rank: Rank) -> HostRequest {
-    HostRequest::Note { rank, stations: [1].into(), is_relied_on: true }
+    HostRequest::Note { rank, last_effect: Seq(0), stations: [1].into(), is_relied_on: true }
 }
 
 fn send(station: &mut Station<()>, now: Time, request: HostRequest) -> Vec<StationAction<()>> {
@@ -91,7 +91,11 @@ fn a_station_passes_nothing_until_it_is_relied_on() {
     let (mut station, rank) = (Station::new([]), rank(Term(0), 5));
     assert!(!passes(&mut station, ms(0), rank));
     for is_relied_on in [false, true] {
-        send(&mut station, ms(0), HostRequest::Note { rank, stations: [1, 2].into(), is_relied_on });
+        send(
+            &mut station,
+            ms(0),
+            HostRequest::Note { rank, last_effect: Seq(0), stations: [1, 2].into(), is_relied_on },
+        );
         sync(&mut station);
         assert_eq!(passes(&mut station, ms(0), rank), is_relied_on);
     }

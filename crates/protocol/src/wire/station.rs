@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use statite_sky::ProcessId;
 
-use crate::{Facts, LastCrew, Rank, SessionId, StationRecord, Term};
+use crate::{Facts, LastCrew, Rank, Seq, SessionId, StationRecord, Term};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ToStation {
@@ -21,6 +21,8 @@ pub enum HostRequest {
     /// The session has been committed this far.
     Note {
         rank: Rank,
+        /// The last effect that those entries have made.
+        last_effect: Seq,
         /// The numbers of the site's stations, as the source knows them.
         stations: BTreeSet<u32>,
         /// See [`StationRecord::is_relied_on`].

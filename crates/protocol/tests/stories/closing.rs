@@ -124,13 +124,17 @@ fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
         let pid = stage.join(1);
         stage.processes[pid].cut_off = true;
         stage.cut_power();
-        stage.await_state(|state| matches!(state, State::Unconfirmed { .. }));
+        stage.run(10);
+        stage.restart_stations_with(vec![Default::default(); 2]);
+        stage.await_state(|state| matches!(state, State::Unmarked { .. }));
         stage.close(false);
         stage.run(12_000);
         assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: true }));
         if force {
             stage.close(true);
             stage.await_state(|state| *state == State::Closed);
+        } else {
+            assert_eq!(stage.seed_mark(), Response::Done);
         }
         stage.processes[pid].cut_off = false;
         assert_eq!(stage.final_refusal(pid).reason, CLOSED);
@@ -178,6 +182,8 @@ fn a_close_that_old_disks_hold_proves_nothing_by_itself() {
     let old = stage.disks();
     stage.quit(pid);
     stage.restart_with_disks(old);
+    stage.run(10);
+    stage.restart_stations_with(vec![Default::default(); 2]);
     stage.stall_followers(false);
     stage.sink_away = false;
     let applied = stage.applied.len();
@@ -592,7 +598,7 @@ fn a_client_whose_input_a_recovery_lost_is_not_told_closed() {
         stage.settle(pid);
         stage.processes[pid].cut_off = true;
         stage.restart_with_disks(disks);
-        stage.await_state(|state| matches!(state, State::Unconfirmed { .. }));
+        stage.await_being_behind_the_stations();
         if !force {
             stage.resume(Resume { accept_loss: true, ..Resume::default() });
             stage.await_state(|state| *state == State::Serving);

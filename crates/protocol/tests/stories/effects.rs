@@ -46,6 +46,7 @@ fn a_sink_that_saw_more_than_was_recovered_suspends_the_session_for_good() {
     stage.client_away = true;
     stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
     old.into_iter().enumerate().for_each(|(host, disk)| stage.restart_with(host, disk));
+    stage.put_stations_back();
     stage.client_away = false;
     stage.run_until("the client is told", |stage| {
         stage.refusals.iter().any(|refusal| matches!(refusal.reason, Reason::Disputed { .. }))

@@ -1,7 +1,5 @@
 //! Hosts that a session has left, and that old and empty disks bring together again.
 
-use std::time::Duration;
-
 use statite_protocol::wire::{self, PeerBody, Reason, Request, Response, Resume, State, Tombstone};
 use statite_protocol::{Ending, HostId, Notice, Stored, Term};
 
@@ -19,7 +17,7 @@ pub struct Story {
 }
 
 /// Host 0 is down with its own disk, and the session has moved from hosts 0, 1 and 2 to the others.
-fn moved_on() -> Story {
+pub fn moved_on() -> Story {
     moved_on_from(Stage::without_clients())
 }
 
@@ -56,6 +54,7 @@ impl Story {
         self.stage.wanted = vec![0, 1, 2];
         self.stage.applied.clear();
         self.bring_back_the_founders(self.old[2].clone());
+        self.stage.put_stations_back();
         self.return_and_send();
         self.stage.settle(self.away);
     }
@@ -88,7 +87,7 @@ fn a_former_crew_finds_the_later_one_and_is_released() {
     assert!(story.stage.disks()[..2].iter().all(Disk::is_retired));
 }
 
-/// Silence is no consent. The client that was away has seen nothing that the former crew lacks.
+/// The client that was away has seen nothing that the former crew lacks.
 #[test]
 fn a_former_crew_serves_nobody_and_leaves_the_service_alone_while_the_later_one_is_silent() {
     for (fault, is_last_disk_old) in
@@ -111,9 +110,9 @@ fn a_former_crew_serves_nobody_and_leaves_the_service_alone_while_the_later_one_
         story.return_and_send();
         story.stage.run(5000);
         // If the client can reach the real crew, it is served there, and then contradicts the former one.
-        let (state, silent) = (story.founders_state().unwrap(), hosts(&REAL));
+        let state = story.founders_state().unwrap();
         assert_eq!(story.stage.processes[away].is_saved(), fault == "cut off");
-        assert!(fault == "cut off" || state == State::AwaitsHosts { silent, ahead: Vec::new() }, "{state:?}");
+        assert!(fault == "cut off" || matches!(state, State::BehindStations(_)), "{state:?}");
         assert!(story.stage.emissions.iter().all(|&(.., term)| term < Term(1000)), "{fault}");
         assert!(story.stage.sink_term < Term(1000), "{fault}: the real crew is shut out of the service");
         assert!(story.stage.processes[away].refusals.iter().all(|refusal| refusal.can_reopen()));
@@ -134,8 +133,10 @@ fn a_former_crew_serves_nobody_and_leaves_the_service_alone_while_the_later_one_
 
 /// The first words that would stop it are lost.
 #[test]
-fn a_crew_that_was_only_cut_off_when_an_operator_gave_it_up_stops_once_it_can_be_reached() {
-    let mut story = moved_on();
+fn without_stations_a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_once_it_can_be_reached() {
+    let mut stage = Stage::founded_with_stations(0);
+    stage.client_away = true;
+    let mut story = moved_on_from(stage);
     story.stage.quit(story.present);
     story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
     story.stage.wanted.clear();
@@ -156,6 +157,24 @@ fn a_crew_that_was_only_cut_off_when_an_operator_gave_it_up_stops_once_it_can_be
     stage.run(8000);
     assert!(!REAL.into_iter().any(|host| leads(&mut stage, host)), "both crews serve");
     assert!((0..3).any(|host| leads(&mut stage, host)));
+}
+
+#[test]
+fn with_stations_it_shows_nothing_more_although_it_is_never_reached() {
+    let mut story = moved_on();
+    story.stage.processes[story.present].cut_off = true;
+    story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    story.stage.wanted.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    let Story { mut stage, present, .. } = story;
+    stage.run(3000);
+    let resume = Resume { accept_loss: true, without_service: true, ..Resume::default() };
+    assert_eq!(stage.resume(resume), Response::Done);
+    stage.await_state(|state| *state == State::Serving);
+    stage.processes[present].cut_off = false;
+    stage.send(present, "after");
+    stage.run(8000);
+    assert!(!stage.processes[present].is_saved(), "both crews serve");
 }
 
 #[test]
@@ -229,7 +248,7 @@ fn a_closed_session_is_not_brought_back_by_a_former_crew() {
 
 /// The hosts that answer have forgotten the session, and the one that is down has all that is left of it.
 #[test]
-fn a_former_crew_waits_even_for_a_single_silent_host() {
+fn a_former_crew_does_not_serve_although_no_host_that_is_up_knows_better() {
     let mut story = moved_on();
     story.stage.quit(story.present);
     story.stage.kill(3);
@@ -238,28 +257,21 @@ fn a_former_crew_waits_even_for_a_single_silent_host() {
     story.bring_back_the_founders(story.old[2].clone());
     story.return_and_send();
     story.stage.run(5000);
-    assert_eq!(story.founders_state(), Some(State::AwaitsHosts { silent: hosts(&[3]), ahead: Vec::new() }));
+    assert!(matches!(story.founders_state(), Some(State::BehindStations(_))));
     assert!(!story.stage.processes[story.away].is_saved());
 }
 
 #[test]
-fn a_recovery_goes_on_by_itself_once_the_last_host_has_answered() {
-    let mut stage = Stage::serving();
-    stage.kill(5);
-    stage.cut_power();
-    stage.expect_no_service_for(3000);
-    stage.start(5);
-    stage.expect_service();
-}
-
-#[test]
-fn an_operator_can_end_the_wait_for_hosts_that_are_gone() {
-    let mut stage = Stage::serving();
-    REAL.into_iter().for_each(|host| stage.kill(host));
-    stage.cut_power();
-    stage.await_state(|state| matches!(state, State::AwaitsHosts { .. }));
-    assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
-    stage.expect_service();
+fn a_recovery_gives_hosts_that_are_gone_two_seconds_and_needs_no_operator() {
+    for gone in [&REAL[2..], &REAL] {
+        let mut stage = Stage::serving();
+        gone.iter().for_each(|&host| stage.kill(host));
+        stage.cut_power();
+        stage.expect_no_service_for(2000);
+        stage.run(1000);
+        assert_eq!(stage.state(), Some(State::Serving));
+        stage.expect_service();
+    }
 }
 
 /// Host 0 finds the two hosts with which it last shared a crew empty.
@@ -318,7 +330,7 @@ fn a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_session_is
     story.stage.wanted = vec![0, 1, 2];
     story.bring_back_the_founders(Disk::default());
     story.stage.run(2000);
-    assert!(story.founders_state().is_some_and(|state| state.is_unconfirmed()));
+    assert_eq!(story.founders_state(), Some(State::ClosedSince));
     story.stage.heal();
     story.stage.run(10_000);
     assert!(story.stage.is_deleted(), "{:?}", story.founders_state());
@@ -351,7 +363,7 @@ fn a_learners_tombstone_keeps_a_closed_session_from_coming_back() {
     assert!(stage.is_deleted());
 }
 
-/// The later crew's hosts run for a while without their disks, so nobody can tell that the former one is stale.
+/// The later crew's hosts run for a while without their disks, and the stations' go back, so nobody knows better.
 /// Returns what those disks held, once they have been back for some time.
 fn confirmed_while_the_later_disks_were_away() -> (Story, [Disk; 3]) {
     let mut story = moved_on();
@@ -373,44 +385,8 @@ fn a_former_crew_stops_when_the_later_ones_disks_return() {
     assert!(!story.stage.processes[story.away].is_saved(), "the former crew goes on serving");
 }
 
-/// Starts a host on a disk that was first used well after the founders' last service.
-fn restart_on_a_new_disk(stage: &mut Stage, host: usize) {
-    stage.restart_with(host, Disk::default());
-    stage.hosts[host].node.as_mut().unwrap().set_disk_since(Duration::from_secs(60));
-}
-
+/// R26: a disk from before its host held the session is that of a host which never did.
 #[test]
-fn a_former_crew_does_not_take_the_word_of_new_disks_that_the_session_was_never_there() {
-    let mut story = moved_on();
-    story.stage.quit(story.present);
-    REAL.into_iter().for_each(|host| restart_on_a_new_disk(&mut story.stage, host));
-    story.stage.wanted = vec![0, 1, 2];
-    story.stage.applied.clear();
-    story.bring_back_the_founders(story.old[2].clone());
-    story.return_and_send();
-    story.stage.run(15_000);
-    assert!(!story.stage.processes[story.away].is_saved(), "the former crew serves");
-    assert_eq!(story.founders_state(), Some(State::NewDisks(hosts(&REAL))));
-    assert_eq!(story.stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
-    story.stage.settle(story.away);
-}
-
-/// Its configuration may be as old as the other hosts' disks, and the hosts that it lacks need time to call.
-#[test]
-fn one_new_disk_holds_a_recovery_up_for_ten_seconds_and_needs_no_operator() {
-    for host in [0, 3] {
-        let mut stage = Stage::serving();
-        stage.cut_power();
-        restart_on_a_new_disk(&mut stage, host);
-        stage.expect_no_service_for(9000);
-        assert_eq!(stage.state(), Some(State::NewDisks(hosts(&[host]))));
-        stage.expect_service();
-    }
-}
-
-/// Known issue R26: a disk from before its host held the session is that of a host which never did.
-#[test]
-#[should_panic(expected = "the former crew serves")]
 fn a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back() {
     let mut story = moved_on();
     story.stage.quit(story.present);
@@ -419,8 +395,10 @@ fn a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is_put_back() 
     story.stage.applied.clear();
     story.bring_back_the_founders(story.old[2].clone());
     story.return_and_send();
-    story.stage.run(5000);
+    story.stage.run(15_000);
     assert!(!story.stage.processes[story.away].is_saved(), "the former crew serves");
+    story.stage.accept_what_the_stations_miss();
+    story.stage.settle(story.away);
 }
 
 /// One disk is enough, whether it holds a log or a tombstone, and whether or not the sky wants its host.

@@ -77,24 +77,11 @@ fn a_source_that_alone_is_shown_a_lost_commit_stops_its_whole_crew() {
         least_end: lost,
         is_running: false,
         ended: None,
-        unexpected_base: Position::GENESIS,
     });
     stage.notices.clear();
     tell_from_outside(&mut stage, source, PeerBody::Contradiction { by: HostId(5), evidence });
     stage.run(50);
     assert!((0..3).all(|host| stage.noticed(host, |notice| *notice == Notice::Sealed)));
-}
-
-#[test]
-fn an_operator_who_only_does_without_a_client_gives_up_no_other_history() {
-    let mut stage = Stage::serving();
-    stage.client_away = true;
-    stage.cut_power();
-    stage.run(3000);
-    assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
-    stage.run(1000);
-    let crew = crew(&mut stage);
-    assert!(crew.is_confirmed() && crew.gaps.len() == 1, "{crew:?}");
 }
 
 #[test]

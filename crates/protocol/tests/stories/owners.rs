@@ -231,8 +231,10 @@ fn owing_two_effects() -> Stage {
 #[test]
 fn a_rejection_that_another_session_has_had_is_confirmed_only_once_it_is_committed() {
     let mut stage = owing_two_effects();
-    assert_eq!(log_rejection(&mut stage, 3), Response::Done, "there is no such effect");
     stage.stall_followers(true);
+    stage.run_until("it is known that there is no such effect", |stage| {
+        log_rejection(stage, 3) == Response::Done
+    });
     for _ in 0..10 {
         assert_eq!(log_rejection(&mut stage, 2), Response::Pending);
         stage.run(10);

@@ -1,7 +1,7 @@
 //! Disks that are put back while the only client that saw more is away.
 
-use statite_protocol::wire::{Reason, Response, Resume, State};
-use statite_protocol::{ClientId, HostId, Position, Start};
+use statite_protocol::wire::{Response, Resume, State};
+use statite_protocol::{ClientId, Position, Seq, Start};
 
 use crate::stage::{Disk, Pid, Stage};
 
@@ -31,22 +31,17 @@ fn accept_the_loss(stage: &mut Stage) {
     assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
 }
 
+/// R51.
 #[test]
-fn a_recovery_names_the_connected_client_that_it_waits_for_and_goes_on_when_it_or_an_operator_says_so() {
-    for returns in [true, false] {
-        let (mut stage, present, other) = with_two_clients();
-        stage.processes[other].cut_off = true;
-        stage.cut_power();
-        expect_no_service(&mut stage, present);
-        assert_eq!(stage.state(), Some(State::AwaitsClients(vec![ClientId(2)])));
-        assert_eq!(stage.processes[present].reason(), Some(&Reason::Recovering));
-        if returns {
-            stage.processes[other].cut_off = false;
-        } else {
-            accept_the_loss(&mut stage);
-        }
-        stage.expect_exact_service(present);
-    }
+fn a_recovery_does_not_wait_for_a_connected_client_that_never_returns() {
+    let (mut stage, present, other) = with_two_clients();
+    stage.processes[other].cut_off = true;
+    stage.cut_power();
+    stage.send(present, "after");
+    stage.expect_exact_service(present);
+    stage.processes[other].cut_off = false;
+    stage.send(other, "after all");
+    stage.expect_exact_service(other);
 }
 
 #[test]
@@ -71,7 +66,7 @@ fn a_recovery_does_not_wait_for_a_client_that_had_left() {
 
 /// Every log is put back to before the writer joined, and one host keeps the base that it has made since.
 #[test]
-fn a_base_from_beyond_the_recovered_log_holds_the_session_for_an_operator() {
+fn logs_that_are_put_back_behind_a_base_hold_the_session_for_an_operator() {
     for host in 0..3 {
         let (mut stage, present, _) = with_two_clients();
         stage.processes[present].cut_off = true;
@@ -88,8 +83,7 @@ fn a_base_from_beyond_the_recovered_log_holds_the_session_for_an_operator() {
         stage.restart_with_disks(disks);
         stage.processes[present].cut_off = false;
         expect_no_service(&mut stage, present);
-        let ahead = vec![HostId(host as u32)];
-        assert_eq!(stage.state(), Some(State::AwaitsHosts { silent: Vec::new(), ahead }));
+        stage.await_being_behind_the_stations();
         accept_the_loss(&mut stage);
         stage.expect_exact_service(present);
     }
@@ -165,9 +159,8 @@ fn one_disk_that_is_mounted_again_stops_nothing() {
     stage.expect_exact_service(present);
 }
 
-/// Known issue R19: the disks are the very bytes that a power cut at the time of the copy would have left.
+/// R19: the disks are the very bytes that a power cut at the time of the copy would have left.
 #[test]
-#[should_panic(expected = "the session carried on without an acknowledged input")]
 fn a_rollback_to_before_the_only_client_that_saw_more_had_connected_is_not_carried_on_from() {
     let (mut stage, present, _) = with_two_clients();
     let old = stage.disks();
@@ -192,7 +185,7 @@ fn a_host_whose_log_starts_in_a_lost_history_catches_up_before_it_votes() {
     stage.kill(3);
     stage.wanted = vec![0, 1, 2];
     stage.restart_with_disks(old);
-    stage.await_state(|state| matches!(state, State::AwaitsHosts { .. }));
+    stage.await_being_behind_the_stations();
     accept_the_loss(&mut stage);
     for _ in 0..30 {
         stage.send(present, "after the loss");
@@ -260,6 +253,7 @@ fn after_many_recoveries_a_host_with_an_early_tombstone_can_join_again() {
 fn former_members_keep_their_old_state_until_a_recovery_is_confirmed_and_hold_up_no_drain() {
     let (mut stage, present, other) = with_two_clients();
     stage.processes[other].cut_off = true;
+    stage.kill_station(1);
     stage.cut_power();
     stage.await_state(State::is_unconfirmed);
     stage.wanted = vec![3, 4, 5];
@@ -269,6 +263,7 @@ fn former_members_keep_their_old_state_until_a_recovery_is_confirmed_and_hold_up
     assert!((0..3).all(|host| !stage.status(host).unwrap().needs_host()));
 
     stage.processes[other].cut_off = false;
+    stage.start_station(1);
     stage.expect_exact_service(present);
     stage.run_until("they are released", |stage| stage.disks().iter().all(Disk::is_retired));
 }
@@ -284,6 +279,7 @@ fn a_member_that_stays_keeps_its_old_base_until_a_recovery_is_confirmed() {
     old = stage.disks();
     old[2] = behind;
     stage.client_away = true;
+    stage.kill_station(1);
     stage.restart_with_disks(old.clone());
     stage.await_state(State::is_unconfirmed);
     stage.run(5000);
@@ -317,20 +313,20 @@ fn an_accepted_loss_does_not_let_a_closing_session_go_back_behind_its_service() 
     assert!(!stage.status(source).unwrap().crew.is_confirmed());
 }
 
-/// Known issue R19: disks, clients and service all say what they would after a power cut at the time of the copy.
+/// R19: disks, clients and service all say what they would after a power cut at the time of the copy.
 #[test]
-#[should_panic(expected = "failed: effect 2")]
 fn no_key_is_used_again_for_a_service_that_keeps_no_position() {
     let mut stage = put_back_behind_the_service(false);
     accept_the_loss(&mut stage);
-    let next = stage.join(2);
+    let next = stage.open(2, Start::Fresh);
     stage.send(next, "effect of another history");
-    stage.run(1000);
+    stage.run(10_000);
+    assert!(matches!(stage.state(), Some(State::Unconfirmed { awaits_service: true, .. })));
+    assert!(!stage.processes[next].is_saved());
 }
 
-/// Known issue R91, from simulator seed 120209838.
+/// R91, from simulator seed 120209838.
 #[test]
-#[should_panic(expected = "it waits for an operator")]
 fn one_log_that_is_put_back_behind_its_base_holds_up_no_recovery() {
     let mut stage = Stage::serving();
     let mut old = stage.hosts[0].disk.clone();
@@ -345,12 +341,12 @@ fn one_log_that_is_put_back_behind_its_base_holds_up_no_recovery() {
     let [_, second, third] = stage.disks();
     stage.restart_with_disks([old, second, third]);
     stage.run(5000);
-    assert!(!matches!(stage.state(), Some(State::AwaitsHosts { .. })), "it waits for an operator");
+    assert_eq!(stage.state(), Some(State::Serving), "it waits for an operator");
+    stage.expect_service();
 }
 
-/// Known issue R92, from harsh simulator seed 120242814.
+/// R92, from harsh simulator seed 120242814.
 #[test]
-#[should_panic(expected = "it stays out")]
 fn a_learner_with_entries_that_no_voter_had_synced_joins_the_recovered_crew() {
     let mut stage = Stage::serving();
     stage.add_lasting_learner(3);
@@ -362,4 +358,25 @@ fn a_learner_with_entries_that_no_voter_had_synced_joins_the_recovered_crew() {
     stage.run(10_000);
     let source = stage.source().unwrap();
     assert_eq!(stage.voters(source), Some(vec![0, 1, 3]), "it stays out");
+}
+
+/// The third host's log is of the attempt from old disks, and so has the highest term.
+#[test]
+fn a_recovery_that_the_stations_have_stopped_goes_on_once_two_of_the_newer_disks_are_back() {
+    for stale in 0..3 {
+        let (mut stage, present, other) = with_two_clients();
+        let old = stage.disks();
+        write_and_leave(&mut stage, other);
+        stage.run(600);
+        let newer = stage.disks();
+        stage.restart_with_disks(old);
+        stage.await_being_behind_the_stations();
+        (0..3).filter(|&host| host != stale).for_each(|host| stage.restart_with(host, newer[host].clone()));
+        stage.send(present, "after");
+        stage.expect_exact_service(present);
+        assert_eq!(stage.ledger().clients.saved_through(ClientId(2)), Seq(1));
+        stage.run_until("the third host has joined", |stage| {
+            stage.status(stale).is_some_and(|it| it.hears_source && it.crew.is_confirmed())
+        });
+    }
 }

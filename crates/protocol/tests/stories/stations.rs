@@ -5,10 +5,6 @@ use statite_protocol::{ClientId, Notice, Term};
 
 use crate::stage::{Disk, Fate, Stage};
 
-fn serving() -> Stage {
-    Stage::serving_with_stations(2)
-}
-
 /// Returns the crew's disks from before the client's last inputs. The client has gone, so it cannot object.
 fn serve_and_leave(stage: &mut Stage) -> [Disk; 3] {
     let old = stage.disks();
@@ -38,7 +34,7 @@ fn accepting_loss() -> Resume {
 
 #[test]
 fn without_a_note_no_client_service_or_operator_is_shown_anything() {
-    let mut stage = serving();
+    let mut stage = Stage::serving();
     stage.clients_at = None;
     stage.run(200);
     (0..2).for_each(|station| stage.kill_station(station));
@@ -70,7 +66,7 @@ fn a_creation_is_not_reported_until_a_station_has_synced_its_first_mark() {
 
 #[test]
 fn what_was_held_is_not_sent_once_the_lease_has_ended() {
-    let mut stage = serving();
+    let mut stage = Stage::serving();
     stage.clients_at = None;
     stage.run(200);
     stage.stations.iter_mut().for_each(|it| it.frozen = true);
@@ -100,7 +96,7 @@ fn only_a_client_that_is_not_at_a_station_waits_for_a_round_trip_to_one() {
 #[test]
 fn a_rollback_is_seen_on_either_path_although_only_one_station_was_up() {
     for (clients_at, down) in [(Some(0), 1), (Some(1), 0), (None, 0), (None, 1)] {
-        let mut stage = serving();
+        let mut stage = Stage::serving();
         stage.clients_at = clients_at;
         stage.run(200);
         stage.kill_station(down);
@@ -131,7 +127,7 @@ fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
     ];
     for (number, fault) in faults.into_iter().enumerate() {
         for (victim, clients_at) in [(0, None), (1, None), (0, Some(1)), (1, Some(0))] {
-            let mut stage = serving();
+            let mut stage = Stage::serving();
             stage.clients_at = clients_at;
             stage.run(300);
             stage.worst_wait = 0;
@@ -147,7 +143,7 @@ fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
 
 #[test]
 fn a_station_that_restarts_with_an_empty_disk_is_refilled_even_by_an_idle_session() {
-    let mut stage = serving();
+    let mut stage = Stage::serving();
     let old = serve_and_leave(&mut stage);
     for station in 0..2 {
         stage.restart_station_with(station, Default::default());
@@ -160,7 +156,7 @@ fn a_station_that_restarts_with_an_empty_disk_is_refilled_even_by_an_idle_sessio
 #[test]
 fn a_power_cut_of_everything_needs_no_client_bystander_or_service() {
     for emptied in [None, Some(0), Some(1)] {
-        let mut stage = serving();
+        let mut stage = Stage::serving();
         serve_and_leave(&mut stage);
         stage.sink_away = true;
         (3..6).for_each(|host| stage.kill(host));
@@ -177,7 +173,7 @@ fn a_power_cut_of_everything_needs_no_client_bystander_or_service() {
 #[test]
 fn a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_revoked() {
     for returns in [true, false] {
-        let mut stage = serving();
+        let mut stage = Stage::serving();
         stage.kill_station(1);
         stage.cut_power();
         stage.run(3000);
@@ -212,7 +208,7 @@ fn without_any_mark_a_recovery_needs_an_operator_who_need_accept_no_loss() {
 
 #[test]
 fn a_client_still_objects_if_the_stations_have_gone_back_too() {
-    let mut stage = serving();
+    let mut stage = Stage::serving();
     let (hosts, stations) = (stage.disks(), stage.station_disks());
     stage.run(100);
     stage.restart_with_disks(hosts);
@@ -260,7 +256,7 @@ fn a_station_that_was_added_is_not_relied_on_until_an_earlier_one_lists_it_or_is
 
 #[test]
 fn a_source_that_no_station_hears_has_its_notes_and_grants_relayed() {
-    let mut stage = serving();
+    let mut stage = Stage::serving();
     stage.clients_at = None;
     stage.stations.iter_mut().for_each(|it| it.cut_off_from = vec![0, 1, 2, 3]);
     stage.run(100);
@@ -272,7 +268,7 @@ fn a_source_that_no_station_hears_has_its_notes_and_grants_relayed() {
 
 #[test]
 fn a_crew_that_has_set_refills_a_station_through_a_host_in_range() {
-    let mut stage = serving();
+    let mut stage = Stage::serving();
     stage.out_of_range = vec![0, 1, 2];
     stage.run(1000);
     stage.restart_station_with(1, Default::default());
@@ -280,10 +276,63 @@ fn a_crew_that_has_set_refills_a_station_through_a_host_in_range() {
     assert!(stage.mark(1).is_some());
 }
 
+/// Host 3 has entries that no voter had synced, and is the only one in range.
+#[test]
+fn a_crew_that_has_set_is_granted_through_the_host_that_would_not_join_it() {
+    let mut stage = Stage::serving();
+    stage.add_lasting_learner(3);
+    stage.hosts[..3].iter_mut().for_each(|host| host.disk_stalled = true);
+    stage.run(50);
+    stage.out_of_range = vec![0, 1, 2, 4, 5];
+    stage.restart_with(3, stage.hosts[3].disk.clone());
+    stage.cut_power();
+    stage.move_to(3);
+    stage.expect_service();
+}
+
+/// Simulator seed 2221.
+#[test]
+fn a_crew_that_has_set_does_not_skip_the_service_after_a_loss() {
+    let mut stage = Stage::serving();
+    stage.add_lasting_learner(3);
+    stage.payload = "effect";
+    let old = serve_and_leave(&mut stage);
+    stage.out_of_range = vec![0, 1, 2, 4, 5];
+    stage.restart_with(3, stage.hosts[3].disk.clone());
+    stage.restart_with_disks(old);
+    stage.run(3000);
+    assert_eq!(stage.resume(accepting_loss()), Response::Done);
+    stage.run(5000);
+    assert!(matches!(stage.state(), Some(State::Unconfirmed { awaits_service: true, .. })));
+}
+
+#[test]
+fn without_stations_a_session_is_served_and_its_recovery_needs_an_operator() {
+    let mut stage = Stage::serving_with_stations(0);
+    stage.cut_power();
+    stage.expect_no_service_for(6000);
+    assert_eq!(stage.state(), Some(State::Unmarked { has_stations: false }));
+    assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
+    assert_eq!(stage.resume(accepting_loss()), Response::Done);
+    stage.expect_service();
+}
+
+#[test]
+fn handovers_do_not_begin_the_wait_for_objections_again() {
+    let mut stage = Stage::serving();
+    serve_and_leave(&mut stage);
+    stage.cut_power();
+    for host in [1, 2, 0] {
+        stage.move_to(host);
+        stage.run(1000);
+    }
+    assert_eq!(stage.state(), Some(State::Serving));
+}
+
 /// Each recovery draws its generation, so a later one from older disks often draws a lower one.
 #[test]
 fn a_recovery_from_old_disks_goes_beyond_every_generation_that_was_granted() {
-    let mut stage = serving();
+    let mut stage = Stage::serving();
     let old = serve_and_leave(&mut stage);
     for _ in 0..4 {
         stage.cut_power();
@@ -302,7 +351,7 @@ fn a_recovery_from_old_disks_goes_beyond_every_generation_that_was_granted() {
 #[test]
 fn a_crew_that_one_station_has_shut_out_deletes_nothing_and_recovers_again() {
     for is_crew_told in [true, false] {
-        let mut stage = serving();
+        let mut stage = Stage::serving();
         stage.intercept(move |_, _, body| match body {
             PeerBody::ShutOut(_) if !is_crew_told => Fate::Lose,
             _ => Fate::Deliver,

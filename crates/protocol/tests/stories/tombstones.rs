@@ -2,6 +2,7 @@
 
 use statite_protocol::Owner;
 use statite_protocol::wire::{Request, Response, Trace};
+use statite_protocol::{HostId, Input};
 
 use crate::stage::{Disk, Stage};
 
@@ -25,7 +26,7 @@ fn a_closed_session_stays_closed_if_its_voters_lose_their_tombstones_at_differen
     for is_logged in [true, false] {
         let (mut stage, [first, second, _]) = deleted(is_logged);
         stage.restart_with(2, Disk::default());
-        stage.announce_disks(&[0, 1, 9]);
+        (0..2).for_each(|host| stage.hosts[host].inbox.push_back(Input::Connected(HostId(2))));
         stage.run(3000);
         let third = stage.hosts[2].disk.clone();
         stage.restart_with_disks([first, second, third]);

@@ -31,18 +31,14 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::Unconfirmed { awaits_service: true, .. }) => {
             "the outside service to say how many effects it has applied".into()
         }
-        Some(State::Unconfirmed { clients, .. }) if clients.is_empty() => {
-            "any client to connect, and confirm its recovered log".into()
+        Some(State::Unconfirmed { .. }) => {
+            "up to 2 s, in which hosts and clients may object to its recovered log".into()
         }
-        Some(State::Unconfirmed { clients, .. }) => {
-            format!("a client that remembers it ({}) to confirm its recovered log", numbers(clients))
-        }
-        Some(State::AwaitsClients(clients)) => format!(
-            "{} to confirm its recovered log, since whoever was connected when that ended may have seen more",
-            numbers(clients)
-        ),
         Some(State::AwaitsStations(stations)) => {
-            format!("{} to answer, since a recovery needs the grant of every station of its site", named(stations))
+            format!(
+                "{} to answer, since a recovery needs the grant of every station of its site",
+                named(stations)
+            )
         }
         Some(State::BehindStations(stations)) => format!(
             "an operator, because the session went on beyond its recovered log, as shown by {}",
@@ -56,22 +52,6 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         }
         Some(State::Unnoted(stations)) => {
             format!("{} to answer, since nothing is shown until a station has noted it", named(stations))
-        }
-        Some(State::OldConfiguration) => {
-            "the configuration that a client has, since it may have gone on at hosts which its own do not know of".into()
-        }
-        Some(State::NewDisks(hosts)) if hosts.len() == 1 => {
-            format!("{}, which has a new disk, to hear of any hosts that have been added", list(hosts))
-        }
-        Some(State::NewDisks(hosts)) => format!(
-            "an operator, because {} have new disks, and it may have gone on there beyond its recovered log",
-            list(hosts)
-        ),
-        Some(State::AwaitsHosts { silent, ahead }) if ahead.is_empty() => {
-            format!(
-                "{} to answer, since the session may have moved there before its log was recovered",
-                list(silent)
-            )
         }
         Some(State::AwaitsHosts { ahead, .. }) => {
             format!(
@@ -105,7 +85,9 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             let owed: Vec<String> = owed.into_iter().flatten().collect();
             if owed.is_empty() { "its last entry to be committed".into() } else { owed.join(", and ") }
         }
-        Some(State::ClosedSince) => "an operator, because it has been closed, and these disks are from before that".into(),
+        Some(State::ClosedSince) => {
+            "an operator, because it has been closed, and these disks are from before that".into()
+        }
         Some(State::Restoring) => {
             "`session restore` to make it the one copy of its state that may run".into()
         }
@@ -147,9 +129,6 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         State::Disputed(Dispute { service: None, .. }) | State::Unconfirmed { .. } => {
             "`session resume` says what carrying on would risk"
         }
-        State::AwaitsClients(_) => {
-            "have them connect again; if one is gone for good, `session resume` says what carrying on would risk"
-        }
         State::AwaitsStations(_) => {
             "start each of them, on an empty disk if need be, or revoke one that is gone for good"
         }
@@ -158,16 +137,6 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
             "start its hosts on their newest disks; `session resume` says what carrying on without those would risk"
         }
         State::Unmarked { .. } => "`session resume` says what carrying on would risk",
-        State::OldConfiguration => {
-            "give its hosts the current cluster file and send SIGHUP; `session resume` says what carrying on would risk"
-        }
-        State::NewDisks(hosts) if hosts.len() == 1 => "that takes up to 10 s",
-        State::NewDisks(_) => {
-            "mount their earlier disks if they had any; `session resume` says what carrying on without those would risk"
-        }
-        State::AwaitsHosts { ahead, .. } if ahead.is_empty() => {
-            "start those hosts, or revoke any that is gone for good; `session resume` says what carrying on would risk"
-        }
         State::AwaitsHosts { .. } => {
             "start every host of the later crew; `session resume` says what carrying on without it would risk"
         }

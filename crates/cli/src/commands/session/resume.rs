@@ -210,8 +210,20 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
             )
         }));
         risks.extend((!silent.is_empty()).then(|| {
-            format!("If the session is running on {}, which did not answer, it will run twice.", list(silent))
+            format!(
+                "If the session is running on {}, which did not answer, what it does there is lost.",
+                list(silent)
+            )
         }));
+    }
+    if let Some(State::BehindStations(stations)) = session.state() {
+        risks.push(format!(
+            "The session went on beyond this log, as noted at {}. All that it did since is lost.",
+            list(stations)
+        ));
+    }
+    if session.state() == Some(&State::Unmarked { has_stations: false }) {
+        risks.push("If the session is running on hosts that did not answer, it will run twice.".into());
     }
     let held = match session.source().map(|source| operator.inspect(source, session.id())) {
         Some(Ok(Trace::Held { progress: Some(progress), .. })) if !progress.clients.is_empty() => {

@@ -31,12 +31,6 @@ fn a_host_says_for_ten_seconds_that_it_has_just_started() {
 }
 
 #[test]
-fn a_host_shows_a_base_from_beyond_its_log() {
-    let shown = |base| answer(&mut Alone::restarted(at(1, 9), &[base])).evidence.unwrap().unexpected_base;
-    assert_eq!([at(1, 9), at(1, 10)].map(shown), [Position::GENESIS, at(1, 10)]);
-}
-
-#[test]
 fn a_host_that_cannot_read_a_restored_copys_ledger_says_that_it_may_own_the_state() {
     let ancestors = vec![Ancestor { session: spec().id(), effects: Seq(0), term: Term(1) }];
     let copy = Arc::new(SessionSpec { ancestors, ..spec() });
@@ -61,7 +55,7 @@ fn a_host_tells_every_member_of_a_running_crew_of_a_commit_that_it_lacks() {
 fn a_host_tells_a_running_crew_of_a_later_term_that_an_operator_has_given_up() {
     let told = |term| {
         let sent =
-            Alone::restarted(at(term, 9), &[]).hear(3, invite(serving_from(at(1, 3), 9).overruling([])));
+            Alone::restarted(at(term, 9), &[]).hear(3, invite(serving_from(at(1, 3), 9).accepting_loss()));
         sent.iter().filter(|it| matches!(it, PeerBody::GivenUp(its) if *its == Term(term))).count()
     };
     assert_eq!([8, 20].map(told), [0, 3]);

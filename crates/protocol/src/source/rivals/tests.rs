@@ -2,7 +2,7 @@ use super::*;
 use crate::context::Host;
 use crate::fixtures::{at, crew, evidence, member_with, members, ms, recovered_crew, spec};
 use crate::wire::PeerBody;
-use crate::{Action, Owner, SessionId, Settings, Step};
+use crate::{Action, Ledger, Owner, SessionId, Settings, Step, Term};
 
 /// Host 0 is the source of a crew that was recovered from a log which ends at 5@1.
 struct Recovered {
@@ -85,9 +85,8 @@ fn any_one_doubt_keeps_other_crews_from_being_ruled_out() {
         Rivals { lacks_configuration: true, ..Rivals::default() },
         Rivals { silent: one(), ..Rivals::default() },
         Rivals { ahead: one(), ..Rivals::default() },
-        Rivals { emptied: one(), ..Rivals::default() },
     ];
-    assert_eq!(doubts.map(|it| it.are_ruled_out()), [false; 5]);
+    assert_eq!(doubts.map(|it| it.are_ruled_out()), [false; 4]);
 }
 
 /// Not even an operator can overrule a crew that counts as running.
@@ -114,15 +113,11 @@ fn a_copy_is_ahead_if_it_has_owned_the_state_since_this_session_last_did() {
     assert!(!is_ahead(Tenure::Past, 3), "it runs no turns, and need not wait");
 }
 
-/// A crew overrules another only if it has all of that one's waivers.
 #[test]
-fn the_waivers_of_every_other_history_are_collected() {
-    let waived = |term| {
-        let crew = Crew { confirmed: Term(term), ..recovered_crew(at(1, 4), term) }.overruling([Term(3)]);
-        showing(evidence(&crew, at(term, 8)))
-    };
-    let found = Recovered::new().hearing([waived(20), waived(30)]).rivals(0);
-    assert_eq!(found.waivers, Some([3, 20, 30].map(Term).into()));
+fn without_stations_an_operator_can_give_up_later_commits_but_not_another_recovery() {
+    let stands = |evidence| Recovered::new().hearing([showing(evidence)]).rivals(0).irreconcilable;
+    let other = Crew { confirmed: Term(7), ..recovered_crew(at(1, 4), 7) };
+    assert_eq!([later_crew(), evidence(&other, at(7, 8))].map(stands), [None, Some((HostId(5), false))]);
 }
 
 #[test]
@@ -138,30 +133,6 @@ fn a_rival_recovery_counts_for_what_it_set_out_to_commit_until_most_of_its_hosts
     assert!(is_ahead(&[0, 5, 6], earlier), "host 6 has not joined");
     assert!(is_ahead(&[0, 5, 7], own_crew()), "host 7 has not answered");
     assert!(is_ahead(&[5, 6, 7], own_crew()), "only host 6 has joined");
-}
-
-#[test]
-fn a_log_that_names_no_disks_doubts_those_that_were_first_used_over_five_seconds_after_its_end() {
-    let doubted = |since: [u64; 2]| {
-        let answers =
-            since.map(|it| CensusAnswer { disk_since: Duration::from_millis(it), ..<_>::default() });
-        Recovered::new().hearing(answers).rivals(0).emptied.len()
-    };
-    assert_eq!([[5000, 5000], [5000, 5001], [5001, 60_000]].map(doubted), [0, 0, 2]);
-}
-
-/// A copy can be made the owner while its log is unconfirmed, and so before it has logged any disk.
-#[test]
-fn a_restored_log_that_has_served_nobody_is_not_taken_for_an_earlier_builds() {
-    let doubted = |steps: &[Step]| {
-        let mut ledger = Ledger::default();
-        ledger.started = true;
-        ledger.ownership.record(Owner { epoch: 1, session: spec().id() }, true);
-        steps.iter().for_each(|step| ledger.then(step.clone()));
-        let answer = CensusAnswer { is_newer_than_protocol_3: true, ..<_>::default() };
-        Recovered::with(ledger).hearing([answer.clone(), answer]).rivals(0).emptied.len()
-    };
-    assert_eq!([doubted(&[]), doubted(&[Step::Joined(ClientId(1))])], [0, 2]);
 }
 
 #[test]

@@ -78,6 +78,28 @@ impl Stage {
         disks.into_iter().enumerate().for_each(|(station, disk)| self.restart_station_with(station, disk));
     }
 
+    /// Puts every station's disk back to the session's creation, so that only hosts, clients and the service know more.
+    pub fn put_stations_back(&mut self) {
+        self.in_flight
+            .retain(|(_, it)| !matches!(it, Packet::ToStation(..) | Packet::To(..) | Packet::Down(..)));
+        let first = StationRecord { mark: Some(Rank::default()), is_relied_on: true, ..Default::default() };
+        self.restart_stations_with(vec![[(self.spec.id(), first)].into(); self.stations.len()]);
+    }
+
+    #[track_caller]
+    pub fn await_being_behind_the_stations(&mut self) {
+        self.await_state(|state| matches!(state, State::BehindStations(_)));
+    }
+
+    /// Waits until the stations have stopped a recovery, and has an operator accept the loss.
+    #[track_caller]
+    pub fn accept_what_the_stations_miss(&mut self) {
+        self.await_being_behind_the_stations();
+        self.run(3000);
+        self.await_being_behind_the_stations();
+        assert_eq!(self.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
+    }
+
     /// The mark on a station's disk.
     pub fn mark(&self, station: usize) -> Option<Rank> {
         self.stations[station].disk.get(&self.spec.id())?.mark
