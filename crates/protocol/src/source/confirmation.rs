@@ -31,8 +31,9 @@ pub(super) struct Confirmation {
     reformed: Term,
     /// That of the recovered log.
     rank: Rank,
-    /// These two are as of the last look.
+    /// These three are as of the last look.
     marks: Marks,
+    unread: Vec<StationId>,
     awaited_grants: Vec<StationId>,
     /// An operator has said that the crew's disks are current, or an earlier source has confirmed them, or the log
     /// shows that no turn can have followed it.
@@ -66,6 +67,7 @@ impl Confirmation {
             rank: crew.rank(),
             joined_at,
             marks: Marks::default(),
+            unread: Vec::new(),
             awaited_grants: Vec::new(),
             needs_no_mark: is_final || crew.is_confirmed(),
             objections_until: None,
@@ -97,6 +99,17 @@ impl Confirmation {
             || (self.has_waited && self.marks == Marks::Held && self.rivals.ahead.is_empty())
     }
 
+    pub fn read_marks(&mut self, stations: &Stations) {
+        (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
+    }
+
+    /// An operator's word would otherwise stand until that station returned, and then waive a loss that nobody was shown.
+    fn check_all_are_read(&self) -> Result<(), String> {
+        self.unread.first().map_or(Ok(()), |station| {
+            Err(format!("station {station} has not answered, and may know of a loss. Start it, or revoke it"))
+        })
+    }
+
     /// The session's state, if the stations are what it waits for.
     pub fn awaits_stations(&self) -> Option<State> {
         match &self.marks {
@@ -125,6 +138,7 @@ impl Confirmation {
                 stations[0]
             ));
         }
+        self.check_all_are_read()?;
         self.needs_no_mark = true;
         Ok(())
     }
@@ -190,6 +204,7 @@ impl Confirmation {
                         so resuming needs that risk to be accepted"
                 .into());
         }
+        self.check_all_are_read()?;
         self.waiver = Some(resume);
         Ok(())
     }
@@ -233,7 +248,6 @@ impl Confirmation {
         stations: &mut Stations,
         awaits_position: bool,
     ) -> bool {
-        self.marks = stations.marks(self.rank);
         let until = *self
             .objections_until
             .get_or_insert((self.joined_at + OBJECTIONS_WITHIN).max(ctx.now + LEAST_LISTENING));

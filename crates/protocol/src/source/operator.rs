@@ -9,7 +9,7 @@ use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Hello, Request, Resume, Role, State};
 use crate::{
-    ClientId, Closure, HostId, Index, Owner, Rank, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
+    ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
 };
 
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
@@ -163,7 +163,7 @@ impl Source {
 
     /// See [`SessionStatus::is_noted`](crate::wire::SessionStatus::is_noted).
     pub fn is_noted(&self) -> bool {
-        self.stations.is_noted(Rank::default())
+        self.stations.has_noted()
     }
 
     /// Whether a station has noted the commit that has this request's outcome.

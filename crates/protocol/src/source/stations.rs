@@ -161,6 +161,11 @@ impl Stations {
         self.links.is_empty() || self.ranks.noted >= Some(rank)
     }
 
+    /// Whether anything at all has been noted in this term.
+    pub fn has_noted(&self) -> bool {
+        self.is_noted(Rank::default())
+    }
+
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);

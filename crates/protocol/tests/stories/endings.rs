@@ -62,7 +62,7 @@ fn nor_by_accepting_the_loss_before_the_only_station_with_the_close_has_answered
     stage.restart_with_disks(backups);
     stage.start_station(0);
     stage.await_state(State::is_unconfirmed);
-    assert_eq!(accept_loss(&mut stage), Response::Done);
+    assert!(matches!(accept_loss(&mut stage), Response::Refused(_)));
     let new = stage.open(7, Start::Fresh);
     stage.send(new, "input");
     stage.run(5000);
@@ -133,10 +133,13 @@ fn accepting_a_loss_does_not_undo_a_change_of_owner() {
     stage.stations.iter_mut().for_each(|it| it.frozen = true);
     stage.restart_with_disks(backups);
     stage.await_state(State::is_unconfirmed);
-    assert_eq!(accept_loss(&mut stage), Response::Done);
+    assert!(matches!(accept_loss(&mut stage), Response::Refused(_)));
     let new = stage.open(7, Start::Fresh);
     stage.send(new, "input");
     stage.stations.iter_mut().for_each(|it| it.frozen = false);
+    for _ in 0..20 {
+        accept_loss(&mut stage);
+    }
     stage.run(10_000);
     assert!(!stage.processes[new].is_saved(), "it runs beside its copy");
     assert_eq!(stage.ledger().ownership.recorded, owner);

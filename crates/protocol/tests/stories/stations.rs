@@ -53,6 +53,28 @@ fn without_a_note_no_client_service_or_operator_is_shown_anything() {
     assert!(!stage.applied.is_empty());
 }
 
+/// R140.
+#[test]
+fn a_source_that_no_station_has_ever_answered_does_not_hand_over_because_clients_complain() {
+    let mut stage = Stage::serving();
+    (0..2).for_each(|station| stage.kill_station(station));
+    stage.run(2000);
+    stage.move_to(1);
+    stage.notices.clear();
+    stage.run(5000);
+    assert!(!stage.noticed(1, |it| matches!(it, Notice::Fencing { .. })));
+    assert!(matches!(stage.state(), Some(State::Unnoted(_))));
+}
+
+#[test]
+fn a_crew_that_has_set_says_what_the_stations_know_of_its_log() {
+    let mut stage = Stage::serving();
+    let old = serve_and_leave(&mut stage);
+    stage.out_of_range = vec![0, 1, 2];
+    stage.restart_with_disks(old);
+    expect_behind(&mut stage, 0);
+}
+
 #[test]
 fn a_creation_is_not_reported_until_a_station_has_synced_its_first_mark() {
     let mut stage = Stage::founded_with_stations(2);
@@ -177,7 +199,10 @@ fn a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_r
         stage.kill_station(1);
         stage.cut_power();
         stage.run(3000);
-        assert_eq!(stage.resume(accepting_loss()), Response::Done);
+        assert!(matches!(
+            [stage.resume(accepting_loss()), stage.seed_mark()],
+            [Response::Refused(_), Response::Refused(_)]
+        ));
         stage.expect_no_service_for(3000);
         assert_eq!(stage.state(), Some(State::AwaitsStations(vec![stage.station_id(1)])));
         if returns {
