@@ -3,12 +3,11 @@
 import signal
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 from harness.disks import holds
 
 
 @case("O201", seconds=25)
-@expected_to_fail("never existed")
 def by_control_c():
     cluster, app, name = Cluster(), apps.notes(), "interrupted"
     cluster.serve("first", app)

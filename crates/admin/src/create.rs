@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
+use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State};
 use statite_protocol::{
     HostId, Index, MemberId, Needs, Position, SessionSpec, SiteId, SiteName, SpeedReport,
 };
@@ -86,7 +86,9 @@ impl Operator {
         let spec = self.begin_creating(new)?;
         let (session, founders) = (spec.id(), spec.founders.map(|it| it.host().in_cell(self.cell)));
         let has_committed = |operator: &mut Self| {
-            operator.source_of(session).ok().filter(|(_, it)| it.committed > Index(0) && it.is_noted)
+            let (_, source) = operator.source_of(session).ok()?;
+            (source.committed > Index(0) && source.is_noted && source.state != Some(State::ClosedSince))
+                .then_some(())
         };
         // It is not deleted if this fails: it could start, and acknowledge an input, between any look and the deletion.
         let started = self.within(STARTING_TIME, has_committed);
@@ -247,6 +249,9 @@ impl Operator {
     ) -> Result<SessionSpec, OperatorError> {
         let hosts = spec.founders.map(MemberId::host);
         let replies = self.call_each(&hosts, &call(spec.clone()));
+        if replies.iter().all(|reply| matches!(reply, Err(OperatorError::Refused { .. }))) {
+            self.withdraw_name(&spec);
+        }
         let second_failure =
             hosts.into_iter().zip(replies).filter_map(|(h, reply)| done(h, reply).err()).nth(1);
         second_failure.map_or(Ok(spec), Err)

@@ -17,6 +17,9 @@ use super::{CREW, NameError, Operator, OperatorError, Records, Survey};
 /// A station that has just started needs this long to dial its hosts and to be refilled by them.
 const STARTING_TIME: Duration = Duration::from_secs(3);
 
+/// A command founds its session within this time of naming it, even if another site's station is silent.
+const FOUNDING_TIME: Duration = Duration::from_secs(5);
+
 /// An open session that stations have recorded, and that no host which answers holds.
 #[derive(Clone, Debug)]
 pub struct Unheld {
@@ -28,15 +31,23 @@ pub struct Unheld {
     pub origin: SessionId,
     /// The hosts of its last crew that do not answer.
     pub silent: Vec<HostId>,
+    /// Its name was recorded, but its founders have nothing of it, and no station has a mark. So nobody has seen it run.
+    pub is_unstarted: bool,
 }
 
 impl Unheld {
     pub fn state_name(&self) -> &'static str {
-        if self.silent.is_empty() { "missing" } else { "silent" }
+        match () {
+            () if self.is_unstarted => "unstarted",
+            () if self.silent.is_empty() => "missing",
+            () => "silent",
+        }
     }
 
     pub fn waits_for(&self) -> String {
-        if self.silent.is_empty() {
+        if self.is_unstarted {
+            "the command that named it to found it, or to be repeated".into()
+        } else if self.silent.is_empty() {
             "an operator, because the hosts that last held it have none of its data".into()
         } else {
             format!("{}, which last held it, to answer", listed(&self.silent))
@@ -65,7 +76,12 @@ impl fmt::Display for Gap {
 }
 
 impl Survey {
-    /// In order of name. Only [`Operator::consult_stations`] finds any.
+    pub fn add_records(&mut self, records: &Records) {
+        self.recorded = records.sessions();
+        self.unmarked = records.unmarked();
+    }
+
+    /// In order of name. There are none until records have been added.
     pub fn unheld(&self) -> Vec<Unheld> {
         let held: BTreeSet<_> =
             self.answering().flat_map(|(_, it)| &it.sessions).map(|it| it.session).collect();
@@ -78,10 +94,19 @@ impl Survey {
                     .filter(|(it, _)| it.host == *host && facts.cell.is_none_or(|cell| cell == it.cell));
                 own.any(|(_, status)| status.is_err())
             };
-            let silent =
+            let silent: Vec<_> =
                 facts.crew.iter().flat_map(|crew| crew.voters.iter().copied()).filter(is_silent).collect();
             let origin = facts.origin.unwrap_or(id);
-            Some(Unheld { id, name: label.name, site: label.site, cell: facts.cell, origin, silent })
+            let is_unstarted = silent.is_empty() && self.unmarked.contains(&id);
+            Some(Unheld {
+                id,
+                name: label.name,
+                site: label.site,
+                cell: facts.cell,
+                origin,
+                silent,
+                is_unstarted,
+            })
         };
         let mut unheld: Vec<_> = self.recorded.iter().filter_map(describe).collect();
         unheld.sort_by(|one, other| one.name.cmp(&other.name));
@@ -94,9 +119,36 @@ impl Operator {
     pub fn consult_stations(&mut self, survey: &mut Survey, wanted: &Wanted) {
         self.within(STARTING_TIME, |operator| {
             let records = operator.read_records(wanted.clone());
-            (survey.recorded, survey.gaps) = (records.sessions(), operator.gaps(survey, &records));
+            survey.add_records(&records);
+            survey.gaps = operator.gaps(survey, &records);
             survey.gaps.is_empty().then_some(())
         });
+    }
+
+    /// Frees the name of a session whose command was cut short before it founded that. The command may only be slow, so the
+    /// session is closed, and will never run if it is founded after all.
+    pub fn free_if_abandoned(&mut self, survey: &mut Survey, name: &str) -> Result<(), OperatorError> {
+        let unstarted =
+            |survey: &Survey| Vec::from_iter(survey.unheld().into_iter().filter(|it| it.is_unstarted));
+        let (earlier, wanted) = (unstarted(survey), Wanted::Named(name.into()));
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        std::thread::sleep(FOUNDING_TIME);
+        *survey = self.survey()?;
+        self.consult_stations(survey, &wanted);
+        for session in
+            unstarted(survey).into_iter().filter(|it| earlier.iter().any(|other| other.id == it.id))
+        {
+            self.record(session.site, session.id, Facts { end: End::Closed, ..Facts::default() });
+        }
+        self.consult_stations(survey, &wanted);
+        Ok(())
+    }
+
+    /// For a session that has not been founded, and will not be.
+    pub(super) fn withdraw_name(&mut self, spec: &SessionSpec) {
+        self.record(spec.site, spec.id(), Facts { end: End::Closed, ..Facts::of_spec(spec) });
     }
 
     /// Fails unless every station of the site answers, so that a command which needs them can stop before it does anything.
@@ -133,9 +185,7 @@ impl Operator {
         });
         let claimed =
             claimed.and_then(|()| ensure_alone(self.read_records(Wanted::Named(spec.name.clone()))));
-        claimed.inspect_err(|_| {
-            _ = self.record(spec.site, session, Facts { end: End::Closed, ..Facts::of_spec(spec) })
-        })
+        claimed.inspect_err(|_| self.withdraw_name(spec))
     }
 
     /// Sites without stations are left out: nothing but their crews ever knows of their sessions.

@@ -3,7 +3,7 @@
 //! Stations never talk to each other, and any one may have missed or forgotten something. So every answer here is what
 //! several say together, and names those that were silent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_net::{ProcessId, SiteName, StationId};
@@ -43,6 +43,15 @@ impl Records {
 
     pub fn get(&self, session: SessionId) -> Option<Facts> {
         self.sessions().remove(&session)
+    }
+
+    /// The sessions for which all of their sites' stations have answered, and none has a mark.
+    pub(super) fn unmarked(&self) -> BTreeSet<SessionId> {
+        let marked: BTreeSet<_> =
+            self.records().filter(|(_, it)| it.mark.is_some()).map(|&(id, _)| id).collect();
+        let is_unmarked =
+            |id: &SessionId| !marked.contains(id) && self.all_at_its_site(*id, |it| it.crew.is_some());
+        self.sessions().into_keys().filter(is_unmarked).collect()
     }
 
     /// Whether every station of the session's site has its close. No crew of it can then be confirmed again.

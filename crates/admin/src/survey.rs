@@ -18,8 +18,9 @@ const SHORTEST_START: usize = 6;
 #[derive(Debug, Default)]
 pub struct Survey {
     pub hosts: Vec<(ProcessId, Result<HostStatus, OperatorError>)>,
-    /// These two are empty until [`Operator::consult_stations`] fills them.
+    /// These three are empty until [`Operator::consult_stations`] fills them.
     pub recorded: BTreeMap<SessionId, Facts>,
+    pub unmarked: BTreeSet<SessionId>,
     pub gaps: Vec<Gap>,
 }
 

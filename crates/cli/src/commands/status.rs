@@ -58,8 +58,8 @@ struct Row<'a> {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
     let mut survey = operator.survey().into_diagnostic()?;
-    survey.recorded = operator.read_records(Wanted::Open).sessions();
-    let unheld = survey.unheld();
+    survey.add_records(&operator.read_records(Wanted::Open));
+    let unheld: Vec<_> = survey.unheld().into_iter().filter(|it| !it.is_unstarted).collect();
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let stations = Stations::ask(&mut operator);
     let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));

@@ -70,7 +70,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         _ => {
             let advice = "cannot find the session; with its whole id, --site and --cell, no host is asked";
             let (id, site, cell) = match operator.find(&args.session) {
-                Err(OperatorError::Name(NameError::Unheld(it))) if let Some(cell) = it.cell.or(cell) => {
+                Err(OperatorError::Name(NameError::Unheld(it)))
+                    if let Some(cell) = it.cell.or(cell).filter(|_| !it.is_unstarted) =>
+                {
                     (it.id, it.site, cell)
                 }
                 found => {

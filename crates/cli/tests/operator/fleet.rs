@@ -107,7 +107,9 @@ impl Fleet {
         let all = format!("{count} of {count} {} answer", if cells == 1 { "hosts" } else { "processes" });
         eventually("every host is up", || fleet.output("status").1.contains(&all));
         let all = format!("{0} of {0} stations answer", fleet.stations.len());
-        eventually("every station is up", || fleet.output("status").1.contains(&all));
+        eventually("every station is up", || {
+            fleet.stations.is_empty() || fleet.output("status").1.contains(&all)
+        });
         fleet
     }
 

@@ -225,7 +225,10 @@ fn effects_that_may_never_have_been_committed_are_not_restored_unless_that_is_ac
     fleet.json("session save job --out saved");
     fleet.json("session close job --force --wait 0s");
     [first, second, outsider].into_iter().for_each(|host| fleet.restart(host));
-    eventually("no host holds it", || fleet.output("status").1.contains("4 of 4 hosts answer\n0 of 0 open"));
+    eventually("no host holds it", || {
+        let status = fleet.output("status").1;
+        status.contains("4 of 4 hosts answer") && status.contains("0 of 0 open")
+    });
 
     let refusal = fleet.failure(2, "session restore job --from saved");
     assert!(refusal.contains("2 unanswered effects that may never have been committed"), "{refusal}");

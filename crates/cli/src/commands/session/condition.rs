@@ -83,7 +83,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
                 (!clients.is_empty()).then(|| format!("{} to take the last outputs", numbers(clients))),
             ];
             let owed: Vec<String> = owed.into_iter().flatten().collect();
-            if owed.is_empty() { "its last entry to be committed".into() } else { owed.join(", and ") }
+            if owed.is_empty() {
+                "a station of its site to record the close, and its last entry to be committed".into()
+            } else {
+                owed.join(", and ")
+            }
         }
         Some(State::ClosedSince) => {
             "an operator, because it has been closed, and these disks are from before that".into()

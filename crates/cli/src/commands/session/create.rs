@@ -69,6 +69,7 @@ impl NameCheck {
             name.len()
         );
         operator.consult_stations(survey, &Wanted::Named(name.into()));
+        operator.free_if_abandoned(survey, name).into_diagnostic()?;
         let held =
             survey.sessions().into_iter().filter(|it| it.status().name == name && survey.holds_its_name(it));
         let mut namesakes = held.map(|it| it.id()).chain(survey.unheld().into_iter().map(|it| it.id));

@@ -98,7 +98,7 @@ impl Outcome {
             ),
         };
         if !silent.is_empty() {
-            text += &format!("\nStation {} did not answer", list(&silent));
+            text += &format!("\nNot every station answered: {}", list(&silent));
         }
         if is_closed {
             UnloggedSave::of(id, out.cluster_path()).forget();

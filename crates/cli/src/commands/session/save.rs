@@ -66,8 +66,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let records = announce(operator, &mut session);
     ensure!(
         records.silent().is_empty() || args.unrecorded,
-        "no source can log this save, and station {} does not answer. If the session runs on, a plain close could \
-         delete inputs that the save lacks. Start that station or revoke it; or give --unrecorded",
+        "no source can log this save, and not every station answers ({}). If the session runs on, a plain close could \
+         delete inputs that the save lacks. Start or revoke those stations; or give --unrecorded",
         list(records.silent())
     );
     let Saved { host, base, through, confirmed, is_last, short_of, .. } =
@@ -109,10 +109,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let is_remembered = is_logged || is_at_stations || operator.remember_save(&session, LOGGING_TIME);
     match (is_remembered, &recorded) {
         _ if is_logged => unlogged.forget(),
-        _ if is_at_stations => {
-            unlogged.forget();
-            text += &format!("\n{AT_STATIONS}");
-        }
+        _ if is_at_stations => text += &format!("\n{AT_STATIONS}"),
         (true, _) => text += &format!("\n{REMEMBERED}"),
         (false, Ok(())) => text += &format!("\n{UNLOGGED} from any other machine"),
         (false, Err(error)) => {
@@ -135,7 +132,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 ///
 /// Returns the stations' answers, unless the source has logged it. A close needs only one station, so each must know.
 fn announce(operator: &mut Operator, session: &mut SessionSurvey) -> Records {
-    let is_current = |state: &State| !state.is_unconfirmed() && *state != State::ClosedSince;
+    let is_current =
+        |state: &State| !state.is_unconfirmed() && !matches!(state, State::ClosedSince | State::Unnoted(_));
     let can_log = session.status().has_lease && session.state().is_some_and(is_current);
     if can_log && operator.log_saving(session, Saving::Through(Index(0)), LOGGING_TIME) {
         return Records::default();
