@@ -1,5 +1,6 @@
 //! Ordinary faults need nobody: after a power cut that harms at most one host's disk, a session reopens within 5 s of its
-//! crew and its stations being up, whichever clients have left and whichever other hosts are dead.
+//! crew and its stations being up, whichever clients have left and whichever other hosts are dead. The time that
+//! replaying its log takes is not counted.
 
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use statite_protocol::{HostId, Seq};
 
 use super::draw::{Aim, Fault, FaultKind};
 use super::stations::StationFault;
-use crate::host::Damage;
+use crate::host::{CAPABLE_SPEED, Damage};
 use crate::phase::Phase;
 use crate::report::{Checked, ensure};
 use crate::rng::{Rng, ms};
@@ -73,7 +74,15 @@ impl World {
         let is_owed_service = is_quiet && self.plan.always_standby && !clients_leave && dead.is_empty();
         for (session, state) in self.sessions.iter().enumerate() {
             let offered = is_owed_service.then(|| self.terminals[state.first_terminal].offered());
-            self.faults.reopenings.push(Reopening { session, since: until, offered });
+            // A log may have to be replayed from its start, on the slowest host.
+            let inputs: u64 = self
+                .terminals
+                .iter()
+                .filter(|it| it.session == session)
+                .map(|it| it.acknowledged.0.min(state.oracle.inputs(it.id).0))
+                .sum();
+            let replay = (self.plan.turn_cost * inputs as u32).div_f64(CAPABLE_SPEED);
+            self.faults.reopenings.push(Reopening { session, since: until + replay, offered });
         }
         Ok(())
     }

@@ -73,7 +73,8 @@ impl World {
         // The plan was drawn from the seed itself, so the run takes another stream.
         let mut rng = Rng::new(Digest(plan.seed).chain(b"run").0);
         let sky = plan.sky.build().expect("plans hold only valid skies");
-        let slowest = if plan.intensity >= Intensity::Storm { 0.2 } else { CAPABLE_SPEED };
+        let slowest =
+            if plan.intensity >= Intensity::Storm && !plan.is_blackout() { 0.2 } else { CAPABLE_SPEED };
         let hosts = sky.hosts().map(|_| Host::new(rng.pick(&[slowest, 0.8, 1.0, 1.0, 1.3]))).collect();
         let mut agenda = Agenda::new();
         [Event::SkyMoves, Event::Begin, Event::Inspect]
