@@ -29,7 +29,8 @@ struct Memory {
 impl Oracle {
     /// This is a station's last write for the session, or what it has found on its disk.
     pub fn station_holds(&mut self, station: usize, record: Option<&StationRecord>) -> Checked {
-        let (memory, mark) = (&mut self.marks.stations[station], record.and_then(|it| it.mark));
+        let (memory, mark) =
+            (&mut self.marks.stations[station], record.filter(|it| it.is_relied_on).and_then(|it| it.mark));
         memory.granted = memory.granted.max(record.map_or(Term(0), |it| it.generation));
         let earlier = std::mem::replace(&mut memory.mark, mark);
         if mark < earlier {
