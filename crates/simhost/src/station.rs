@@ -22,6 +22,8 @@ pub struct SimulatedStation<P> {
     pub disk: StationDisk,
     /// How long a sync takes, for the writes that are made from now on.
     pub sync_time: Duration,
+    /// No sync ends while it is.
+    pub is_disk_stalled: bool,
     unsynced: VecDeque<Unsynced>,
 }
 
@@ -32,6 +34,7 @@ impl<P: Clone> SimulatedStation<P> {
             process: Some(Station::new([])),
             disk: StationDisk::new(),
             sync_time,
+            is_disk_stalled: false,
             unsynced: VecDeque::new(),
         }
     }
@@ -70,7 +73,9 @@ impl<P: Clone> SimulatedStation<P> {
 
     /// Ends the syncs that are due, carries out the station's writes, and returns its other actions.
     pub fn poll(&mut self, now: Time) -> Vec<StationAction<P>> {
-        if let Some(last) = self.unsynced.iter().rposition(|write| write.due <= now) {
+        if !self.is_disk_stalled
+            && let Some(last) = self.unsynced.iter().rposition(|write| write.due <= now)
+        {
             self.handle(now, StationInput::Synced(self.unsynced[last].ticket));
             self.sync(last + 1);
         }

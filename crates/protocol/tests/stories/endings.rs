@@ -100,11 +100,11 @@ fn a_station_does_not_take_one_hosts_tombstone_of_a_forced_close_for_the_session
 fn a_session_is_not_closed_until_a_station_has_that_on_disk() {
     let (mut stage, _) = backed_up();
     stage.kill_station(0);
-    stage.stations[1].disk_stalled = true;
+    stage.stations[1].process.is_disk_stalled = true;
     stage.close(false);
     stage.run(15_000);
     assert!(matches!(stage.state(), Some(State::Closing { .. })));
-    stage.stations[1].disk_stalled = false;
+    stage.stations[1].process.is_disk_stalled = false;
     stage.await_state(|state| *state == State::Closed);
     assert_eq!(stage.facts(1).end, End::Closed);
 }

@@ -78,10 +78,10 @@ fn a_crew_that_has_set_says_what_the_stations_know_of_its_log() {
 #[test]
 fn a_creation_is_not_reported_until_a_station_has_synced_its_first_mark() {
     let mut stage = Stage::founded_with_stations(2);
-    stage.stations.iter_mut().for_each(|it| it.disk_stalled = true);
+    stage.stations.iter_mut().for_each(|it| it.process.is_disk_stalled = true);
     stage.run(500);
     assert!(!stage.status(0).unwrap().is_noted && stage.acknowledged == 0);
-    stage.stations[1].disk_stalled = false;
+    stage.stations[1].process.is_disk_stalled = false;
     stage.run(100);
     assert!(stage.status(0).unwrap().is_noted && stage.mark(1).is_some());
 }
@@ -126,7 +126,11 @@ fn a_rollback_is_seen_on_either_path_although_only_one_station_was_up() {
         stage.restart_with_disks(old);
         stage.start_station(down);
         expect_behind(&mut stage, 1 - down);
-        assert_eq!(stage.stations[down].disk[&stage.spec.id()].generation, Term(0), "it was asked to grant");
+        assert_eq!(
+            stage.stations[down].process.disk[&stage.spec.id()].generation,
+            Term(0),
+            "it was asked to grant"
+        );
         assert!(matches!(stage.seed_mark(), Response::Refused(_)));
         assert_eq!(stage.resume(accepting_loss()), Response::Done);
         expect_reopening(&mut stage);
@@ -138,11 +142,11 @@ fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
     let faults: [fn(&mut Stage, usize); 6] = [
         |stage, it| stage.kill_station(it),
         |stage, it| stage.stations[it].frozen = true,
-        |stage, it| stage.stations[it].disk_stalled = true,
+        |stage, it| stage.stations[it].process.is_disk_stalled = true,
         |stage, it| stage.stations[it].cut_off_from = (0..6).collect(),
         |stage, it| stage.restart_station_with(it, Default::default()),
         |stage, it| {
-            let old = stage.stations[it].disk.clone();
+            let old = stage.stations[it].process.disk.clone();
             stage.run(1500);
             stage.restart_station_with(it, old)
         },
@@ -381,7 +385,7 @@ fn a_crew_that_one_station_has_shut_out_deletes_nothing_and_recovers_again() {
             PeerBody::ShutOut(_) if !is_crew_told => Fate::Lose,
             _ => Fate::Deliver,
         });
-        let mut disk = stage.stations[1].disk.clone();
+        let mut disk = stage.stations[1].process.disk.clone();
         disk.values_mut().for_each(|record| record.generation = Term::FIRST_GENERATION + (1 << 40));
         stage.restart_station_with(1, disk);
         stage.run_until("the source stops", |stage| stage.noticed(0, |it| *it == Notice::Sealed));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{Resume, State};
-use statite_protocol::{Event, Notice, Runner};
+use statite_protocol::{Event, Notice};
 
 use crate::stage::{Defect, Pid, Stage};
 
@@ -27,7 +27,7 @@ fn after_a_failure() -> (Stage, Pid) {
 }
 
 fn has_checkpoint(stage: &Stage, host: usize) -> bool {
-    stage.hosts[host].copy.as_ref().and_then(Runner::machine).is_some_and(|it| it.app.checkpoint.is_some())
+    stage.hosts[host].copy.as_ref().and_then(|copy| copy.cut()).is_some_and(|it| it.app.checkpoint.is_some())
 }
 
 /// Simulator seeds 9428428 and 40098731.

@@ -1,10 +1,11 @@
 //! A host whose disk, copy and transfers do what the story says and nothing else.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Deref;
 use std::time::Duration;
 
-use bytes::Bytes;
 use statite_protocol::*;
+use statite_simhost::{LiveCopy, Log, Worked};
 
 use super::app::{Defect, Tally};
 
@@ -12,12 +13,7 @@ pub type Base = (Tally, BaseMetadata);
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    metadata: Option<Bytes>,
-    tombstone: Option<Bytes>,
-    pub start: Position,
-    pub entries: Vec<Entry>,
-    /// What a skip has left before the start.
-    pub former: Vec<Entry>,
+    log: Log,
     /// An entry that cannot be read.
     pub rotten: Option<Position>,
     pub bases: BTreeMap<Position, Base>,
@@ -27,48 +23,24 @@ pub struct Disk {
     pub bundles: Vec<BundleHash>,
 }
 
+impl Deref for Disk {
+    type Target = Log;
+
+    fn deref(&self) -> &Log {
+        &self.log
+    }
+}
+
 impl Disk {
     fn apply(&mut self, write: Write) {
-        match write {
-            Write::Metadata(metadata) => (self.metadata, self.tombstone) = (Some(metadata), None),
-            Write::Append(entries) => {
-                self.entries.retain(|entry| entry.position.index < entries[0].position.index);
-                self.entries.extend(entries);
-            }
-            Write::Restart(start) => {
-                (self.start, self.entries, self.former) = (start, Vec::new(), Vec::new())
-            }
-            Write::Skip(start) => {
-                self.start = start;
-                self.former.append(&mut self.entries);
-                self.former.retain(|entry| entry.position.index < start.index);
-            }
-            Write::Trim(start) => {
-                self.former.clear();
-                self.start = start;
-                self.entries.retain(|entry| entry.position.index > start.index);
-            }
-            Write::Retire(tombstone) => *self = Self { tombstone: Some(tombstone), ..Self::default() },
+        if let Write::Retire(_) = write {
+            *self = Self::default();
         }
+        self.log.apply(&write).unwrap();
     }
 
     pub fn stored(&self, session: SessionId) -> Vec<Stored> {
-        let mut term_starts: Vec<_> = self.entries.iter().map(|entry| entry.position).collect();
-        let last = term_starts.last().unwrap_or(&self.start).index;
-        term_starts.dedup_by_key(|position| position.term);
-        let log = StoredLog { start: self.start, term_starts, last };
-        let bases = self.bases.keys().copied().collect();
-        let member = self.metadata.clone().map(|metadata| Stored::Member {
-            session,
-            metadata,
-            log,
-            bases,
-            incomplete: false,
-        });
-        member
-            .or(self.tombstone.clone().map(|tombstone| Stored::Retired { session, tombstone }))
-            .into_iter()
-            .collect()
+        self.log.stored(session, self.bases.keys().copied().collect(), false).into_iter().collect()
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -76,7 +48,7 @@ impl Disk {
     }
 
     pub fn is_retired(&self) -> bool {
-        self.tombstone.is_some()
+        self.log.is_retired()
     }
 }
 
@@ -100,9 +72,8 @@ pub struct Host {
     pub defect: Option<Defect>,
     pub has_room_for_checkpoints: bool,
     pub inbox: VecDeque<Input>,
-    pub copy: Option<Runner<Tally>>,
+    pub copy: Option<LiveCopy<Tally>>,
     pub copy_id: CopyId,
-    pub jobs: VecDeque<Job>,
     pub save: Option<TransferId>,
     pub unsynced: Vec<(Ticket, Vec<(SessionId, Write)>)>,
     /// The donor of the base being fetched, and whether a copy is to be built from it.
@@ -118,7 +89,7 @@ pub struct Host {
 
 impl Host {
     pub fn cut(&self) -> Option<Base> {
-        self.copy.as_ref()?.machine().map(|copy| (copy.app.clone(), copy.base_metadata.clone()))
+        self.copy.as_ref()?.cut().map(|copy| (copy.app.clone(), copy.base_metadata.clone()))
     }
 
     /// What it sends as a donor: nothing during a turn, unless a base on its disk will do.
@@ -130,7 +101,7 @@ impl Host {
 
     pub fn restore(&mut self, (app, base_metadata): Base) {
         self.inbox.extend(
-            self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Ok(Machine::new(app, base_metadata))))),
+            self.copy.as_mut().map(|copy| Input::Copy(copy.install(Ok(Machine::new(app, base_metadata))))),
         );
     }
 
@@ -138,7 +109,7 @@ impl Host {
         if !self.disk.rotten_bases.contains(&base) {
             return self.restore(self.disk.bases[&base].clone());
         }
-        let report = self.copy.as_mut().map(|copy| Input::Copy(copy.install(0, Err("it is corrupt".into()))));
+        let report = self.copy.as_mut().map(|copy| Input::Copy(copy.install(Err("it is corrupt".into()))));
         self.reports.extend(report.map(|it| (now + Duration::from_millis(500), it)));
     }
 
@@ -160,24 +131,20 @@ impl Host {
         let is_stalled = self.copy_stalled || self.is_in_a_turn;
         while !is_stalled
             && let Some(copy) = &mut self.copy
-            && let Some(machine) = copy.machine_mut()
-            && let Some(Job { number, order }) = self.jobs.pop_front()
+            && let Some((job, app)) = copy.next_job()
         {
-            (machine.app.defect, machine.app.has_room) = (self.defect, self.has_room_for_checkpoints);
+            (app.defect, app.has_room) = (self.defect, self.has_room_for_checkpoints);
             let mut busy = Duration::ZERO;
             let measure = |_: &Tally, turns| {
                 busy = self.turn_cost * turns;
                 Usage { busy, running: busy, ..Usage::default() }
             };
-            let report = match order {
-                Order::Run(batch) => copy.run(number, batch, || true, measure),
-                Order::Replay { entries, .. } => copy.replay(number, entries.iter(), measure),
-                Order::DeltaSync { .. } => unreachable!("the stage only replays"),
+            let Worked::Done(report) = copy.work(job, measure) else {
+                unreachable!("the stage only replays")
             };
-            let report = report.expect("the copy has an instance");
             assert!(!matches!(report.report, CopyReport::Diverged(_)), "{report:?}");
             let begins = self.reports.back().map_or(now, |&(ends, _)| ends);
-            self.reports.push_back((begins + busy, Input::Copy(report)));
+            self.reports.push_back((begins + busy, Input::Copy(*report)));
         }
         if let Some(transfer) = self.save.take_if(|_| !is_stalled && !self.transfers_stalled) {
             self.store(session, transfer, self.cut());

@@ -28,11 +28,11 @@ impl Stage {
             stage.hosts[host]
                 .copy
                 .as_ref()
-                .and_then(Runner::machine)
+                .and_then(|copy| copy.cut())
                 .is_some_and(|copy| copy.base_metadata.position >= end)
         });
         let source = self.source().unwrap();
-        self.hosts[source].copy.as_ref().and_then(Runner::machine).unwrap()
+        self.hosts[source].copy.as_ref().and_then(|copy| copy.cut()).unwrap()
     }
 
     /// Every event that the source has used up, committed or not, and whether its turn finished.

@@ -1,27 +1,29 @@
 //! The site's stations, on the real state machine.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use statite_protocol::wire::*;
 use statite_protocol::*;
+use statite_simhost::SimulatedStation;
+pub use statite_simhost::StationDisk;
 
 use super::packet::Packet;
 use super::{HOP, Stage};
 
-pub type StationDisk = BTreeMap<SessionId, StationRecord>;
-
-#[derive(Default)]
 pub struct Ground {
-    /// What has been synced.
-    pub disk: StationDisk,
+    pub process: SimulatedStation<usize>,
     pub frozen: bool,
-    pub disk_stalled: bool,
     /// The hosts that it has no connection to, beside those that are out of range.
     pub cut_off_from: Vec<usize>,
-    machine: Option<Station<usize>>,
     inbox: VecDeque<StationInput<usize>>,
-    /// With when each is due on the disk.
-    unsynced: Vec<(Time, Ticket, StationDisk)>,
+}
+
+impl Default for Ground {
+    fn default() -> Self {
+        let (frozen, cut_off_from, inbox) = Default::default();
+        Self { process: SimulatedStation::new(Duration::ZERO), frozen, cut_off_from, inbox }
+    }
 }
 
 impl Stage {
@@ -55,23 +57,23 @@ impl Stage {
 
     /// Cuts the power: unsynced writes are gone.
     pub fn kill_station(&mut self, station: usize) {
-        let disk = std::mem::take(&mut self.stations[station].disk);
-        self.stations[station] = Ground { disk, ..Ground::default() };
+        let ground = &mut self.stations[station];
+        ground.process.disk = std::mem::take(ground).process.disk;
+        ground.process.cut_power();
     }
 
     pub fn start_station(&mut self, station: usize) {
-        let ground = &mut self.stations[station];
-        ground.machine = Some(Station::new(ground.disk.clone()));
+        self.stations[station].process.start();
     }
 
     pub fn restart_station_with(&mut self, station: usize, disk: StationDisk) {
         self.kill_station(station);
-        self.stations[station].disk = disk;
+        self.stations[station].process.disk = disk;
         self.start_station(station);
     }
 
     pub fn station_disks(&self) -> Vec<StationDisk> {
-        self.stations.iter().map(|it| it.disk.clone()).collect()
+        self.stations.iter().map(|it| it.process.disk.clone()).collect()
     }
 
     pub fn restart_stations_with(&mut self, disks: Vec<StationDisk>) {
@@ -102,12 +104,17 @@ impl Stage {
 
     /// The mark on a station's disk.
     pub fn mark(&self, station: usize) -> Option<Rank> {
-        self.stations[station].disk.get(&self.spec.id())?.mark
+        self.stations[station].process.disk.get(&self.spec.id())?.mark
     }
 
     /// The facts on a station's disk.
     pub fn facts(&self, station: usize) -> Facts {
-        self.stations[station].disk.get(&self.spec.id()).map(|it| it.facts.clone()).unwrap_or_default()
+        self.stations[station]
+            .process
+            .disk
+            .get(&self.spec.id())
+            .map(|it| it.facts.clone())
+            .unwrap_or_default()
     }
 
     /// As an operator, has every station record these facts.
@@ -122,7 +129,7 @@ impl Stage {
 
     fn reaches(&self, host: usize, station: usize) -> bool {
         let ground = &self.stations[station];
-        ground.machine.is_some() && !ground.cut_off_from.contains(&host) && !self.out_of_range.contains(&host)
+        ground.process.is_up() && !ground.cut_off_from.contains(&host) && !self.out_of_range.contains(&host)
     }
 
     pub(super) fn arrive_at_station(&mut self, from: usize, station: usize, message: ToStation) {
@@ -142,7 +149,7 @@ impl Stage {
     pub(super) fn pass(&mut self, session: SessionId, message: HostMessage) -> Option<HostMessage> {
         let (now, Some(station)) = (self.time(), self.clients_at) else { return Some(message) };
         let ground = &mut self.stations[station];
-        ground.machine.as_mut().filter(|_| !ground.frozen)?.pass(now, session, message)
+        if ground.frozen { None } else { ground.process.pass(now, session, message) }
     }
 
     pub(super) fn step_stations(&mut self) {
@@ -153,25 +160,10 @@ impl Stage {
             self.stations[station].inbox.push_back(StationInput::InReach(hosts));
         }
         for (station, ground) in self.stations.iter_mut().enumerate().filter(|(_, it)| !it.frozen) {
-            let Some(machine) = &mut ground.machine else { continue };
-            if !ground.disk_stalled && ground.unsynced.iter().any(|&(due, ..)| due <= now) {
-                for (_, ticket, records) in ground.unsynced.drain(..) {
-                    ground.disk.extend(records);
-                    machine.handle(now, StationInput::Synced(ticket));
-                }
-            }
-            ground.inbox.drain(..).for_each(|input| machine.handle(now, input));
-            let mut actions = Vec::new();
-            machine.poll(now, &mut actions);
-            for action in actions {
-                match action {
-                    StationAction::Write { ticket, records, longest_delay } => {
-                        ground.unsynced.push((now + longest_delay, ticket, records.into_iter().collect()))
-                    }
-                    StationAction::Answer { .. } => {}
-                    StationAction::Send { to, message } => {
-                        self.in_flight.push_back((self.now + HOP, Packet::FromStation(station, to, message)))
-                    }
+            ground.inbox.drain(..).for_each(|input| ground.process.handle(now, input));
+            for action in ground.process.poll(now) {
+                if let StationAction::Send { to, message } = action {
+                    self.in_flight.push_back((self.now + HOP, Packet::FromStation(station, to, message)))
                 }
             }
         }
