@@ -3,9 +3,8 @@
 //! [`crew`] has no clock. It covers elections, the fence, joint membership changes, restarts with
 //! current, old and empty disks, and whole-crew recovery, and asks whether anything that clients saw
 //! can be lost. [`lease`] has no log. It asks whether two hosts can emit at the same time.
-//! [`recovery`] has former crews and clients. It asks which recovered logs may be served, and what may be deleted.
-//! [`ground`] asks the same with stations. [`marks`] has the elections and leases that it leaves out, and [`endings`]
-//! the forced closes, owners and saves.
+//! [`ground`] has stations and former crews. It asks which recovered logs may be served, and what may be deleted.
+//! [`marks`] has the elections and leases that it leaves out, and [`endings`] the forced closes, owners and saves.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
@@ -15,7 +14,6 @@ pub mod endings;
 pub mod ground;
 pub mod lease;
 pub mod marks;
-pub mod recovery;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;
