@@ -3,16 +3,10 @@ use std::rc::Rc;
 
 use statite_sim::{Detail, Plan, Promise, Report, ResourceUse, Trace, World, run, sweep, sweep_plans};
 
-/// A known bug: the time for objections starts again at each handover, so some recoveries take over five seconds.
-fn is_late_reopening(report: &Report) -> bool {
-    report.violation.as_ref().is_some_and(|it| it.promise == Promise::OrdinaryFaultsNeedNobody)
-}
-
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
     let sweep = sweep_plans(Plan::without_incidents, 0..800, 4, |_| {});
-    let failures: Vec<_> =
-        sweep.failures.iter().filter(|it| !is_late_reopening(it)).map(ToString::to_string).collect();
+    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
     let met = |prefix| sweep.tally.counts.keys().filter(|what| what.starts_with(prefix)).count();
@@ -38,8 +32,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
 #[test]
 fn so_does_a_set_with_every_kind_of_incident() {
     let sweep = sweep(800..2_400, 4, |_| {});
-    let failures: Vec<_> =
-        sweep.failures.iter().filter(|it| !is_late_reopening(it)).map(ToString::to_string).collect();
+    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
     let incidents = sweep.tally.counts.keys().filter(|what| what.starts_with("incidents: ")).count();
