@@ -8,6 +8,7 @@ import shutil
 import time
 
 from harness import Cluster, apps, case, demand, say, wait, wait_for
+from harness.histories import wait_for_an_operator
 
 
 def recover_from_backups(client_stays):
@@ -41,6 +42,8 @@ def recover_from_backups(client_stays):
     cluster.data(2).rename(aside(2))
     for base in (aside(2) / "bases").glob("*.base"):
         base.unlink()
+    if not client_stays:
+        cluster.stations.forget()
     cluster.start(*cluster.hosts)
     return cluster, session, client
 
@@ -76,6 +79,5 @@ def while_it_is_disputed():
 @case("R41", seconds=30)
 def before_anything_shows_that_it_is_old():
     cluster, session, _ = recover_from_backups(client_stays=False)
-    is_in_no_doubt = lambda: "a client that remembers it" in (cluster.show(session).get("waits_for") or "")
-    wait_for(is_in_no_doubt, "the recovery to wait only for a client", every=0.3)
+    wait_for_an_operator(cluster, session)
     drain_and_save(cluster, session)

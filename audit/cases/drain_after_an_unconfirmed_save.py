@@ -1,9 +1,10 @@
 """A save of a session that waits to be confirmed must not hold up a drain.
 
-The power is cut while the only client is away. An operator saves the session, and drains one of its hosts.
+The power is cut while the only client is away, and the stations lose their disks. An operator saves the session, and drains one of its hosts.
 """
 
 from harness import Cluster, apps, case, demand, need, wait_for
+from harness.histories import wait_for_an_operator
 
 
 def drain_while_unconfirmed(saves):
@@ -11,13 +12,16 @@ def drain_while_unconfirmed(saves):
     session, client = cluster.serve("job", apps.notes())
     client.must_be_served()
     client.leave()
-    cluster.restart(*cluster.hosts)
-    wait_for(lambda: "client" in (cluster.show(session).get("waits_for") or ""), "the recovery to wait for its client", every=0.3)
+    cluster.kill(*cluster.hosts)
+    cluster.stations.forget()
+    cluster.start(*cluster.hosts)
+    wait_for_an_operator(cluster, session)
     host = wait_for(lambda: cluster.with_a_base(session)[2:], "three members with a base", every=0.2)[0]
     if saves:
         cluster.operate("session", "save", "job", "--out", cluster.directory / "saved")
     drain = cluster.attempt("host", "drain", host, "--wait", "30s")
 
+    cluster.operate("cluster", "seed-stations", "--disks-are-current")
     client.come_back()
     client.must_be_served()
     need(cluster.attempt("host", "drain", host, "--wait", "60s").status == 0, "the drain does not end after the confirmation")

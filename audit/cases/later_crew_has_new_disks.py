@@ -11,7 +11,7 @@ from harness import FormerCrew, case, demand, need, wait, wait_for
 
 
 def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_known=True, loses=(), lose=Path.unlink):
-    """With `has_old_disks`, hosts 3 to 5 run on the disks that they had before the session came. With `loses`, they
+    """With `has_old_disks`, hosts 3 to 5 and the stations run on the disks that they had before the move. With `loses`, the hosts
     keep their own, but for the files of the log that match those patterns."""
     load = FormerCrew(keeps_position=False, steppable_clocks=bool(slow_by))
     cluster, (stayed, returned) = load.cluster, load.clients
@@ -27,6 +27,8 @@ def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_know
         cluster.thaw(host)
     for host in (3, 4, 5) if has_old_disks else ():
         shutil.copytree(cluster.data(host), aside("old", host))
+    if has_old_disks:
+        cluster.stations.back_up()
     cluster.kill(0)
     stayed.stream(50)
     stayed.come_back()
@@ -49,6 +51,8 @@ def revive_the_former_crew(has_old_disks, slow_by=0, is_put_right=False, is_know
         cluster.kill(3, 4, 5)
         for host in (3, 4, 5):
             cluster.step_clock(host, 0)
+    if has_old_disks:
+        cluster.stations.forget()
     cluster.start(*cluster.hosts)
     returned.come_back()
     return cluster, load.session, returned
@@ -60,7 +64,9 @@ def while_they_are_away():
     demand(not client.is_served(15), "the former crew serves")
     said = lambda: " ".join(cluster.attempt("session", "show", session).output.split())
     demand(wait(lambda: "as shown by station" in said(), 30, every=0.5), f"the operator is not told why it waits: {said()}")
-    wait_for(lambda: cluster.attempt("session", "resume", session, "--accept-loss").status == 0, "the resumption", every=0.5)
+    # Its service keeps no position, and has had effects that the log lacks.
+    resume = lambda: cluster.attempt("session", "resume", session, "--accept-loss", "--without-service")
+    wait_for(lambda: resume().status == 0, "the resumption", every=0.5)
     demand(client.is_served(30), "an operator cannot end the wait")
 
 

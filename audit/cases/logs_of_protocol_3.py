@@ -7,6 +7,7 @@ that has been through 19 power cuts, and left a tombstone on a drained host afte
 import shutil
 
 from harness import Cluster, case, demand, machine, sleep_until, wait, wait_for
+from harness.histories import wait_for_an_operator
 
 
 def upgraded(hosts, archive):
@@ -27,7 +28,7 @@ def only_session(cluster):
 
 
 def seed(cluster, session):
-    wait_for(lambda: "operator" in (cluster.show(session).get("waits_for") or ""), "the recovery", every=0.3)
+    wait_for_an_operator(cluster, session)
     cluster.operate("cluster", "seed-stations", "--disks-are-current")
 
 

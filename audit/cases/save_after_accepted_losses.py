@@ -5,7 +5,7 @@ import shutil
 import time
 
 from harness import Cluster, apps, case, demand, say, wait_for
-from harness.histories import send_away
+from harness.histories import send_away, wait_for_an_operator
 
 NOTE = apps.note("x" * 4000)
 
@@ -36,13 +36,14 @@ def accept_loss(cluster):
 
 
 def lose_a_client(cluster, session, client):
-    """It does not return from a power cut. No data is lost."""
+    """It does not return from a power cut, in which the stations lose their disks. No input is lost."""
     visitor = cluster.client(session, 2)
     visitor.must_be_answered(b"count")
     cluster.kill(*cluster.hosts)
     visitor.leave()
+    cluster.stations.forget()
     cluster.start(*cluster.hosts)
-    wait_for(lambda: "client 2" in (cluster.show(session).get("waits_for") or ""), "the wait", 0.3)
+    wait_for_an_operator(cluster, session)
     accept_loss(cluster)
     client.must_be_answered(NOTE)
     cluster.wait_until_whole(session)

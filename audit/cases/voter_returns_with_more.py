@@ -1,6 +1,6 @@
 """Once a voter's real disk is back, a crew that was recovered from old disks must stop serving without what that holds.
 
-Two hosts get old disks and the third an empty one, and a client that saw nothing later confirms the log, as in R19.
+Two hosts and the stations get old disks and the third host an empty one, so nobody objects to the recovered log.
 The third is then given its real disk, which has inputs that were acknowledged to another client, or the session's close.
 """
 
@@ -19,6 +19,7 @@ def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
         cluster.freeze(host)
         shutil.copytree(cluster.data(host), cluster.directory / f"old-{host}")
         cluster.thaw(host)
+    cluster.stations.back_up()
     late = cluster.client(session, 1)
     late.must_be_served(apps.broadcast(5, 100))
     if is_closed:
@@ -33,11 +34,15 @@ def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
     for host in (0, 1):
         (cluster.directory / f"old-{host}").rename(cluster.data(host))
     cluster.data(2).rename(cluster.directory / "real")
+    if serves_meanwhile:
+        cluster.stations.forget()
     cluster.start(*cluster.hosts)
     if serves_meanwhile:
         early.come_back()
         early.must_be_served()
         cluster.wait_until_whole(session)
+    else:
+        wait_for(lambda: cluster.state(session) == "unconfirmed", "the crew to be re-formed", every=0.2)
     cluster.kill(2)
     cluster.empty(2)
     (cluster.directory / "real").rename(cluster.data(2))

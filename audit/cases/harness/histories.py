@@ -16,6 +16,10 @@ def send_away(client):
     time.sleep(3)
 
 
+def wait_for_an_operator(cluster, session):
+    wait_for(lambda: "an operator" in (cluster.show(session).get("waits_for") or ""), "the recovery to need an operator", 0.3)
+
+
 def resume(cluster, session, client, *flags):
     is_resumed = lambda: cluster.attempt("session", "resume", session, "--accept-loss", *flags).status == 0
     wait_for(is_resumed, "the resumption", 0.5)
@@ -27,7 +31,6 @@ def back_up(cluster):
     cluster.start(*FIRST, "t0")
     session, client = cluster.serve("notes", apps.notes())
     client.must_be_answered(apps.note("before the backup"))
-    # The backups must know the other hosts' disks, or those would hold up every recovery by themselves.
     others = [host for host in cluster.hosts if host not in FIRST]
     cluster.start(*others)
     cluster.operate("status")
@@ -41,7 +44,7 @@ def back_up(cluster):
 
 
 def cut_the_power(cluster, session, client, crew, how="plain"):
-    """If a client is lost in the cut, or host 0 stays down, an operator resumes the session."""
+    """If a client is lost in the cut, or host 0 stays down, the stations lose their disks too, and an operator resumes the session."""
     cluster.wait_until_whole(session)
     visitor = cluster.client(session, 2) if how == "a client is lost" else None
     if visitor:
@@ -49,10 +52,11 @@ def cut_the_power(cluster, session, client, crew, how="plain"):
     cluster.kill(*crew, *[0] * (how == "a host stays down"))
     if visitor:
         visitor.leave()
+    if how != "plain":
+        cluster.stations.forget()
     cluster.start(*crew)
     if how != "plain":
-        awaited = "client 2" if visitor else "h0"
-        wait_for(lambda: awaited in (cluster.show(session).get("waits_for") or ""), f"the wait for {awaited}", 0.3)
+        wait_for_an_operator(cluster, session)
         resume(cluster, session, client)
     client.must_be_served(apps.note("given up"))
 

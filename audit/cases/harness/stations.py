@@ -77,6 +77,21 @@ class Stations:
         for name in names:
             self.processes.pop(name).wait()
 
+    def back_up(self) -> None:
+        self.signal(signal.SIGSTOP, *self.names)
+        for name in self.names:
+            shutil.copytree(self.data(name), self.file(name, "backup"))
+        self.signal(signal.SIGCONT, *self.names)
+
+    def forget(self) -> None:
+        """Restarts every station from its backup, or on an empty disk if it has none."""
+        self.kill(*self.names)
+        for name in self.names:
+            shutil.rmtree(self.data(name))
+            if self.file(name, "backup").exists():
+                self.file(name, "backup").rename(self.data(name))
+        self.start(*self.names)
+
     def signal(self, number: int, *names: str) -> None:
         for name in names:
             self.processes[name].send_signal(number)

@@ -130,6 +130,9 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         State::Disputed(Dispute { service: Some((applied, held)), .. }) if applied <= held => {
             "if the service only lacks effects that failed, `session resume` says what carrying on would risk"
         }
+        State::Unconfirmed { awaits_service: true, .. } => {
+            "if it is down or keeps no position, `session resume --without-service` says what carrying on would risk"
+        }
         State::Disputed(Dispute { service: None, .. }) | State::Unconfirmed { .. } => {
             "`session resume` says what carrying on would risk"
         }
