@@ -33,6 +33,19 @@ def to_a_cluster_that_serves():
     survive_a_power_cut(cluster, client)
 
 
+@case("stations", seconds=15)
+def to_a_cluster_whose_hosts_have_all_restarted():
+    cluster = Cluster(stations=0)
+    session, client = cluster.serve("notes", apps.notes())
+    client.must_be_answered(b"hello")
+    cluster.restart(*cluster.hosts)
+    demand(waits_for(cluster, session, "has no station"), "with no station, the recovery did not wait for an operator")
+    cluster.operate("cluster", "seed-stations", "--disks-are-current")
+    demand(client.is_served(15), f"the operator's word did not reopen the session: {client}")
+    cluster.stations.add("farm/1", "farm/2")
+    survive_a_power_cut(cluster, client)
+
+
 @case("stations", seconds=20)
 def in_place_of_one_that_is_gone():
     cluster = Cluster()
