@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, need, wait_for
 
 
 def roll_back_and(resume):
@@ -39,6 +39,5 @@ def control():
 
 
 @case("O200", seconds=20)
-@expected_to_fail("no `resume` has succeeded")
 def when_the_station_returns():
     roll_back_and(resume=True)

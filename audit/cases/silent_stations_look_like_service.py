@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Witness, case, demand, expected_to_fail, mixed_cluster
+from harness import Witness, case, demand, mixed_cluster
 
 
 def watch(change_source):
@@ -27,12 +27,10 @@ def control():
 
 
 @case("R140")
-@expected_to_fail("it served nobody")
 def after_the_source_restarts():
     watch(lambda cluster, witness: cluster.restart(witness.source))
 
 
 @case("R140")
-@expected_to_fail("it served nobody")
 def after_a_planned_move():
     watch(lambda cluster, witness: cluster.attempt("session", "move", witness.session, "--wait", "2s"))

@@ -1,0 +1,60 @@
+"""Every host is restored from a backup that was made before the site had stations, as one from before an upgrade is.
+
+The hosts' configuration goes back too. Both stations are up and know better, and the operator's cluster file lists them.
+"""
+
+import shutil
+import time
+
+from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+
+
+def add_stations(cluster):
+    stations, adding = cluster.stations, cluster.operate_in_background("cluster", "add-stations")
+    stations.names = ["farm/1", "farm/2"]
+    for name in stations.names:
+        wait_for(stations.file(name, "credential").exists, "a credential")
+        shutil.copy(cluster.file, stations.file(name, "toml"))
+    stations.start(*stations.names)
+    need(adding.wait() == 0, "the stations were not added")
+
+
+def roll_back(closes):
+    cluster = Cluster(stations=0)
+    cluster.terminal_file = cluster.directory / "etc-0/cluster.toml"
+    session, client = cluster.serve("notes", apps.notes())
+    token = cluster.token(session, 1)
+    client.must_be_answered(apps.note("first"))
+    cluster.freeze(*cluster.hosts)
+    shutil.copytree(cluster.directory / "data", cluster.directory / "old")
+    cluster.thaw(*cluster.hosts)
+    add_stations(cluster)
+    client.must_be_answered(apps.note("second"))
+    # Every source notes at every station each second.
+    time.sleep(2.5)
+    if closes:
+        cluster.operate("session", "close", session)
+    client.leave()
+    cluster.kill(*cluster.hosts, "t0")
+    shutil.rmtree(cluster.directory / "data")
+    (cluster.directory / "old").rename(cluster.directory / "data")
+    cluster.start(*cluster.hosts, "t0")
+    wait_for(lambda: cluster.state(session) in ("unconfirmed", "disputed"), "the crew to re-form", 0.2)
+    time.sleep(3)
+    return cluster, session, cluster.client(session, 1, token=token)
+
+
+@case("O202", seconds=25)
+@expected_to_fail("although no loss was accepted")
+def is_seeded():
+    cluster, _, newcomer = roll_back(closes=False)
+    cluster.attempt("cluster", "seed-stations", "--disks-are-current")
+    demand(not newcomer.is_served(5), "it serves without an input that both stations noted, although no loss was accepted")
+
+
+@case("O202", seconds=25)
+@expected_to_fail("a closed session serves again")
+def is_resumed_after_its_close():
+    cluster, session, newcomer = roll_back(closes=True)
+    cluster.attempt("session", "resume", session, "--accept-loss", "--wait", "5s")
+    demand(not newcomer.is_served(5), "a closed session serves again, although both stations have its close")
