@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use miette::{Diagnostic, NamedSource, SourceSpan};
+use statite_sky::FarHandovers;
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
@@ -59,10 +60,15 @@ impl Source {
         }
         root.as_table().inspect(|table| statite_host::warn_of_renamed_keys(&self.name, table));
         inherit_load(&mut root);
+        let chooses_far_handovers = root.get("sky").and_then(|sky| sky.get("far_handovers")).is_some();
 
         let explain = |mistake| self.explain(mistake, overrides);
         let mut scenario: Scenario = serde_path_to_error::deserialize(root)
             .map_err(|error| explain(Mistake::new(error.path().to_string(), error.inner().message())))?;
+        // The sky's own default stays plain, since stored cluster files rely on it.
+        if scenario.stations.per_site > 0 && !chooses_far_handovers {
+            scenario.sky.far_handovers = FarHandovers::Forwarded;
+        }
         let directory = Path::new(&self.name).parent().unwrap_or(Path::new(""));
         let embedded = scenario.sky.embed_files(directory);
         embedded.map_err(|error| explain(Mistake::new(format!("sky.{}", error.key), error.problem)))?;
