@@ -79,6 +79,7 @@ fn sessions_move_and_lose_a_source_with_no_wrong_answer() {
     for group in ["relay-live", "load", "check"] {
         assert!(report["lab"]["threads"][group]["busiest"].as_f64() > Some(0.0), "{group}");
     }
+    assert_eq!(report["station_us_per_input"], Value::Null);
     let rows = fs::read_to_string(smoke.0.path().join("handovers.csv")).unwrap().lines().count() as u64;
     let handovers = ["planned", "unplanned"].map(|kind| report["handovers"][kind].as_u64().unwrap());
     assert_eq!(rows, 1 + handovers[0] + handovers[1]);
@@ -102,6 +103,48 @@ fn far_handovers_go_through_a_forwarder_that_may_die_at_a_fence() {
     // Keeping its connections alive takes far less than this.
     assert!(report["link"]["ground_growth"].as_f64() > Some(0.02), "{printed}");
     assert!(report["station_us_per_input"].as_f64() > Some(0.0) && smoke.is_tidy());
+}
+
+#[test]
+fn headsets_lose_nothing_and_are_never_refused_while_one_station_of_two_fails() {
+    let smoke = Smoke::new();
+    let faults = [
+        "kind='freeze', at='1s', for='3s'",
+        "kind='partition', at='6s', for='3s'",
+        "kind='kill', disk='older', at='9s', for='500ms'",
+        "kind='kill', disk='emptied', at='16s', for='500ms'",
+        "kind='power-loss', at='20s'",
+    ]
+    .map(|keys| format!("{{target='station', session='north-1', {keys}}}"));
+    let (status, printed) = smoke.run(&[
+        "stations.websocket_share=1",
+        "sky.speedup=10",
+        "duration=23s",
+        &format!("faults=[{}]", faults.join(",")),
+        "expect={timing=false, faults=5, no_refusal=true, handovers_per_session=1}",
+    ]);
+    assert_eq!(status, Some(0), "{printed}");
+    let report = smoke.report();
+    assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+    assert!(report["station_us_per_input"].as_f64() > Some(0.0) && smoke.is_tidy());
+}
+
+#[test]
+fn only_a_session_in_the_labs_own_station_is_served_while_the_separate_ones_are_down() {
+    for (shares, refused) in [("websocket_share=0.5", 1), ("websocket_share=0.5, plain_share=0.5", 2)] {
+        let smoke = Smoke::new();
+        let (status, printed) = smoke.run(&[
+            &format!("stations={{{shares}}}"),
+            "sky.speedup=1",
+            "duration=6s",
+            "faults=[{kind='kill', target='stations', at='1s', for='4s'}]",
+            "expect={timing=false, faults=1}",
+        ]);
+        assert_eq!(status, Some(0), "{printed}");
+        let report = smoke.report();
+        assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+        assert_eq!(report["sessions_refused"], refused, "{printed}");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One session's progress, which its load and checker threads publish for the lab's other threads.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::Mutex;
 use statite_check::Distribution;
@@ -26,6 +26,8 @@ pub(crate) struct Gauges {
     pub pushed_back: AtomicBool,
     /// Hosts declined it as overloaded before the load began, and it was created again.
     pub declined_at_first: AtomicBool,
+    /// Over WebSockets, the index among its site's stations of the one that the first client uses.
+    pub station: AtomicUsize,
     pub progress: Mutex<Progress>,
 }
 

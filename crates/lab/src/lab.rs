@@ -24,7 +24,7 @@ use crate::fleet::{Fleet, Layout, Milestone, Place, Rendezvous};
 use crate::host_reports::HostReports;
 use crate::period::Period;
 use crate::report::{Evidence, Report, Share};
-use crate::scenario::{Fault, Kind, Scenario, SessionPlan};
+use crate::scenario::{Fault, Scenario, SessionPlan};
 use crate::sink::Sink;
 use crate::world::World;
 use crate::{preflight, run};
@@ -264,7 +264,7 @@ impl Handle {
     pub fn inject(&self, fault: Fault) -> Result<(), Error> {
         let doing = "inject the fault";
         fault.validate(&self.sky, &self.scenario, &self.sessions).doing(doing)?;
-        if fault.kind == (Kind::PowerLoss {}) && !self.volatile {
+        if fault.cuts_hosts_power() && !self.volatile {
             return Err(Error::failed(doing, "disks can lose power only if the scenario lists a power loss"));
         }
         self.injected.try_send(fault).map_err(|_| Error::failed(doing, "the lab is not taking faults now"))

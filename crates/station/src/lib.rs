@@ -25,6 +25,7 @@ use statite_net::{Credential, Identity, StationId};
 use crate::directory::Directory;
 use crate::dish::Dish;
 pub use crate::error::StationError;
+pub use crate::records::synced_length;
 pub use crate::witness::Witness;
 
 #[derive(Clone, Debug)]

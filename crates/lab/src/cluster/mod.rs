@@ -27,6 +27,7 @@ use statite_sky::{ProcessId, Sky};
 
 pub(crate) use self::process::HostProcess;
 use self::process::Launch;
+pub(crate) use self::scratch::HostDisk;
 use self::scratch::Scratch;
 pub use self::stations::StationAccess;
 pub(crate) use self::stations::StationProcess;
@@ -38,7 +39,7 @@ use crate::error::{Doing, Error};
 use crate::fault_injector::wire::Conditions;
 use crate::feed::open_log;
 use crate::fleet::Fleet;
-use crate::scenario::{Kind, LinkQuality, Scenario, millis};
+use crate::scenario::{LinkQuality, Scenario, millis};
 use crate::timing::START_TIMEOUT;
 
 /// Dropping it ends every process and removes every file.
@@ -82,7 +83,10 @@ impl Testbed {
         let homes = &cluster_spec.fleet.layout.sessions;
         let stations = StationPlace::all(scenario, sky, homes, &mut settings.terminals);
         settings.pools = stations.iter().map(|station| station.pool.clone()).collect();
-        settings.forwarders = stations.iter().flat_map(StationPlace::terminals).collect();
+        // The emulator cannot tell a station's own bytes from those of its headsets.
+        let without_headsets =
+            stations.iter().filter(|it| !it.is_separate || scenario.stations.websocket_share == 0.0);
+        settings.forwarders = without_headsets.flat_map(StationPlace::terminals).collect();
         let emulator =
             off_live_cores(|| Emulator::start(sky.clone(), settings)).doing("start the link emulator")?;
         let key = cluster_spec.fleet.key.clone();
@@ -97,7 +101,7 @@ impl Testbed {
             emulator,
             hosts: BTreeMap::new(),
             ground: Ground::default(),
-            volatile: scenario.faults.iter().any(|fault| fault.kind == Kind::PowerLoss {}),
+            volatile: scenario.faults.iter().any(|fault| fault.cuts_hosts_power()),
             cores,
             scratch: Scratch::new(&scenario.lab, cluster_spec.fleet.run(), cluster_spec.fleet.place.this)?,
         };

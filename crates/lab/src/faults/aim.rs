@@ -125,11 +125,8 @@ impl FaultRunner<'_> {
             Target::Role(Role::Client) => {
                 return aim(Victim::Client(world.fleet.number_of(session?)? as usize));
             }
-            Target::Role(Role::Forwarder) => {
-                let number = world.fleet.number_of(session?)? as usize;
-                let site = world.scenario.session_plans(sky).get(number)?.site;
-                let first = world.testbed.ground.places.iter().find(|place| place.site == site)?;
-                return aim(Victim::Stations(site, [first.id].into()));
+            &Target::Role(role @ (Role::Station | Role::OtherStation | Role::Stations | Role::Forwarder)) => {
+                return aim(self.stations_in_role(role, world.fleet.number_of(session?)? as usize)?);
             }
             Target::Role(Role::Sink) => return aim(Victim::Sink),
         };

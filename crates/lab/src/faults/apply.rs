@@ -10,7 +10,7 @@ use statite_emulator::{Harm, Parties, Party, Rule, RuleId};
 use statite_protocol::HostId;
 
 use super::{FaultRunner, station};
-use crate::cluster::{HostProcess, StationProcess};
+use crate::cluster::{HostDisk, HostProcess, StationProcess};
 use crate::fault_injector::wire::Order;
 use crate::resolved_fault::{Aim, Victim};
 use crate::scenario::{Direction, DiskAfterKill, Kind, Peers, millis};
@@ -37,6 +37,18 @@ pub(super) type Outcome = Result<(), String>;
 
 fn effective(holds: bool, otherwise: &str) -> Outcome {
     if holds { Ok(()) } else { Err(otherwise.to_owned()) }
+}
+
+pub(super) fn damage<'a>(
+    disks: impl Iterator<Item = &'a HostDisk>,
+    how: DiskAfterKill,
+    random: &mut impl Rng,
+) -> Outcome {
+    let mut damaged = false;
+    for disk in disks {
+        damaged |= disk.damage(how, random).map_err(|error| format!("{}: {error}", disk.log.display()))?;
+    }
+    effective(damaged || how == DiskAfterKill::Emptied, "there was no such file on the disk")
 }
 
 impl FaultRunner<'_> {
@@ -91,15 +103,12 @@ impl FaultRunner<'_> {
     /// The part of applying a fault that can block.
     pub(super) fn finish_applying(&self, active: &ActiveFault, random: &mut impl Rng) -> Outcome {
         match active.kind {
-            _ if matches!(active.aim.victim, Victim::Stations(..)) => Ok(()),
+            _ if matches!(active.aim.victim, Victim::Stations(..)) => {
+                self.harm_stations_disks(active.kind, &active.aim.victim, random)
+            }
             Kind::Kill { disk } => {
-                let mut damaged = false;
-                for host in &active.hosts {
-                    host.await_death(TIMEOUT);
-                    let outcome = host.disk.damage(disk, random);
-                    damaged |= outcome.map_err(|error| format!("the disk of {}: {error}", host.id))?;
-                }
-                effective(damaged || disk == DiskAfterKill::Emptied, "there was no such file on the disk")
+                active.hosts.iter().for_each(|host| _ = host.await_death(TIMEOUT));
+                damage(active.hosts.iter().map(|host| &host.disk), disk, random)
             }
             Kind::PowerLoss {} => {
                 for host in active.hosts.iter().filter(|host| !host.await_death(POWER_TIMEOUT)) {

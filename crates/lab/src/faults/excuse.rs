@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use statite_check::Severity;
 use statite_protocol::HostId;
-use statite_sky::{CellId, SiteId};
+use statite_sky::{CellId, SiteId, StationId};
 
 use crate::resolved_fault::Victim;
 use crate::roles::Roles;
@@ -18,6 +18,8 @@ pub(super) struct Exposure {
     pub cell: CellId,
     pub roles: Roles,
     pub in_range: BTreeSet<HostId>,
+    /// It needs at least one of these.
+    pub stations: BTreeSet<StationId>,
 }
 
 impl Exposure {
@@ -26,7 +28,10 @@ impl Exposure {
         match victim {
             _ if kind.is_planned() => None,
             Victim::Sink => Some(Severity::Single),
-            &Victim::Stations(site, _) => (site == self.site).then_some(Severity::Single),
+            Victim::Stations(site, stations) => {
+                let is_cut_off = disables(kind) && self.stations.is_subset(stations);
+                (*site == self.site).then_some(if is_cut_off { Severity::Outage } else { Severity::Single })
+            }
             &Victim::Client(session) => (session == self.session).then_some(match kind {
                 Kind::ClientDropout {} | Kind::ClientSilence {} => Severity::Absence,
                 Kind::Partition { from: Peers::Source, .. } => Severity::Single,
@@ -94,6 +99,7 @@ mod tests {
             cell: CellId(1),
             roles,
             in_range: [HostId(0), HostId(1)].into(),
+            stations: ["a/1", "a/2"].map(|name| name.parse().unwrap()).into(),
         };
         let on = |kind, hosts: &[u32]| {
             exposure.severity(
@@ -115,6 +121,10 @@ mod tests {
         assert_eq!(on(kill, &[0, 2]), Some(Severity::Outage));
         assert_eq!(on(Kind::PowerLoss {}, &[0, 1, 2]), Some(Severity::Outage));
         assert_eq!(on(wipe, &[0, 2]), Some(Severity::Fatal));
+        let stations =
+            |count| Victim::Stations(SiteId(0), exposure.stations.iter().copied().take(count).collect());
+        assert_eq!(exposure.severity(wipe, &stations(1)), Some(Severity::Single));
+        assert_eq!(exposure.severity(wipe, &stations(2)), Some(Severity::Outage));
         assert_eq!(exposure.severity(Kind::ClientDropout {}, &Victim::Client(1)), None);
     }
 }

@@ -241,10 +241,10 @@ impl<'a> FaultRunner<'a> {
     }
 
     fn age_disks(&self, aim: &Aim) -> Outcome {
-        for host in self.processes(&aim.victim) {
-            host.disk
-                .keep_older_copy()
-                .map_err(|error| format!("the disk of {} was not copied: {error}", host.id))?;
+        let hosts = self.processes(&aim.victim);
+        for disk in hosts.iter().map(|it| &it.disk).chain(self.stations(&aim.victim).map(|it| &it.disk)) {
+            disk.keep_older_copy()
+                .map_err(|error| format!("{} was not copied: {error}", disk.log.display()))?;
         }
         self.over.sleep(DISK_AGE).then_some(()).ok_or_else(|| "the load ended first".into())
     }
@@ -255,12 +255,14 @@ impl<'a> FaultRunner<'a> {
             let windows = self.world.testbed.cluster.sky.in_range(session.plan.site, now);
             let home = session.home().filter(|_| !session.gauges.closed.load(Relaxed));
             let in_range = windows.iter().map(|window| window.host).collect();
+            let path = self.world.scenario.stations.path_of(session.number);
             Exposure {
                 session: session.number as usize,
                 site: session.plan.site,
                 cell: home.map_or(CellId::FIRST, |(_, cell)| cell),
                 roles: home.map(|(id, _)| self.world.host_reports.roles(id)).unwrap_or_default(),
                 in_range,
+                stations: self.world.testbed.ground.serving(session.plan.site, path),
             }
         };
         self.world.sessions.iter().map(exposure).collect()
@@ -272,12 +274,7 @@ impl<'a> FaultRunner<'a> {
         for (session, exposure) in self.world.sessions.iter().zip(self.exposures(now)) {
             let Some(severity) = exposure.severity(kind, &aim.victim) else { continue };
             if hit.insert(session.number) {
-                let left = ends.saturating_sub(now);
-                let lasts = match aim.victim {
-                    // A crew replaces a dead host, and nothing replaces a station.
-                    Victim::Stations(..) => left.max(excuse::acts_for(kind, severity, left)),
-                    _ => excuse::acts_for(kind, severity, left),
-                };
+                let lasts = excuse::acts_for(kind, severity, ends.saturating_sub(now));
                 let delays_packets = excuse::delays_packets(kind) && aim.victim != Victim::Sink;
                 let fault = statite_check::Fault { kind: fault.to_string(), lasts, severity, delays_packets };
                 session.journal.add(now, statite_check::Event::Fault(fault));

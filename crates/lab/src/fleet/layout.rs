@@ -12,7 +12,7 @@ use statite_protocol::{HostId, SiteId};
 use statite_sky::forecast::Placement;
 use statite_sky::{CellId, ProcessId, Sky};
 
-use crate::scenario::{Scenario, SessionPlan};
+use crate::scenario::{ClientPath, Scenario, SessionPlan, Stations};
 use crate::sizing;
 
 /// The sky is sampled in steps of this much orbit time, or in longer steps if that would take more than [`MOST_STEPS`].
@@ -46,6 +46,7 @@ pub(crate) struct Layout {
 pub(crate) struct LoadForecast {
     hosts: u32,
     plans: Vec<SessionPlan>,
+    stations: Stations,
     cells: Vec<CellId>,
     /// By [`ProcessId::index`].
     processes: Vec<Expected>,
@@ -115,6 +116,7 @@ impl LoadForecast {
         let mut load_forecast = Self {
             hosts: sky.host_count(),
             plans: scenario.session_plans(sky),
+            stations: scenario.stations.clone(),
             cells: demand.sessions.iter().map(|session| session.cell).collect(),
             processes: vec![
                 Expected::default();
@@ -216,6 +218,14 @@ impl LoadForecast {
             let work = work(&self.plans[session]);
             homes[session] = (((before + work / 2.0) / part) as usize).min(machines - 1);
             before += work;
+        }
+        // Headsets reach their stations over loopback, and those run beside the site's first session.
+        let mut firsts = BTreeMap::new();
+        for (session, plan) in self.plans.iter().enumerate() {
+            let first = *firsts.entry(plan.site).or_insert(homes[session]);
+            if self.stations.path_of(session as u32) == ClientPath::WebSocket {
+                homes[session] = first;
+            }
         }
         homes
     }

@@ -1,8 +1,10 @@
 //! The client side of a session: a load thread offers its inputs on time, and another thread checks all that comes
 //! back. A [`Journal`](crate::journal::Journal) queues events between the two, so that checking never delays an input.
 
+mod channel;
 mod checker;
 mod client;
+mod headset;
 mod oracle;
 mod schedule;
 mod session_clients;

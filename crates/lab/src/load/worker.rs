@@ -1,7 +1,9 @@
 //! A load thread: it serves several sessions' clients, each when it has something to do.
 
+use std::os::fd::AsFd;
 use std::time::Instant;
 
+use nix::poll::{PollFd, PollFlags, ppoll};
 use statite_check::Distribution;
 use statite_client::wait_any;
 use statite_emulator::IdleMeter;
@@ -9,12 +11,21 @@ use statite_emulator::IdleMeter;
 use super::session_clients::SessionClients;
 use crate::cores;
 use crate::error::Error;
+use crate::scenario::ClientPath;
 use crate::world::{Session, World};
 
-/// Divides the sessions among the load threads, so that each has about the same input rate.
+/// Divides the sessions among the load threads. A thread waits either for WebSockets or for the library's sockets.
 pub(crate) fn divide_sessions(world: &World) -> Vec<Vec<&Session>> {
+    let (headsets, others) = world
+        .sessions
+        .iter()
+        .partition(|it| world.scenario.stations.path_of(it.number) == ClientPath::WebSocket);
+    [others, headsets].into_iter().flat_map(|sessions| divide_evenly(world, sessions)).collect()
+}
+
+/// Gives each thread about the same input rate.
+fn divide_evenly<'a>(world: &World, mut sessions: Vec<&'a Session>) -> Vec<Vec<&'a Session>> {
     let rate = |sessions: &[&Session]| sessions.iter().map(|it| it.plan.load.input_rate()).sum::<f64>();
-    let mut sessions: Vec<_> = world.sessions.iter().collect();
     sessions.sort_by(|a, b| rate(&[b]).total_cmp(&rate(&[a])));
     let threads = world.testbed.cores.load_threads(&world.scenario, sessions.iter().map(|it| &it.plan));
     let mut shares = vec![Vec::new(); threads.min(sessions.len())];
@@ -43,8 +54,7 @@ fn serve(all: &mut Vec<SessionClients>, mut polling: Option<IdleMeter>) -> Resul
     let mut lateness = Distribution::default();
     all.iter_mut().try_for_each(SessionClients::open)?;
     while let Some(next) = all.iter().map(SessionClients::next_turn).min() {
-        let mut drivers: Vec<_> = all.iter_mut().flat_map(SessionClients::drivers).collect();
-        wait_any(&mut drivers, Some(if polling.is_some() { Instant::now() } else { next }));
+        wait(all, if polling.is_some() { Instant::now() } else { next });
         let mut worked = false;
         for session_clients in all.iter_mut().filter(|session_clients| session_clients.has_work()) {
             worked |= session_clients.take_turn(&mut lateness)?;
@@ -54,4 +64,15 @@ fn serve(all: &mut Vec<SessionClients>, mut polling: Option<IdleMeter>) -> Resul
             .for_each(|mut session_clients| session_clients.close());
     }
     Ok(lateness)
+}
+
+/// Sleeps until something arrives, or `until`. It may return early.
+fn wait(all: &mut [SessionClients], until: Instant) {
+    let websockets = all.iter().flat_map(SessionClients::websockets);
+    let mut websockets: Vec<_> = websockets.map(|it| PollFd::new(it.as_fd(), PollFlags::POLLIN)).collect();
+    if websockets.is_empty() {
+        wait_any(&mut Vec::from_iter(all.iter_mut().flat_map(SessionClients::drivers)), Some(until));
+    } else {
+        let _ = ppoll(&mut websockets, Some(until.saturating_duration_since(Instant::now()).into()), None);
+    }
 }

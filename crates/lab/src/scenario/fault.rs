@@ -119,7 +119,7 @@ pub enum DiskAfterKill {
 #[serde(
     untagged,
     expecting = "expected a host's number, a list of them, or one of source, successor, \
-    standby, follower, pair, crew, plane, all, client, forwarder and sink"
+    standby, follower, pair, crew, plane, all, client, station, other-station, stations, forwarder and sink"
 )]
 pub enum Target {
     Host(u32),
@@ -158,6 +158,12 @@ pub enum Role {
     All,
     /// The session's first client.
     Client,
+    /// The station that the session's first client is using over a WebSocket, or else the site's first.
+    Station,
+    /// The site's next station after that one.
+    OtherStation,
+    /// Every station of the session's site that is a process of its own.
+    Stations,
     /// The first station of the session's site, which forwards far handovers while it answers.
     Forwarder,
     /// The effect sink.
@@ -230,6 +236,10 @@ impl Fault {
         }
     }
 
+    pub(crate) fn cuts_hosts_power(&self) -> bool {
+        self.kind == (Kind::PowerLoss {}) && !self.target().is_station()
+    }
+
     pub fn target(&self) -> Target {
         let role = if self.kind.is_for_clients() { Role::Client } else { Role::Source };
         self.target.clone().unwrap_or(Target::Role(role))
@@ -238,7 +248,7 @@ impl Fault {
 
 impl Target {
     pub fn is_station(&self) -> bool {
-        matches!(self, Self::Role(Role::Forwarder))
+        matches!(self, Self::Role(Role::Station | Role::OtherStation | Role::Stations | Role::Forwarder))
     }
 }
 

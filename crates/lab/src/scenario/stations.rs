@@ -19,11 +19,14 @@ pub struct Stations {
     pub separate: bool,
     /// The share of sessions with plain clients, whose emissions the source holds until a station has noted them.
     pub plain_share: f64,
+    /// The share of sessions whose clients are headsets on WebSockets, with the addresses of all of the site's separate
+    /// stations.
+    pub websocket_share: f64,
 }
 
 impl Default for Stations {
     fn default() -> Self {
-        Self { per_site: 2, separate: false, plain_share: 0.0 }
+        Self { per_site: 2, separate: false, plain_share: 0.0, websocket_share: 0.0 }
     }
 }
 
@@ -31,6 +34,7 @@ impl Default for Stations {
 pub(crate) enum ClientPath {
     InStation,
     Plain,
+    WebSocket,
 }
 
 impl Stations {
@@ -38,8 +42,12 @@ impl Stations {
 
     /// The path of the session with this number.
     pub(crate) fn path_of(&self, session: u32) -> ClientPath {
-        match place_in_share(session, self.plain_share) {
+        let outside = (self.plain_share + self.websocket_share).min(1.0);
+        match place_in_share(session, outside) {
             None if self.per_site > 0 => ClientPath::InStation,
+            Some(place) if place_in_share(place, self.websocket_share / outside).is_some() => {
+                ClientPath::WebSocket
+            }
             _ => ClientPath::Plain,
         }
     }
@@ -53,7 +61,25 @@ fn place_in_share(number: u32, share: f64) -> Option<u32> {
 
 impl Scenario {
     pub(crate) fn has_separate_stations(&self) -> bool {
-        let is_wanted = self.stations.separate || self.faults.iter().any(|fault| fault.target().is_station());
+        let is_wanted = self.stations.separate
+            || self.stations.websocket_share > 0.0
+            || self.faults.iter().any(|fault| fault.target().is_station());
         is_wanted && self.stations.per_site > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_path_gets_its_share() {
+        for (plain_share, websocket_share, counts) in
+            [(0.25, 0.1, [13, 5, 2]), (0.0, 1.0, [0, 0, 20]), (0.7, 0.3, [0, 14, 6])]
+        {
+            let stations = Stations { plain_share, websocket_share, ..Stations::default() };
+            let count = |path| (0..20).filter(|&session| stations.path_of(session) == path).count();
+            assert_eq!([ClientPath::InStation, ClientPath::Plain, ClientPath::WebSocket].map(count), counts);
+        }
     }
 }

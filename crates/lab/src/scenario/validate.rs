@@ -10,8 +10,8 @@ use statite_sky::{HostId, Sky};
 
 use super::mistake::Mistake;
 use super::{
-    Cells, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role, Scenario,
-    SessionPlan, Stations, Target, Uneven,
+    Cells, ClientPath, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role,
+    Scenario, SessionPlan, Stations, Target, Uneven,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -58,8 +58,7 @@ impl Scenario {
         within("fleet.pair_mbit", self.fleet.pair_mbit, 1.0..=1e6)?;
         within("fleet.linger_ms", self.fleet.linger_ms, 0.0..=100.0)?;
         within("hosts.cells", self.hosts.cells.into(), 1..=MAX_PROCESSES / sky.host_count() as usize)?;
-        within("stations.per_site", self.stations.per_site, 0..=Stations::MOST_PER_SITE)?;
-        within("stations.plain_share", self.stations.plain_share, SHARE)?;
+        self.stations.validate().map_err(|mistake| mistake.under("stations"))?;
         within("hosts.limits.cores", self.hosts.limits.cores.unwrap_or(0.0), 0.0..=4096.0)?;
         within("expect.kept_under_overload", self.expect.kept_under_overload.unwrap_or(0.0), SHARE)?;
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
@@ -126,6 +125,17 @@ impl Scenario {
         }
         group.mix.iter().try_for_each(|(name, &share)| within(&format!("mix.{name}"), share, SHARE))?;
         require(group.mix.values().sum::<f64>() <= 1.0 + 1e-9, "mix", "the shares add up to more than 1")
+    }
+}
+
+impl Stations {
+    fn validate(&self) -> Checked {
+        within("per_site", self.per_site, 0..=Self::MOST_PER_SITE)?;
+        within("plain_share", self.plain_share, SHARE)?;
+        let (key, share) = ("websocket_share", self.websocket_share);
+        within(key, share, SHARE)?;
+        require(self.plain_share + share <= 1.0 + 1e-9, key, "the shares add up to more than 1")?;
+        require(share == 0.0 || self.per_site > 0, key, "headsets need a station; raise `per_site`")
     }
 }
 
@@ -232,8 +242,16 @@ impl Fault {
             Target::Role(_) => &[],
         };
         hosts.iter().try_for_each(|&host| within("target", host, 0..=sky.host_count() - 1))?;
+        let may_hit_headset = (0..).zip(sessions).any(|(number, plan)| {
+            scenario.stations.path_of(number) == ClientPath::WebSocket
+                && self.session.as_ref().is_none_or(|name| *name == plan.name)
+        });
         let (fits, problem) = match (target, self.kind) {
             (Target::Hosts(hosts), _) if hosts.is_empty() => (false, "list at least one host"),
+            (Target::Role(Role::Client), kind) if may_hit_headset && kind != (Kind::ClientDropout {}) => (
+                false,
+                "a WebSocket crosses no emulated link; aim this at `station`, or name another `session`",
+            ),
             (Target::Role(Role::Client), Kind::Partition { from, .. }) => {
                 (!matches!(from, Peers::Clients | Peers::Sink), "a client talks only to hosts")
             }
@@ -243,14 +261,23 @@ impl Fault {
             (target, _) if target.is_station() && !scenario.has_separate_stations() => {
                 (false, "no station is a process of its own; see `stations.per_site` and `stations.separate`")
             }
+            (Target::Role(Role::OtherStation), _) if scenario.stations.per_site < 2 => {
+                (false, "each site has only one station")
+            }
             (target, Kind::Partition { from, .. }) if target.is_station() => {
                 (!matches!(from, Peers::Clients | Peers::Sink), "a station can be cut off only from hosts")
             }
             (target, kind) if target.is_station() => {
-                let stops = matches!(kind, Kind::Kill { disk: DiskAfterKill::Kept } | Kind::Freeze {});
+                let fits = match kind {
+                    Kind::Kill { disk } => {
+                        !matches!(disk, DiskAfterKill::TornBase | DiskAfterKill::CorruptBase)
+                    }
+                    Kind::PowerLoss {} | Kind::Freeze {} => true,
+                    _ => kind.is_for_packets(),
+                };
                 (
-                    stops || kind.is_for_packets(),
-                    "a station can be killed or frozen, or have its packets harmed",
+                    fits,
+                    "a station has no bases, and can be killed, lose power, be frozen or have its packets harmed",
                 )
             }
             (Target::Role(Role::Sink), kind) => {

@@ -60,7 +60,7 @@ pub(super) fn parse(file: &[u8]) -> Result<Contents, OtherFormat> {
     Ok(contents)
 }
 
-fn parse_header(file: &[u8]) -> Result<Option<u64>, OtherFormat> {
+pub(super) fn parse_header(file: &[u8]) -> Result<Option<u64>, OtherFormat> {
     let [_, version, synced, ..] = *file.as_chunks().0 else { return Ok(None) };
     let [version, synced] = [version, synced].map(u64::from_le_bytes);
     match file.starts_with(&header_of(version, synced)) {

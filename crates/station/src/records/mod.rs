@@ -63,6 +63,11 @@ pub(crate) fn remove_before(directory: &Directory, file: &RecordFile) -> Result<
     Ok(())
 }
 
+/// The length up to which a file of records says that it has been synced. `None` for any other file.
+pub fn synced_length(file: &[u8]) -> Option<u64> {
+    format::parse_header(file).ok()?
+}
+
 fn numbered_files(directory: &Directory) -> Result<Vec<(u64, PathBuf)>, StationError> {
     let number = |path: &Path| {
         let stem = path.file_stem()?.to_str().filter(|stem| stem.len() == 16)?;

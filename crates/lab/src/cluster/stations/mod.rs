@@ -3,6 +3,7 @@
 mod place;
 mod process;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ pub(crate) use self::place::StationPlace;
 pub(crate) use self::process::StationProcess;
 use super::{ClusterSpec, Testbed};
 use crate::error::{Doing, Error};
+use crate::scenario::ClientPath;
 
 #[derive(Default)]
 pub(crate) struct Ground {
@@ -59,6 +61,25 @@ impl Ground {
     pub fn for_load_thread(&self, thread: usize, site: SiteId) -> Option<Arc<dyn LocalStation>> {
         let (_, station) = self.in_lab.iter().filter(|(at, _)| *at == site).cycle().nth(thread)?;
         Some(station.witness())
+    }
+
+    pub fn at(&self, site: SiteId) -> impl Iterator<Item = &StationPlace> {
+        self.places.iter().filter(move |place| place.site == site)
+    }
+
+    /// The stations of which a session needs at least one.
+    pub fn serving(&self, site: SiteId, path: ClientPath) -> BTreeSet<StationId> {
+        let serves = |place: &&StationPlace| match path {
+            ClientPath::InStation => !place.is_separate,
+            ClientPath::WebSocket => place.is_separate,
+            ClientPath::Plain => true,
+        };
+        self.at(site).filter(serves).map(|place| place.id).collect()
+    }
+
+    /// Of the site's separate stations, if they are on this machine.
+    pub fn headset_addresses(&self, site: SiteId) -> Vec<SocketAddr> {
+        self.processes.iter().filter(|it| it.place.site == site).map(|it| it.address).collect()
     }
 
     pub fn access(&self) -> impl Iterator<Item = (StationId, StationAccess)> {

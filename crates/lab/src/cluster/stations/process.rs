@@ -1,6 +1,6 @@
 //! A station that is a process of its own, across kills and restarts.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use statite_cluster::write_secret;
 
 use super::StationPlace;
-use crate::cluster::{ClusterSpec, Testbed, usage};
+use crate::cluster::{ClusterSpec, HostDisk, Testbed, usage};
 use crate::error::{Doing, Error};
 use crate::fleet::Secret;
 
@@ -26,6 +26,8 @@ pub(crate) struct StationProcess {
     pub place: StationPlace,
     /// Where headsets connect.
     pub address: SocketAddr,
+    /// Its records count as a log. It has no bases.
+    pub disk: HostDisk,
     state: Mutex<State>,
 }
 
@@ -48,7 +50,7 @@ impl StationProcess {
         let credential = directory.with_extension("credential");
         write_secret(&credential, &testbed.key.station(place.id)).doing(doing)?;
         let address = SocketAddr::new(place.bind(testbed).ip(), HEADSET_PORT);
-        let log = format!("station-{}.log", place.id).replace('/', "-");
+        let name = format!("station-{}", place.id).replace('/', "-");
         let mut command = Command::new(cluster_spec.program);
         command
             .arg("station")
@@ -61,10 +63,12 @@ impl StationProcess {
             .env_remove(Secret::VARIABLE)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
-            .stderr(File::create(cluster_spec.output.join(log)).doing(doing)?)
+            .stderr(File::create(cluster_spec.output.join(format!("{name}.log"))).doing(doing)?)
             .process_group(testbed.scratch.process_group());
         let state = Mutex::new(State { command, child: None, spent: Duration::ZERO });
-        let process = Self { place, address, state };
+        let disk =
+            HostDisk { log: directory.to_owned(), bases: directory.with_file_name(format!("{name}-bases")) };
+        let process = Self { place, address, disk, state };
         process.start().doing(doing).map(|()| process)
     }
 
@@ -90,6 +94,17 @@ impl StationProcess {
             state.spent += usage::cpu(pid);
             state.child.take().map(|mut child| child.wait());
         }
+    }
+
+    /// Call it while the process is down.
+    pub fn drop_unsynced(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.disk.log)? {
+            let path = entry?.path();
+            if let Some(length) = statite_station::synced_length(&fs::read(&path)?) {
+                File::options().write(true).open(path)?.set_len(length)?;
+            }
+        }
+        Ok(())
     }
 
     /// How the process has ended, if no fault killed it.
