@@ -3,7 +3,8 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use miette::{IntoDiagnostic, Result, WrapErr};
@@ -13,15 +14,18 @@ use statite_cluster::{Cluster, ClusterFile, read_secret, write_secret};
 use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
 use statite_lab::{Lab, Options, StationAccess};
-use statite_net::{Authority, Credential, StationId};
+use statite_net::{Authority, Credential, ProcessId, StationId};
 use statite_terminal::{Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE};
 use crate::console::{self, Console};
-use crate::exit;
 use crate::progress::{self, Detail};
+use crate::{exit, interrupts};
 
 pub const UNTIL_STOPPED: Duration = Scenario::LONGEST;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(30);
+const ASK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct LocalCluster<'a> {
     pub lab: Lab,
@@ -33,13 +37,17 @@ pub struct LocalCluster<'a> {
 }
 
 impl<'a> LocalCluster<'a> {
-    /// Returns once the hosts listen and `directory` has all that commands need to reach them.
+    /// Returns once the hosts answer and `directory` has all that commands need to reach them.
     pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
         make_room(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
         let sky = scenario.sky.build().into_diagnostic()?;
         let gateways = [None].into_iter().chain(sky.sites().map(Some)).collect();
-        let lab = Lab::start(scenario, Options { gateways, ..Options::new(name, directory)? })?;
+        let own_mark = Arc::new(OnceLock::<String>::new());
+        let (path, known_mark) = (directory.to_owned(), own_mark.clone());
+        let tidy = move || known_mark.get().into_iter().for_each(|mark| remove_files(&path, mark));
+        let lab =
+            interrupts::start_lab(scenario, Options { gateways, ..Options::new(name, directory)? }, tidy)?;
 
         let (inner, key) = lab.cluster();
         let site_binds = sky
@@ -49,14 +57,17 @@ impl<'a> LocalCluster<'a> {
         let file = ClusterFile { bind: Some(lab.gateway(0)), site_binds, ..(*inner.file).clone() };
         // Starting the hosts took a while.
         make_room(directory)?;
-        fs::write(directory.join(MARK_FILE), mark(&key.authority())).into_diagnostic()?;
+        fs::write(directory.join(MARK_FILE), own_mark.get_or_init(|| mark(&key.authority())))
+            .into_diagnostic()?;
         write_secret(&directory.join(KEY_FILE), key).into_diagnostic()?;
         write_secret(&directory.join(CREDENTIAL_FILE), &key.operator()).into_diagnostic()?;
         file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
 
         let (cluster, key) = (Cluster::new(file, inner.sky.clone()), key.clone());
         let local_cluster = Self { lab, cluster, key, console_url: console.url(), directory };
-        console.serve(name, &local_cluster.lab, Some(local_cluster.operator()?))?;
+        let mut operator = local_cluster.operator()?;
+        await_answers(&mut operator, local_cluster.cluster.file.book.processes());
+        console.serve(name, &local_cluster.lab, Some(operator))?;
         Ok(local_cluster)
     }
 
@@ -90,6 +101,20 @@ impl<'a> LocalCluster<'a> {
         let report = report?;
         console::write_report(self.directory, &[self.directory])?;
         Ok(exit::verdict(is_safe(&report)))
+    }
+}
+
+/// New hosts all call each other at once. On a busy machine, an operator's call can wait behind those for longer than a
+/// command keeps dialling.
+fn await_answers(operator: &mut Operator, mut silent: Vec<ProcessId>) {
+    let give_up = Instant::now() + ANSWER_WITHIN;
+    while !silent.is_empty() && Instant::now() < give_up {
+        thread::sleep(ASK_EVERY);
+        let mut answers = operator.status_of(&silent).into_iter();
+        silent.retain(|_| answers.next().is_some_and(|answer| answer.is_err()));
+    }
+    if !silent.is_empty() {
+        eprintln!("warning: {} host processes do not answer yet", silent.len());
     }
 }
 

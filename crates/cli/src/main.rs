@@ -4,6 +4,7 @@ mod cluster_files;
 mod commands;
 mod console;
 mod exit;
+mod interrupts;
 mod lifetime;
 mod local_cluster;
 mod new_stations;

@@ -5,9 +5,6 @@ use std::process::ExitCode;
 use std::thread;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use miette::IntoDiagnostic;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
 use statite_lab::feed::{Event, Second, Stage, Stamped};
 use statite_lab::report::Report;
 use statite_lab::{Handle, Lab, Usage};
@@ -33,22 +30,12 @@ pub fn run(lab: Lab, detail: Detail) -> miette::Result<Report> {
     follow(lab, detail, Lab::run)
 }
 
-/// The first signal ends the load, and the second ends the process. The lab tidies up after either.
 pub fn follow<T>(
     lab: Lab,
     detail: Detail,
     run: fn(Lab) -> Result<T, statite_lab::Error>,
 ) -> miette::Result<T> {
-    let (handle, stopper) = (lab.handle(), lab.handle());
-    let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP]).into_diagnostic()?;
-    thread::spawn(move || {
-        let mut signals = signals.forever();
-        signals.next();
-        stopper.stop();
-        signals.next();
-        std::process::exit(COULD_NOT_RUN.into());
-    });
-
+    let handle = lab.handle();
     let events = handle.subscribe();
     thread::scope(|scope| {
         scope.spawn(|| {

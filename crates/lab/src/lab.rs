@@ -70,6 +70,7 @@ pub struct Handle {
     volatile: bool,
     feed: Arc<Feed>,
     fleet: Arc<Fleet>,
+    period: Arc<Period>,
     injected: Sender<Fault>,
 }
 
@@ -147,6 +148,7 @@ impl Lab {
             volatile: testbed.volatile,
             feed: feed.clone(),
             fleet: fleet.clone(),
+            period: period.clone(),
             injected: inject,
         };
         let sessions = Vec::new();
@@ -258,6 +260,11 @@ impl Handle {
     /// False on those machines of a fleet that hold only hosts.
     pub fn has_clients(&self) -> bool {
         self.fleet.is_ground()
+    }
+
+    /// Whether every session has answered, so that a run which is stopped now still gets a report.
+    pub fn is_set_up(&self) -> bool {
+        self.period.start().is_some()
     }
 
     /// Fires a fault once, now or at its phase. It is checked and reported like a scheduled one.

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use statite_lab::Options;
 use statite_lab::scenario::Source;
-use statite_lab::{Lab, Options};
 
 use crate::console::ConsoleArgs;
+use crate::interrupts;
 use crate::progress::{self, Detail};
 use crate::scenario_args::Overrides;
 
@@ -35,7 +36,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let console = args.console.bind()?;
     eprintln!("{}\n", scenario.description);
     println!("Watch it, and kill a host yourself, at {}\n", console.url());
-    let lab = Lab::start(scenario, Options::new("demo", &args.out)?)?;
+    let lab = interrupts::start_lab(scenario, Options::new("demo", &args.out)?, || ())?;
     console.serve("demo", &lab, None)?;
     let report = progress::run(lab, Detail::Handovers)?;
     println!();

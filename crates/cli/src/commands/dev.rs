@@ -11,6 +11,7 @@ use statite_client::{ClientEvent, Grant, Options, Session};
 use statite_lab::feed::{Event, Stamped};
 use statite_lab::scenario::Source;
 use statite_membrane::Bundle;
+use statite_protocol::wire::Reason;
 use statite_protocol::{Notice, SiteId};
 
 use super::deploy::movable_bundle;
@@ -113,6 +114,7 @@ fn send_lines(session: &Session, is_command: bool) {
 /// Returns when the session has ended for good.
 fn show_clients_side(session: &Session, is_command: bool) {
     let (mut source, mut pending) = (None, std::collections::BTreeSet::new());
+    let mut is_refused = false;
     while let Some(event) = session.next_event() {
         match event {
             ClientEvent::Moved { host, .. } => match source.replace(host) {
@@ -123,7 +125,14 @@ fn show_clients_side(session: &Session, is_command: bool) {
                 String::from_utf8_lossy(&payload).lines().for_each(|line| say("output", line));
             }
             ClientEvent::Output { payload, .. } => say("output", &describe(&payload)),
-            ClientEvent::Refused(refusal) => say("refused", &refusal.reason.to_string()),
+            // Hosts serve nobody until they have compiled the app and run its start.
+            ClientEvent::Refused(refusal) if source.is_none() && refusal.reason == Reason::Unreachable => {
+                say("starting", "the app has not answered yet");
+            }
+            ClientEvent::Refused(refusal) => {
+                is_refused = true;
+                say("refused", &refusal.reason.to_string());
+            }
             ClientEvent::Failed(failed) => {
                 let caveat = if failed.undone { "" } else { " (its work may be done all the same)" };
                 say("failed", &format!("input {}: {}{caveat}", failed.number, failed.why))
@@ -135,8 +144,10 @@ fn show_clients_side(session: &Session, is_command: bool) {
             ClientEvent::Settled(inputs) => pending
                 .extract_if(inputs, |_| true)
                 .for_each(|number| say("settled", &format!("input {number}"))),
-            ClientEvent::Reopened => say("reopened", "the session answers again"),
-            ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
+            ClientEvent::Reopened if std::mem::take(&mut is_refused) => {
+                say("reopened", "the session answers again")
+            }
+            ClientEvent::Reopened | ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
         }
     }
 }

@@ -8,6 +8,7 @@ use statite_lab::report::Share;
 use statite_lab::{Lab, Options, Place, Secret};
 
 use crate::exit::{self, COULD_NOT_RUN};
+use crate::interrupts;
 use crate::progress::{self, Detail};
 use crate::scenario_args::ScenarioArgs;
 
@@ -83,7 +84,7 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
     let overloads = statite_dryrun::overloads(&scenario).into_diagnostic()?;
     let options = Options { record: args.record, place, overloads, ..Options::new(name, &args.out)? };
     let detail = if args.verbose { Detail::Handovers } else { Detail::Incidents };
-    let lab = Lab::start(scenario, options)?;
+    let lab = interrupts::start_lab(scenario, options, || ())?;
     if args.machine.is_some() {
         return Ok(conclude_share(&progress::follow(lab, detail, Lab::run_share)?, &args.out));
     }

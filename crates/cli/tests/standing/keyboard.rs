@@ -87,14 +87,25 @@ impl Running {
 
     /// Presses Ctrl-C, and returns the exit status.
     pub fn interrupt(self) -> Option<i32> {
-        Command::new("sh").args(["-c", &format!("kill -INT {}", self.child.id())]).status().unwrap();
-        self.wait()
+        self.interrupt_and_read().0
     }
 
-    pub fn wait(mut self) -> Option<i32> {
+    /// Also returns the lines that nobody has read.
+    pub fn interrupt_and_read(self) -> (Option<i32>, String) {
+        Command::new("sh").args(["-c", &format!("kill -INT {}", self.child.id())]).status().unwrap();
+        self.wait_and_read()
+    }
+
+    pub fn wait(self) -> Option<i32> {
+        self.wait_and_read().0
+    }
+
+    fn wait_and_read(mut self) -> (Option<i32>, String) {
         let status = self.child.wait().unwrap();
-        self.lines.try_iter().for_each(|line| println!("{line}"));
-        status.code()
+        let lines = std::iter::from_fn(|| self.lines.recv_timeout(Duration::from_secs(1)).ok());
+        let rest = lines.collect::<Vec<_>>().join("\n");
+        println!("{rest}");
+        (status.code(), rest)
     }
 }
 

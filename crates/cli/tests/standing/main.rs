@@ -4,6 +4,7 @@ mod console;
 mod examples;
 mod keyboard;
 mod packages;
+mod starting;
 mod tutorial;
 
 use std::io::{self, Write};
@@ -42,6 +43,31 @@ fn up_serves_many_clients_and_operators_at_once_and_leaves_no_key_behind() {
 
     assert_eq!(up.interrupt(), Some(0));
     assert!(!fleet.join("cluster.key").exists() && fleet.join("report.html").exists());
+}
+
+#[test]
+fn up_serves_headsets_at_both_stations_and_at_a_terminal_beside_them() {
+    let mut keyboard = Keyboard::new();
+    let mut up = keyboard.start("statite up scenarios/dev.toml --dir fleet");
+    keyboard.run(&up.await_line("export STATITE_CLUSTER"));
+    let created = keyboard.run("statite session create job --app apps/maintenance --json");
+    let created: serde_json::Value = serde_json::from_str(&created).unwrap();
+    let mut terminal = keyboard.start("statite terminal --listen 127.0.0.1:0");
+    keyboard.run("statite keys forwarder farm --key fleet/cluster.key --out farm.credential");
+    keyboard.start("statite forwarder farm.credential").await_line("connected");
+
+    let lines = [up.await_line("farm/1"), up.await_line("farm/2"), terminal.await_line("http://")];
+    for (client, line) in lines.iter().enumerate() {
+        let address = line.split("http://").nth(1).unwrap().split('/').next().unwrap();
+        let token = keyboard.run(&format!("statite token {} --client {client}", created["id"]));
+        let (mut socket, _) = tungstenite::connect(format!("ws://{address}/v1/session")).unwrap();
+        socket.send(serde_json::json!({"type": "open", "token": token.trim()}).to_string().into()).unwrap();
+        let give_up = Instant::now() + TIMEOUT;
+        while !socket.read().unwrap().is_binary() {
+            assert!(Instant::now() < give_up, "no output came from {line}");
+        }
+    }
+    assert_eq!(up.interrupt(), Some(0));
 }
 
 #[test]
