@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use tempfile::TempDir;
 
@@ -83,6 +83,14 @@ impl Running {
 
     pub fn type_line(&mut self, line: &str) {
         writeln!(self.child.stdin.as_ref().unwrap(), "{line}").unwrap();
+    }
+
+    pub fn freeze_hosts(&self) {
+        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.child.id())).unwrap();
+        let is_host = |pid: &&str| fs::read_to_string(format!("/proc/{pid}/comm")).unwrap() == "statite\n";
+        let hosts: Vec<_> = children.split_whitespace().filter(is_host).collect();
+        let stop = Command::new("sh").args(["-c", &format!("kill -STOP {}", hosts.join(" "))]).status();
+        assert!(stop.unwrap().success());
     }
 
     /// Presses Ctrl-C, and returns the exit status.

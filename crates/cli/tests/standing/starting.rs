@@ -35,13 +35,13 @@ fn a_background_job_hears_an_interrupt_before_its_hosts_are_up() {
 #[test]
 fn an_interrupt_does_not_wait_for_a_step_of_setting_up() {
     let keyboard = Keyboard::new();
-    // Hosts decline the session as overloaded, and the lab asks again for 10 s.
     let mut up = keyboard.start(
-        "statite up scenarios/smoke.toml --with-load --dir fleet --set sky.speedup=1 \
-         --set 'hosts.capped=[{hosts=[0,1,2,3,4,5], turns_per_s=20}]'",
+        "statite up scenarios/smoke.toml --with-load --dir fleet --set 'sessions[0].count=60' --set load.state_mib=1",
     );
     up.await_line("Ctrl-C");
-    thread::sleep(Duration::from_millis(500));
+    up.freeze_hosts();
+    // Time for the lab to ask a frozen host for the next session.
+    thread::sleep(Duration::from_millis(200));
     let (status, printed) = up.interrupt_and_read();
     assert_eq!(status, Some(2));
     assert!(!printed.contains("cannot create"), "it waited until the step failed: {printed}");
