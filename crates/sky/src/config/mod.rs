@@ -43,9 +43,9 @@ pub struct SkyConfig {
     /// put all three in different planes, which takes more bases and some longer hops.
     pub spread_planes: bool,
     // On a loaded machine, the median pause of crossing.toml's far handovers was 123.5 ms plain, 63.2 prepared
-    // and 13.8 forwarded. The default is plain because forwarders have to be deployed, and the reference shell
-    // gains nothing from either. Turn it on where `statite plan` forecasts a pause over 10 ms: forwarded if the
-    // site can have a forwarder, and otherwise prepared. See journal/far-handovers.md.
+    // and 13.8 forwarded. The default here is plain because stored cluster files rely on it. Scenarios and
+    // `keys new` choose forwarded where there are stations. Choose prepared at a site that has no station or
+    // forwarder, if `statite plan` forecasts a pause over 10 ms. See journal/far-handovers.md.
     /// What is done for a handover between hosts that are far apart in the mesh.
     pub far_handovers: FarHandovers,
     /// The speeds and engines of hosts.
