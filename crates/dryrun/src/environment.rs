@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use statite_protocol::{Position, SessionId, Time};
 use statite_simhost::Agenda;
-use statite_sky::{HostId, SiteId};
+use statite_sky::{HostId, SiteId, StationId};
 use statite_transfer::donating::TransferId;
 
 use crate::event::Event;
@@ -29,6 +29,7 @@ pub(crate) struct Environment<'a> {
     pub payloads: BTreeMap<TransferId, Payload>,
     /// By site, the hosts in range and the light time to each.
     pub overhead: Vec<Vec<(HostId, Duration)>>,
+    pub station_sites: BTreeMap<StationId, SiteId>,
     /// The transfer manager counts in instants. Only their differences matter.
     pub origin: Instant,
 }
@@ -44,6 +45,10 @@ impl Environment<'_> {
 
     pub fn instant(&self) -> Instant {
         self.origin + self.now()
+    }
+
+    pub fn station_delay(&self, station: StationId, host: HostId) -> Option<Duration> {
+        self.ground_delay(*self.station_sites.get(&station)?, host)
     }
 
     pub fn ground_delay(&self, site: SiteId, host: HostId) -> Option<Duration> {

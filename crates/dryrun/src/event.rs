@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use statite_protocol::wire::HostMessage;
+use statite_protocol::wire::{HostMessage, ToStation};
 use statite_protocol::{BaseMetadata, CopyId, Input, SessionId};
-use statite_sky::{HostId, ProcessId};
+use statite_sky::{HostId, ProcessId, StationId};
 use statite_transfer::donating::{Message, Stripe, TransferId};
 
 use crate::setup::Change;
@@ -23,6 +23,12 @@ pub(crate) enum Event {
         from: HostId,
         message: HostMessage,
     },
+    ToStation {
+        to: StationId,
+        from: ProcessId,
+        message: Box<ToStation>,
+    },
+    SyncStation(StationId),
     Open(usize),
     Close(usize),
     Offer(usize),

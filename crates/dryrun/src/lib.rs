@@ -1,6 +1,6 @@
 //! Runs a scenario in virtual time, to judge placement, seeding and overload free of any machine's noise.
 //!
-//! Every decision is production code's: the protocol's `Driver` and `Client`, the sky's placement, and the transfer manager's
+//! Every decision is production code's: the protocol's `Driver`, `Station` and `Client`, the sky's placement, and the transfer manager's
 //! `Shipments`. What they act on is a model. An app's turns only take time (`costs`), links are queues of so many
 //! bytes (`network`), and every payload is a slice of one buffer of zeros, of the length that the real one would have.
 //!
@@ -26,6 +26,7 @@ mod recorder;
 mod report;
 mod session_report;
 mod setup;
+mod station;
 mod sweep;
 mod world;
 

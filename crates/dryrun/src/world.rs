@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use statite_protocol::ClientEvent;
 use statite_protocol::wire::Request;
 use statite_simhost::Agenda;
-use statite_sky::ProcessId;
+use statite_sky::{ProcessId, StationId};
 
 use crate::client::Terminal;
 use crate::containment::Containment;
@@ -18,6 +18,7 @@ use crate::network::Network;
 use crate::recorder::Recorder;
 use crate::report::Report;
 use crate::setup::{Change, Error, Setup};
+use crate::station::Station;
 
 /// How often the hosts in range of each site are looked up.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -30,6 +31,7 @@ pub(crate) struct World<'a> {
     processes: Vec<Option<Box<Process>>>,
     pub is_down: Vec<bool>,
     pub terminals: Vec<Terminal>,
+    pub stations: BTreeMap<StationId, Station>,
 }
 
 impl<'a> World<'a> {
@@ -44,11 +46,14 @@ impl<'a> World<'a> {
             recordings: vec![BTreeMap::new(); setup.sessions.len()],
             payloads: BTreeMap::new(),
             overhead: Vec::new(),
+            station_sites: (setup.sessions.iter())
+                .flat_map(|it| setup.stations(it.site).map(|station| (station, it.site)))
+                .collect(),
             origin: Instant::now(),
         };
         let hosts = setup.sky.host_count() as usize;
         let processes = (0..hosts * usize::from(setup.scenario.hosts.cells)).map(|_| None).collect();
-        Self { env, processes, is_down: vec![false; hosts], terminals: Vec::new() }
+        Self { env, processes, is_down: vec![false; hosts], terminals: Vec::new(), stations: BTreeMap::new() }
     }
 
     pub fn run(mut self) -> Result<Report, Error> {
@@ -84,9 +89,13 @@ impl<'a> World<'a> {
                 }
             }
             Event::Reply { session, from, message } => {
-                self.terminals[session].receive(&self.env, from, message);
-                self.poll_client(session);
+                if let Some(message) = self.pass(session, message) {
+                    self.terminals[session].receive(&self.env, from, message);
+                    self.poll_client(session);
+                }
             }
+            Event::ToStation { to, from, message } => self.tell_station(to, from, *message),
+            Event::SyncStation(station) => self.sync_station(station),
             Event::Open(session) => self.open(session),
             Event::Close(session) => self.close(session),
             Event::Offer(session) => {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
-use statite_protocol::{Action, Call, Cores, Driver, Input, Position, ServiceAnswer, SessionId, Time};
+use statite_protocol::{
+    Action, Call, Cores, Driver, Input, Position, ServiceAnswer, SessionId, StationList, Time,
+};
 use statite_simhost::{Alarm, Log};
 use statite_sky::{HostId, ProcessId, Situation};
 use statite_transfer::donating::TransferId;
@@ -54,16 +56,14 @@ pub(crate) struct Process {
 impl Process {
     pub fn new(id: ProcessId, env: &mut Environment) -> Self {
         let (hosts, life) = (&env.setup.scenario.hosts, env.random.u64(..));
+        let mut driver =
+            Driver::new(id.host, hosts.protocol.settings(&hosts.limits), life, Vec::new(), env.time());
+        let listed = env.setup.sessions.iter().flat_map(|session| env.setup.stations(session.site)).collect();
+        driver.handle(env.time(), Input::Stations(StationList { listed, ..StationList::default() }));
         Self {
             id,
             life,
-            driver: Driver::new(
-                id.host,
-                hosts.protocol.settings(&hosts.limits),
-                life,
-                Vec::new(),
-                env.time(),
-            ),
+            driver,
             alarm: Alarm::default(),
             next_round: Duration::ZERO,
             actions: Vec::new(),
@@ -195,7 +195,13 @@ impl Process {
                 self.answer(env, Duration::ZERO, Input::Hosts { session, hosts });
             }
             Action::Plan { session, situation } => self.plan(env, session, situation),
-            Action::AncestorTerm { .. } | Action::SendToStation { .. } => {}
+            Action::AncestorTerm { .. } => {}
+            Action::SendToStation { to, message } => {
+                if let Some(delay) = env.station_delay(to, self.id.host) {
+                    env.agenda
+                        .after(delay, Event::ToStation { to, from: self.id, message: Box::new(message) });
+                }
+            }
             Action::Trial => {
                 let cores = env.setup.scenario.hosts.cores(self.id.host);
                 // The machine is large, and nothing else runs on it.
