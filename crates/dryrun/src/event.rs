@@ -47,6 +47,11 @@ pub(crate) enum HostEvent {
         copy: CopyId,
         from: Option<Box<Snapshot>>,
     },
+    /// The copy has had its turn on a core.
+    Slice {
+        session: SessionId,
+        copy: CopyId,
+    },
     Saved {
         session: SessionId,
         transfer: statite_protocol::TransferId,

@@ -5,19 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, CopyId, CopyReport, CopySpec, Emission, Entry, Event, Input, Job, JobReport, Machine, Order, Origin,
-    SessionId, Trap, Usage,
+    App, CopyId, CopyReport, CopySpec, Emission, Entry, Event, Job, Machine, Order, Origin, SessionId, Trap,
+    Usage,
 };
 use statite_simhost::Worked;
 
 use super::Process;
+use super::cores::LEAST_JOB;
 use crate::costs::zeros;
 use crate::environment::Environment;
 use crate::event::HostEvent;
 use crate::event::Snapshot;
-
-/// What any job takes, however few turns it has.
-const LEAST_JOB: Duration = Duration::from_micros(5);
 
 pub(super) struct Counter(u64);
 
@@ -60,6 +58,7 @@ impl Process {
     pub(super) fn build(&mut self, env: &mut Environment, spec: CopySpec) {
         let CopySpec { session, copy, from, .. } = spec;
         self.copies.insert(session, LiveCopy::new(&spec));
+        self.unfinished.remove(&session);
         let (from, takes) = match from {
             Origin::Fetch if self.is_fetching(session) => return,
             Origin::Fetch => (None, Duration::ZERO),
@@ -90,6 +89,7 @@ impl Process {
 
     pub(super) fn drop_copy(&mut self, env: &mut Environment, session: SessionId) {
         self.copies.remove(&session);
+        self.unfinished.remove(&session);
         env.recorder.on_copy_dropped(env.numbers[&session], self.id.host);
     }
 
@@ -135,23 +135,6 @@ impl Process {
             }
             self.report(env, report);
         }
-    }
-
-    fn report(&mut self, env: &mut Environment, mut report: JobReport) {
-        if let CopyReport::Diverged(divergence) = &report.report {
-            panic!("a copy that only counts its turns {divergence}");
-        }
-        let Some(copy) = self.copies.get_mut(&report.session) else { return };
-        let began = copy.take_time(env.now(), &report.report, LEAST_JOB);
-        if let Some(processor) = &mut self.processor {
-            copy.busy_until = copy.busy_until.max(processor.queue(env.now(), copy.busy_until - began));
-        }
-        // A real host measures a job on the clock, so its wait for a core counts.
-        if let CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } = &mut report.report {
-            usage.busy = copy.busy_until - began;
-        }
-        let wait = copy.busy_until - env.now();
-        self.answer(env, wait, Input::Copy(report));
     }
 }
 

@@ -1,6 +1,7 @@
 //! One process of a host: the production driver, and what carries out its actions.
 
 mod copy;
+mod cores;
 mod donor;
 mod fetch;
 
@@ -18,6 +19,7 @@ use statite_sky::{HostId, ProcessId, Situation};
 use statite_transfer::donating::TransferId;
 
 use self::copy::LiveCopy;
+use self::cores::Unfinished;
 use self::donor::Donor;
 use self::fetch::Incoming;
 use crate::costs::{HEADERS, STEP, SYNC, TRIAL};
@@ -49,6 +51,7 @@ pub(crate) struct Process {
     copies: BTreeMap<SessionId, LiveCopy>,
     /// `None` if each copy has a core to itself.
     processor: Option<Processor>,
+    unfinished: BTreeMap<SessionId, Unfinished>,
     donor: Donor,
     fetches: BTreeMap<TransferId, Incoming>,
 }
@@ -72,6 +75,7 @@ impl Process {
             bases: BTreeMap::new(),
             copies: BTreeMap::new(),
             processor: hosts.cores(id.host).map(Processor::new),
+            unfinished: BTreeMap::new(),
             donor: Donor::new(&env.setup.scenario),
             fetches: BTreeMap::new(),
         }
@@ -87,6 +91,7 @@ impl Process {
             }
 
             HostEvent::Built { session, copy, from } => self.on_built(env, session, copy, from.map(|it| *it)),
+            HostEvent::Slice { session, copy } => self.take_slice(env, session, copy),
             HostEvent::Saved { session, transfer, base } => {
                 self.store(env, session, transfer, base.map(|it| *it))
             }
