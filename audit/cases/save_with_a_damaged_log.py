@@ -6,6 +6,7 @@ has that entry too, and a later one of its own is overwritten, so that only both
 """
 
 import random
+import signal
 import time
 
 from harness import Cluster, apps, case, demand, disks, machine, need, wait, wait_for
@@ -54,9 +55,12 @@ def save_after_damage(is_on_both=False, is_alone=False):
     return restart_and_save(cluster, session)
 
 
-def restart_and_save(cluster, session, state="lost"):
+def restart_and_save(cluster, session, state="lost", cut_off=()):
     cluster.start(*cluster.hosts)
     wait_for(lambda: cluster.state(session) == state, f"the session to be {state}")
+    # A host that reaches no other takes no operator's call until it is told to.
+    cluster.signal(signal.SIGHUP, *cut_off)
+    wait_for(lambda: set(cut_off) <= {it["host"] for it in cluster.show(session)["holders"]}, "those hosts to answer")
     saved = cluster.attempt("session", "save", session, "--out", cluster.directory / "saved")
     demand(saved.text.startswith("Saved"), f"entries can be read, but the session cannot be saved: {saved.text}")
     is_short = "left out" in saved.text
@@ -119,7 +123,7 @@ def the_other_log_was_deposed():
     cluster.kill(holder, emptied)
     cluster.empty(emptied)
     overwrite(cluster, holder, NOTE)
-    text, log = restart_and_save(cluster, session, "recovering")
+    text, log = restart_and_save(cluster, session, "recovering", cut_off=[deposed])
     demand(NOTE.encode() in log and LAST.encode() in log, f"the save lacks a note that can be read: {text}")
     return text
 
