@@ -73,3 +73,27 @@ impl Source {
         self.pipeline.as_ref().is_some_and(|pipeline| pipeline.life_cycle.is_closed_since())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::life_cycle::LifeCycle;
+    use crate::context::Host;
+    use crate::fixtures::{at, crew, member_with, ms, spec};
+    use crate::{Facts, HostId, Ledger, Note, Rejected, Seq, SessionId, Settings, Step};
+
+    #[test]
+    fn no_effect_is_called_after_a_rejection_until_a_station_has_recorded_that() {
+        let (mut ledger, rejected) =
+            (Ledger::default(), Rejected { status: 500, body: "".into(), original: 500 });
+        ledger.then(Step::Note(Note::Rejected(Seq(2), rejected.into())));
+        let mut host = Host::new(HostId(0), Settings::default(), 0);
+        let member =
+            member_with(&mut host.at(ms(0), spec().id()), spec(), crew(at(1, 1), &[0, 1, 2]), ledger.clone());
+        let mut life_cycle = LifeCycle::of(&ledger, &member.consensus);
+        for (recorded, may_call) in [(Seq(1), false), (Seq(2), true)] {
+            let facts = Facts { last_rejected: Some(recorded), ..Facts::default() };
+            life_cycle.heed(SessionId::default(), Some(&facts));
+            assert_eq!(life_cycle.may_call(&ledger), may_call);
+        }
+    }
+}
