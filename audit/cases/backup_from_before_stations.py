@@ -6,7 +6,7 @@ The hosts' configuration goes back too. Both stations are up and know better, an
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, need, wait_for
 
 
 def add_stations(cluster):
@@ -45,7 +45,6 @@ def roll_back(closes):
 
 
 @case("O202", seconds=25)
-@expected_to_fail("although no loss was accepted")
 def is_seeded():
     cluster, _, newcomer = roll_back(closes=False)
     cluster.attempt("cluster", "seed-stations", "--disks-are-current")
@@ -53,8 +52,9 @@ def is_seeded():
 
 
 @case("O202", seconds=25)
-@expected_to_fail("a closed session serves again")
 def is_resumed_after_its_close():
     cluster, session, newcomer = roll_back(closes=True)
     cluster.attempt("session", "resume", session, "--accept-loss", "--wait", "5s")
     demand(not newcomer.is_served(5), "a closed session serves again, although both stations have its close")
+    cluster.operate("cluster", "apply")
+    wait_for(lambda: "has been closed" in (cluster.show(session).get("waits_for") or ""), "the crew to hear of the close", 0.2)

@@ -1,4 +1,4 @@
-Open. **O202: hosts that are restored from a backup from before their site had stations do not ask them.** `cluster seed-stations` then gives up acknowledged inputs, and `session resume --accept-loss` reopens a closed session.
+Fixed. **O202: hosts that are restored from a backup from before their site had stations do not ask them.** `cluster seed-stations` then gave up acknowledged inputs, and `session resume --accept-loss` reopened a closed session.
 
 ## How it showed
 Found by the independent check of `df3344e3`, with the backup that anybody would make before upgrading. `status` said both "2 of 2 stations answer" and "farm has no station to say how far it had got".
@@ -6,6 +6,10 @@ Found by the independent check of `df3344e3`, with the backup that anybody would
 
 ## Cause
 A host's configuration is on its disks, and goes back with them. Stations take versions from hosts and give them none, and neither command looks at whether the hosts have the operator's.
+
+## Fix
+Both commands refuse while the session's source lacks a station that the operator's configuration lists, and say to run `cluster apply`. Such hosts confirm nothing without one of them.
+An operator whose own cluster file is from before the stations too is not stopped. Stations that gave hosts their configuration would cover that, and were not built.
 
 ## Tests
 `audit/cases/run O202`.

@@ -80,6 +80,12 @@ pub enum OperatorError {
          it, or revoke it if it is gone for good"
     )]
     StationNeeded(StationId),
+    #[error(
+        "host {} has a configuration without station {station}, which may know more of the session; run `statite \
+         cluster apply` first",
+        host.number()
+    )]
+    UnlistedStation { host: ProcessId, station: StationId },
     #[error("no host is the source of session {0}; list the sessions to see what holds it")]
     NoSource(SessionId),
     #[error("the sky offers no three hosts for a session at site {0} now; try again when a host has risen")]

@@ -10,7 +10,7 @@ use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
 use statite_protocol::{End, Facts, SessionId, StationRecord, Term};
 
-use super::Operator;
+use super::{Operator, OperatorError, SessionSurvey};
 
 /// A station needs this long to dial a host that has just started. A command waits that long only once for each.
 const DIALLING_TIME: Duration = Duration::from_millis(1500);
@@ -124,6 +124,19 @@ impl Operator {
     /// Adds to a session's facts at all of its site's stations at once. Those that answer have them on disk.
     pub fn record(&mut self, site: SiteName, session: SessionId, facts: Facts) -> Records {
         self.ask_for_records(&self.stations_at(site), StationRequest::Record(vec![(session, facts)]))
+    }
+
+    /// A host's configuration goes back with its disk. A recovered source that lists none of its site's stations would
+    /// take an operator's word against all that they have recorded.
+    pub fn ensure_source_lists_stations(&mut self, session: &SessionSurvey) -> Result<(), OperatorError> {
+        let stations = self.stations_at(session.status().site);
+        let Some(source) = session.source().filter(|_| !stations.is_empty()) else { return Ok(()) };
+        let host = source.in_cell(session.cell);
+        let theirs = self.in_force_on(&[host])?;
+        let listed: BTreeSet<_> =
+            theirs.file.stations().chain(theirs.file.revoked.stations.iter().copied()).collect();
+        let unlisted = stations.into_iter().find(|station| !listed.contains(station));
+        unlisted.map_or(Ok(()), |station| Err(OperatorError::UnlistedStation { host, station }))
     }
 
     pub(super) fn ask_for_records(&mut self, stations: &[StationId], request: StationRequest) -> Records {

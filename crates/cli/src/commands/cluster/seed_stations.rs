@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::{Call, SessionSurvey};
+use statite_admin::{Call, OperatorError, SessionSurvey};
 use statite_protocol::wire::{Request, State};
 
 use crate::commands::session::describe;
@@ -33,10 +33,15 @@ pub fn run(out: &OperatorArgs, args: &Args) -> Result<ExitCode> {
     let mut operator = out.connect()?;
     let (mut left, mut seeded) = (operator.survey().into_diagnostic()?.sessions(), BTreeMap::new());
     // A request is lost if its source fails, so it is repeated for as long as the session waits for it.
-    operator.within(args.wait, |operator| {
+    let outcome = operator.within(args.wait, |operator| {
         left = operator.survey().ok()?.sessions();
         left.retain(may_need_a_mark);
         for session in left.iter().filter(|it| matches!(it.state(), Some(State::Unmarked { .. }))) {
+            match operator.ensure_source_lists_stations(session) {
+                Err(error @ OperatorError::UnlistedStation { .. }) => return Some(Err(error)),
+                Err(_) => continue,
+                Ok(()) => {}
+            }
             let call = Call::Node(Request::SeedMark(session.id()));
             if session
                 .source()
@@ -45,8 +50,11 @@ pub fn run(out: &OperatorArgs, args: &Args) -> Result<ExitCode> {
                 seeded.insert(session.id().to_string(), session.status().name.clone());
             }
         }
-        left.iter().all(|it| matches!(it.state(), Some(State::BehindStations(_) | State::Lost))).then_some(())
+        left.iter()
+            .all(|it| matches!(it.state(), Some(State::BehindStations(_) | State::Lost)))
+            .then_some(Ok(()))
     });
+    outcome.transpose().into_diagnostic()?;
     let text = format!(
         "Took your word for {}{}",
         count(seeded.len() as u64, "session"),

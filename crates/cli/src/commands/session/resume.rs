@@ -79,6 +79,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 
     let (mut risks, mut needs) = (Vec::new(), None);
     if awaits_confirmation(&session) {
+        operator.ensure_source_lists_stations(&session).into_diagnostic()?;
         risks = risks_of(operator, &session, &resume);
         out.say(&format!(
             "{name} was recovered from disks. Carrying on risks this:\n  {}",
