@@ -13,6 +13,11 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Moving authority](fence.md) | The source sends its vote with the fence, so authority moves in one hop. Raft's own leader transfer takes seven |
 | [Restarting with any disk](identities.md) | A process gets a new identity at every start, and no term or vote is written |
 | [Confirming a recovery](confirming-a-recovery.md) | A recovered session always waits for a client and the outside service. The model check refuted four of six shortcuts |
+| [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
+| [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
+| [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
+| [Repeated calls](repeated-calls.md) | Hosts follow a call across terms, so that the app gets its real answer |
+| [An input's outcome](input-outcomes.md) | In JavaScript it is the handler's promise, and nothing is guessed |
 | [Retransmitting to clients](outputs-over-datagrams.md) | The protocol does it over datagrams, because a transport that retransmits could emit after the fence |
 | [Clients that come, go and share a token](clients.md) | One process holds a token at a time, by a claim in the log |
 | [Sessions that cannot go on](suspending.md) | They are suspended with all their data. Only an operator's close deletes one |
@@ -88,6 +93,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 
 | Decision | Outcome |
 |---|---|
+| [The time that CI takes](ci-time.md) | Its steps overlap, and cases start by what they use |
+| [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |
 | [Simulating clients and operators](simulating-incidents.md) | Half of the seeds add their actions, judged by an independent replay of the log |
 | [Judging overload in virtual time](dry-runs.md) | `statite dry-run` runs the production code over modelled apps and links |
@@ -112,6 +119,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 
 | Decision | Outcome |
 |---|---|
+| [What stations cost](what-stations-cost.md) | 0.2 ms of latency for their own clients, and 6.5 ms for others |
+| [Past runs](past-runs.md) | Every whole run that the results no longer list |
 | [The baseline](baseline.md) | Later versions are measured against `927b9be` |
 | [Against QEMU's live migration](peers.md) | Statite's pause is shorter. QEMU moves any program, and costs nothing between moves |
 | [Every kind of fault](faults.md) | No run gave a wrong answer or lost an acknowledged input. Several missed a limit on time |

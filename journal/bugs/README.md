@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. Each says who found it. The README has [the open ones](../../docs/known-issues.md), worst first.
+One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. Each says who found it. The manual lists [the open ones](../../docs/known-issues.md), worst first.
 
 | Letter | Area |
 |---|---|
@@ -13,7 +13,7 @@ One file for each bug, which begins with "Fixed" or "Open". A bug that is partly
 
 ## What the fixes cost
 
-Each file has its own costs. These are the ones that an operator or an author will meet.
+Each file has its own costs. These are the ones that an operator or an author met at `bf8c219`. [Stations](../stations.md) have since removed most of the waits, and [the changelog](../../CHANGELOG.md) has later changes.
 
 | | Since `171906a` |
 |---|---|
