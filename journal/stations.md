@@ -52,7 +52,7 @@ A recovery at which anyone is absent takes 2 s, and one more if the service is. 
 ## Wrong guesses
 
 - **Any commit could be noted.** A commit that a source has only inherited can be outranked by a dead log, as in figure 8 of the Raft paper. A source notes nothing before its commit reaches the end of the log that it was elected with.
-- **Each source could wait 2 s itself.** A recovered crew nearly always hands over at once, and often again. The simulator missed promise 17 in 8% of its blackouts. The time now counts from joining the crew, with 0.5 s for each source.
+- **Each source could wait 2 s itself.** A recovered crew nearly always hands over at once, and often again. The simulator missed promise 17 in 8% of its blackouts. Counting from when each host joined still failed for a newcomer ([R141](bugs/r141-move-restarts-a-recoverys-wait.md)). Sources now tell their followers the time that is left, and each listens for 0.5 s itself.
 - **Everything that is shown comes from a confirmed crew.** A closed session is recovered to deliver its last outputs, and is never confirmed. Its messages were dropped, until a story showed that.
 - **With no station up, the source would simply wait.** Its clients complained, and it handed over again and again, too soon for `status` ever to say why. It now does not count as serving.
 - **A source that is out of range could skip the service.** After an accepted loss it then went back behind the service (simulator seed 2221). Only an operator can do without it then.

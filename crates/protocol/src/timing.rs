@@ -38,6 +38,8 @@ pub(crate) const OUTGOING_DELAY_TICKS: usize = 8;
 pub(crate) const SPLIT_VOTE_TICKS: usize = 10;
 /// A member that has had no leader for this long asks the crew's hosts what has become of the session.
 pub(crate) const PROBE_AFTER: Duration = ms(500);
+/// How long hosts, clients and the service get to object to a recovered log that holds the stations' marks.
+pub(crate) const OBJECTIONS_WITHIN: Duration = Duration::from_secs(2);
 
 /// When the standby stands, and when the last of three voters does.
 const FIRST_CANDIDATE_MS: usize = (ELECTION_TICKS + STANDBY_DELAY_TICKS) * millis(TICK);

@@ -19,10 +19,7 @@ use crate::{
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
 const OBJECTION_WINDOW: Duration = Duration::from_millis(300);
-/// How long hosts, clients and the service get to object to a log that holds the stations' marks. It counts from when
-/// the source joined the crew, or each handover would begin it again.
-const OBJECTIONS_WITHIN: Duration = Duration::from_secs(2);
-/// But each source listens for at least this long itself.
+/// Each source listens for objections for at least this long itself.
 const LEAST_LISTENING: Duration = Duration::from_millis(500);
 /// The service is asked last, and gets at least this long.
 const SERVICE_WITHIN: Duration = Duration::from_secs(1);
@@ -38,7 +35,7 @@ pub(super) struct Confirmation {
     /// An operator has said that the crew's disks are current, or an earlier source has confirmed them, or the log
     /// shows that no turn can have followed it.
     needs_no_mark: bool,
-    joined_at: Time,
+    crew_waits_until: Time,
     /// Until when others may object, and whether that time is up.
     objections_until: Option<Time>,
     has_waited: bool,
@@ -59,13 +56,13 @@ pub(super) struct Confirmation {
 
 impl Confirmation {
     /// `None` if the log needs no confirmation.
-    pub fn of(newest: &Ledger, crew: &Crew, joined_at: Time) -> Option<Self> {
+    pub fn of(newest: &Ledger, crew: &Crew, crew_waits_until: Time) -> Option<Self> {
         let reformed = crew.reformed;
         let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
         (newest.vouched < reformed).then(|| Self {
             reformed,
             rank: crew.rank(),
-            joined_at,
+            crew_waits_until,
             marks: Marks::default(),
             unread: Vec::new(),
             awaited_grants: Vec::new(),
@@ -137,6 +134,9 @@ impl Confirmation {
                 "its disks are not current: station {} has noted more than they hold",
                 stations[0]
             ));
+        }
+        if self.marks == Marks::Unlisted {
+            return Err("its source's configuration lists no station; run `statite cluster apply`".into());
         }
         self.check_all_are_read()?;
         self.needs_no_mark = true;
@@ -248,9 +248,8 @@ impl Confirmation {
         stations: &mut Stations,
         awaits_position: bool,
     ) -> bool {
-        let until = *self
-            .objections_until
-            .get_or_insert((self.joined_at + OBJECTIONS_WITHIN).max(ctx.now + LEAST_LISTENING));
+        let until =
+            *self.objections_until.get_or_insert(self.crew_waits_until.max(ctx.now + LEAST_LISTENING));
         self.has_waited = ctx.is_due(until);
         let clients_agree = match &self.waiver {
             Some(resume) => self.unbarred_objector(resume).is_none(),

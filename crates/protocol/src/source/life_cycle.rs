@@ -50,7 +50,7 @@ impl LifeCycle {
     pub fn of(ledger: &Ledger, consensus: &Consensus) -> Self {
         Self {
             notes: Vec::new(),
-            confirmation: Confirmation::of(ledger, consensus.crew(), consensus.joined_at),
+            confirmation: Confirmation::of(ledger, consensus.crew(), consensus.objections_until),
             suspended: ledger.suspension.is_some(),
             closure: ledger.closure,
             is_final: ledger.is_final,

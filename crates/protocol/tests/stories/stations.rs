@@ -341,6 +341,7 @@ fn without_stations_a_session_is_served_and_its_recovery_needs_an_operator() {
     stage.cut_power();
     stage.expect_no_service_for(6000);
     assert_eq!(stage.state(), Some(State::Unmarked { has_stations: false }));
+    assert!(matches!(stage.seed_mark(), Response::Refused(_)));
     assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
     assert_eq!(stage.resume(accepting_loss()), Response::Done);
     stage.expect_service();
@@ -355,6 +356,20 @@ fn handovers_do_not_begin_the_wait_for_objections_again() {
         stage.move_to(host);
         stage.run(1000);
     }
+    assert_eq!(stage.state(), Some(State::Serving));
+}
+
+/// R141.
+#[test]
+fn nor_does_one_to_a_host_that_has_only_just_joined() {
+    let mut stage = Stage::serving();
+    serve_and_leave(&mut stage);
+    stage.cut_power();
+    stage.run(1300);
+    stage.wanted = vec![0, 3, 1];
+    stage.move_to(3);
+    assert!(stage.state().is_none_or(|it| it.is_unconfirmed()));
+    stage.run(700);
     assert_eq!(stage.state(), Some(State::Serving));
 }
 

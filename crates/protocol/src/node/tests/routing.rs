@@ -160,6 +160,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
         rejoin_at: None,
         is_repairing: false,
         via_site: false,
+        objections_left: Default::default(),
         bundle: None,
         term: Term(0),
         stamp: ms(0),
