@@ -7,7 +7,7 @@ from base_directory_vanishes import write_until_bases_are_needed
 from forwarder import FIRST_HOST
 from harness import Cluster, apps, case, demand, disks, machine, need, wait, wait_for
 from read_error_passes import (
-    NOTE, cut_power_after_a_note, demand_the_note, end_the_refusal, refuse_the_note, resume_if_held_for_new_disks,
+    NOTE, cut_power_after_a_note, demand_the_note, end_the_refusal, refuse_the_note, wait_for_the_recovery,
 )
 
 
@@ -90,7 +90,7 @@ def a_save_was_made_meanwhile():
     cluster.attempt("session", "save", "notes", "--out", cluster.directory / "saved")
     next(cluster.directory.glob("*.saved")).unlink()
     end_the_refusal(cluster, twins)
-    resume_if_held_for_new_disks(cluster, writer)
+    wait_for_the_recovery(writer)
     writer.must_be_answered(apps.note("a note after the save"))
     done = cluster.attempt("session", "close", "notes")
     demand(cluster.state("notes") == "unsaved", f"the close deleted a note that the save lacks: {done.text}")

@@ -51,13 +51,9 @@ def end_the_refusal(cluster, twins):
     cluster.restart(*cluster.hosts)
 
 
-def resume_if_held_for_new_disks(cluster, writer):
-    """Logs that have lost records count as new disks, even once those are back."""
-    has_new_disks = lambda: "have new disks" in " ".join(cluster.attempt("session", "show", "notes").output.split())
+def wait_for_the_recovery(writer):
     writer.send(b"hello")
-    wait(lambda: writer.acknowledged == writer.offered or writer.ending or has_new_disks(), 30, every=0.3)
-    if has_new_disks():
-        wait_for(lambda: cluster.attempt("session", "resume", "notes", "--accept-loss").status == 0, "the resumption", every=0.5)
+    wait(lambda: writer.acknowledged == writer.offered or writer.ending, 30, every=0.3)
 
 
 def demand_the_note(writer):
@@ -72,7 +68,7 @@ def check(refusing, emptied=(), passes=True):
     cluster.start(*cluster.hosts)
     if passes:
         end_the_refusal(cluster, twins)
-        resume_if_held_for_new_disks(cluster, writer)
+        wait_for_the_recovery(writer)
     demand_the_note(writer)
 
 
@@ -113,7 +109,7 @@ def after_a_save():
     cluster.start(*cluster.hosts)
     cluster.attempt("session", "save", "notes", "--out", cluster.directory / "saved")
     end_the_refusal(cluster, twins)
-    resume_if_held_for_new_disks(cluster, writer)
+    wait_for_the_recovery(writer)
     demand_the_note(writer)
 
 
