@@ -58,7 +58,7 @@ At `568e390d`, with a debug build on one machine whose 32 cores had a load of ov
 |---|---|
 | 100 power cuts, with `POWER_CUTS=25` and `POWER_SEED` from 2 to 5 for `audit/cases/run power_cuts_need_nobody` | None needed an operator. Reopening took 2.3 s at the median and 2.4 s at most, of which 2 s are for objections. The cuts dropped 258 writes of hosts and 289 of stations |
 | Four more, so long that the crew had set. The hosts could still reach each other, and stations dialled only those in range | 1.4 to 1.6 s |
-| The cases about closes, clients and upgrades, with their clients moved to stations | All 49 kept their demands |
+| The cases about closes, clients and upgrades, with their clients moved to stations | 49 kept their demands, and the one for O117 failed as it does at a terminal |
 | A cluster made and run by `bf8c219`, with a busy session, an idle one and a closed one, and one recovery behind it | Both open sessions waited for an operator after the upgrade. `seed-stations` reopened them, `add-stations` caused no refusal, and the next power cut needed nobody |
 
 ## Left alone
