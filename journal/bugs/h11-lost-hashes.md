@@ -22,7 +22,8 @@ The transfers' version is now 3. A base that has waited at its donor for a minut
 ## Tests
 In `transfer`: `delta_syncs_end_whether_or_not_their_hashes_fit_the_queue` is the first case, and printed "the others neither finished nor failed" without the fix.
 `a_fetch_from_a_donor_that_answers_and_never_sends_has_a_deadline` printed "the fetch never ended", and `a_delta_sync_ends_when_its_copy_is_discarded` "it still waits".
-The case with real processes, `audit/cases/run H11`, kept its demand in one run, but is a race. No test loses hashes with a connection.
+The case with real processes, `audit/cases/run H11`, kept its demand in one run, but is a race.
+`page_hashes_that_are_lost_with_a_connection_are_sent_again` does not depend on one. With `planted/hashes-sent-once.patch` it prints "the delta sync neither finished nor failed".
 
 ## Attacks
-The receiver's side was read for waits without an end, and none was found. The case with real processes kept its demand in one more run. Hashes that are lost with a connection still have no test.
+The receiver's side was read for waits without an end, and none was found. The case with real processes kept its demand in one more run.

@@ -77,7 +77,7 @@ impl World {
         }
     }
 
-    pub fn host(&self, number: u32, disk: impl Disk + 'static, directory: &Path, settings: Settings) -> Host {
+    pub fn net(&self, number: u32) -> Config {
         let (host, addresses) = (HostId(number), self.emulator.addresses());
         let address = |host| {
             let [live, bulk] = Lane::ALL.map(|lane| addresses.reach(host, lane));
@@ -85,13 +85,17 @@ impl World {
         };
         let (bind, book) =
             (addresses.bind_host(host, Lane::Bulk), AddressBook::listing(self.sky.hosts().map(address)));
-        let net = Config::new(
+        Config::new(
             bind,
             Plane::Bulk,
             book,
             self.authority.clone(),
             self.credentials[number as usize].clone(),
-        );
+        )
+    }
+
+    pub fn host(&self, number: u32, disk: impl Disk + 'static, directory: &Path, settings: Settings) -> Host {
+        let (host, net) = (HostId(number), self.net(number));
         let (store, _) = Store::open(Arc::new(disk), directory, directory, Default::default(), drop).unwrap();
         let apps = Arc::new(Apps {
             host,
