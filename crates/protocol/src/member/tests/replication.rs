@@ -160,3 +160,38 @@ fn a_crew_is_written_before_its_entry_and_again_once_it_is_committed() {
     assert_eq!(written, [None, Some((at(1, 3), at(0, 0))), None, Some((at(1, 3), at(1, 3)))]);
     assert_eq!(group.of(0).committed_position(), at(1, 3));
 }
+
+#[test]
+fn a_rejection_that_comes_late_does_not_hold_a_follower_up() {
+    let mut group = Group::led();
+    // Host 1 misses one entry, and so rejects the next.
+    let rejection = |group: &mut Group| {
+        group.propose(0, 1);
+        group.take(0, 1);
+        group.propose(0, 1);
+        group.deliver(0, 1);
+        group.take(1, 0).remove(0)
+    };
+    let first = rejection(&mut group);
+    group.tell(1, 0, first.clone());
+    group.settle(EVERYONE);
+    let (matched, second) = (group.of(1).end(), rejection(&mut group));
+    group.tell(1, 0, second);
+
+    // This is what host 1 would have said at first to an empty append at the end of the log.
+    group.tell(1, 0, RaftMessage { log: matched, ..first });
+    let sent_after: Vec<_> = group.take(0, 1).iter().map(|it| it.log).collect();
+    assert_eq!(sent_after, [matched]);
+}
+
+/// `raft` 0.7.0 never shrinks this buffer (tikv/raft-rs#589), so it must not be where a slow disk's entries wait.
+#[test]
+fn raft_buffers_no_more_than_one_append_however_far_the_disk_is_behind() {
+    let mut group = Group::led();
+    (0..1000).for_each(|_| group.propose(0, 1));
+    group.deliver(0, 1);
+    for host in [0, 1] {
+        assert_eq!((group.of(host).end(), group.of(host).is_synced()), (at(1, 1001), false));
+        assert!(group.of(host).raft.raft_log.unstable.entries.capacity() <= 8);
+    }
+}
