@@ -312,3 +312,6 @@ impl LifeCycle {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

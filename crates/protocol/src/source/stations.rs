@@ -285,3 +285,6 @@ impl Stations {
         awaited
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,8 +2,8 @@ use statite_sky::CellId;
 
 use super::*;
 use crate::fixtures::{at, ms, spec};
-use crate::wire::{Coverage, Holdings, Remains, Wanted};
-use crate::{End, Facts, HostId, Owner, Rank, Term};
+use crate::wire::{Coverage, Holdings, Poll, Remains, Wanted};
+use crate::{End, Facts, HostId, LastCrew, Owner, Rank, Term};
 
 const SESSION: SessionId = SessionId([7; 16]);
 const OTHER: SessionId = SessionId([8; 16]);
@@ -93,4 +93,89 @@ fn the_first_owner_of_an_epoch_stays_and_the_former_one_is_not_noted_until_it_ha
     assert!(!record.note(SESSION, rank));
     record.facts.merge(Facts { logged_epoch: 1, ..Facts::default() });
     assert!(record.note(SESSION, rank));
+}
+
+fn record(session: SessionId, facts: Facts) -> StationInput<()> {
+    StationInput::Operator { from: (), request: StationRequest::Record(vec![(session, facts)]) }
+}
+
+#[test]
+fn an_operators_answer_waits_for_the_last_write_that_it_shows() {
+    let mut station = Station::new([]);
+    let tickets = [SESSION, OTHER].map(|session| {
+        let ticket = station.ticket;
+        assert_eq!(answers(&mut station, record(session, Facts::of_spec(&spec()))), None);
+        ticket
+    });
+    let shown = tickets.map(|it| answers(&mut station, StationInput::Synced(it)).map(|it| it.records[0].0));
+    assert_eq!(shown, [Some(SESSION), Some(OTHER)]);
+}
+
+#[test]
+fn a_site_is_new_only_once_every_host_in_reach_has_listed_its_sessions_from_the_start() {
+    let (mut station, second) = (Station::new([]), ProcessId { host: HostId(1), ..HOST });
+    station.handle(ms(0), StationInput::InReach(vec![(HOST, ()), (second, ())]));
+    list(&mut station, nothing());
+    // It answers a poll from before the station restarted.
+    list(&mut station, Holdings { from: second, listed_from: Some(OTHER), ..nothing() });
+    assert_eq!(coverage(&mut station), Coverage::Of([HOST].into()));
+    list(&mut station, Holdings { from: second, ..nothing() });
+    assert_eq!(coverage(&mut station), Coverage::Whole);
+}
+
+fn poll_of(station: &mut Station<()>, now: u64, host: ProcessId) -> Poll {
+    let mut actions = Vec::new();
+    station.handle(ms(now), StationInput::InReach(vec![(host, ())]));
+    station.poll(ms(now), &mut actions);
+    let Some(StationAction::Send { message: FromStation::Poll(poll), .. }) = actions.pop() else { panic!() };
+    *poll
+}
+
+#[test]
+fn a_session_is_called_missing_only_after_four_seconds_and_once_every_known_voter_lacks_it() {
+    let is_missing = |facts, lacking: u32, now| {
+        let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })]);
+        poll_of(&mut station, 0, HOST);
+        for from in (0..lacking).map(|host| ProcessId { host: HostId(host), ..HOST }) {
+            list(&mut station, Holdings { from, sessions: vec![(SESSION, Remains::Nothing)], ..nothing() });
+        }
+        poll_of(&mut station, now, HOST).missing == [SESSION]
+    };
+    let new = || Facts::of_new(&spec(), CellId::FIRST);
+    assert!(is_missing(new(), 3, 4000));
+    assert!(!is_missing(new(), 3, 3999) && !is_missing(new(), 2, 4000));
+    assert!(!is_missing(Facts::of_spec(&spec()), 3, 4000), "its crew is not known");
+}
+
+#[test]
+fn hosts_hear_of_a_forced_close_only_once_it_is_synced() {
+    let mut station = Station::new([]);
+    station.handle(ms(0), record(SESSION, Facts { end: End::Discarded, ..Facts::of_spec(&spec()) }));
+    assert_eq!(poll_of(&mut station, 0, HOST).discarded, []);
+    station.handle(ms(0), StationInput::Synced(Ticket(1)));
+    assert_eq!(poll_of(&mut station, 0, HOST).discarded, [SESSION]);
+}
+
+#[test]
+fn the_tombstone_of_an_earlier_generation_does_not_end_a_session() {
+    for (generation, end) in [(4, End::Open), (5, End::Closed)] {
+        let mark = Some(Rank { generation: Term(5), end: at(5, 9) });
+        let mut station = Station::new([(SESSION, StationRecord { mark, ..StationRecord::default() })]);
+        let crew = LastCrew { generation: Term(generation), since: at(generation, 3), voters: Vec::new() };
+        let facts = Facts { end: End::Closed, ..Facts::default() };
+        let sessions = vec![(SESSION, Remains::Closed { facts, crew, is_committed: true })];
+        list(&mut station, Holdings { sessions, ..nothing() });
+        assert_eq!(station.records()[&SESSION].facts.end, end);
+    }
+}
+
+/// Another cell of a voter's host would say that it has nothing.
+#[test]
+fn only_a_sessions_own_cell_is_asked_about_it() {
+    let facts = Facts::of_new(&spec(), CellId::FIRST);
+    let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })]);
+    poll_of(&mut station, 0, HOST);
+    let asked =
+        CellId::all(2).map(|cell| poll_of(&mut station, 2000, ProcessId { cell, ..HOST }).unheard.len());
+    assert_eq!(Vec::from_iter(asked), [1, 0]);
 }

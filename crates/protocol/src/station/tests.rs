@@ -110,3 +110,54 @@ fn a_station_whose_sync_is_a_second_late_is_silent_until_it_comes() {
     sync(&mut station);
     assert!(passes(&mut station, ms(1002), rank));
 }
+
+#[test]
+fn a_late_note_or_grant_lowers_nothing() {
+    let noting = |index, effect| {
+        let (rank, last_effect) = (rank(Term(0), index), Seq(effect));
+        HostRequest::Note { rank, last_effect, stations: [1].into(), is_relied_on: true }
+    };
+    let (first, mut record) = (Term::FIRST_GENERATION, StationRecord::default());
+    for request in [noting(9, 4), noting(7, 3), grant(first.next()), grant(first)] {
+        record.apply(SESSION, request);
+    }
+    assert_eq!(
+        (record.mark, record.last_effect, record.generation),
+        (Some(rank(Term(0), 9)), Seq(4), first.next())
+    );
+}
+
+fn grant(generation: Term) -> HostRequest {
+    HostRequest::Grant { generation, rank: rank(Term(0), 1), accepts_loss: true }
+}
+
+#[test]
+fn nothing_of_an_earlier_generation_is_passed_after_a_grant_even_below_the_mark() {
+    let mut station = marked_at(5);
+    send(&mut station, ms(0), grant(Term::FIRST_GENERATION));
+    sync(&mut station);
+    assert!(!passes(&mut station, ms(0), rank(Term(0), 4)));
+}
+
+#[test]
+fn a_longer_list_of_stations_and_being_relied_on_are_each_synced_before_the_answer() {
+    let (mut station, rank, last_effect) = (Station::new([]), rank(Term(0), 5), Seq(0));
+    for (count, is_relied_on) in [(1, false), (2, false), (2, true)] {
+        let note = HostRequest::Note { rank, last_effect, stations: (1..=count).collect(), is_relied_on };
+        assert!(matches!(send(&mut station, ms(0), note)[..], [StationAction::Write { .. }]));
+        assert!(matches!(sync(&mut station)[..], [StationAction::Send { .. }]));
+    }
+}
+
+#[test]
+fn the_sync_of_one_write_does_not_count_for_the_next() {
+    let (mut station, generation) = (marked_at(5), Term::FIRST_GENERATION);
+    let earlier = station.ticket;
+    send(&mut station, ms(0), note(rank(Term(0), 6)));
+    send(&mut station, ms(0), grant(generation));
+    station.handle(ms(0), StationInput::Synced(earlier));
+    assert_eq!(send(&mut station, ms(0), HostRequest::Read), []);
+    assert!(!passes(&mut station, ms(0), rank(generation, 7)) && station.is_disk_stalled(ms(1001)));
+    assert_eq!(sync(&mut station).len(), 2);
+    assert!(passes(&mut station, ms(0), rank(generation, 7)));
+}

@@ -1,7 +1,7 @@
 //! Hosts that a session has left, and that old and empty disks bring together again.
 
 use statite_protocol::wire::{self, PeerBody, Reason, Request, Response, Resume, State, Tombstone};
-use statite_protocol::{Ending, HostId, Notice, Stored, Term};
+use statite_protocol::{Ending, HostId, Input, Notice, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
@@ -474,4 +474,33 @@ fn a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded(
     story.stage.heal();
     story.stage.run(10_000);
     assert!(story.stage.is_deleted(), "{:?}", story.founders_state());
+}
+
+#[test]
+fn a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jumped() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    REAL.into_iter().for_each(|host| story.stage.kill(host));
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story.stage.accept_what_the_stations_miss();
+    story.return_and_send();
+    let Story { mut stage, away, .. } = story;
+    stage.settle(away);
+
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
+    let term = stage.status(source).unwrap().term;
+    let message = wire::PeerMessage { session, body: PeerBody::GivenUp(term) };
+    stage.hosts[source].inbox.push_back(Input::Peer { from: HostId(3), message });
+    stage.run(2000);
+    stage.send(away, "after the jump");
+    stage.expect_exact_service(away);
+    assert!(stage.emissions.last().unwrap().2 > term + 1000);
+    stage.processes[away].cut_off = true;
+    stage.run(3000);
+    stage.close(false);
+    stage.run_until("the deletion", |stage| stage.disks().iter().all(Disk::is_retired));
+    stage.processes[away].cut_off = false;
+    assert_eq!(stage.final_refusal(away).reason, Reason::Ended(Ending::Discarded));
 }

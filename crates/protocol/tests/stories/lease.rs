@@ -8,6 +8,7 @@
 use raft::eraftpb::MessageType::{MsgRequestPreVote, MsgRequestVote};
 use statite_protocol::wire::Request;
 use statite_protocol::{HostId, Notice, Term};
+use statite_sky::Crossing;
 
 use crate::stage::{Fate, Stage, is_raft};
 
@@ -116,4 +117,20 @@ fn a_fence_gives_a_lease_that_runs_from_before_it_was_sent() {
     let leases: Vec<_> = stage.leases.iter().filter(|&&(host, _)| host == 1).collect();
     assert!(!leases.is_empty(), "the successor had no lease");
     assert!(leases.iter().all(|&&(_, until)| until < fenced_at + 350), "{leases:?} after {fenced_at}");
+}
+
+/// The swap of the third voter at a far fence is a change of crew too.
+#[test]
+fn a_winner_does_not_swap_a_voter_at_a_fence_while_an_earlier_lease_may_run() {
+    let mut stage = Stage::serving();
+    stage.upcoming = vec![4];
+    stage.run(2000);
+    let mut stage = with_host_1_elected_during_host_0s_lease(stage);
+    assert!(stage.leases.iter().any(|&(host, until)| host == 0 && until > stage.now + 100));
+    stage.crossing = Some(Crossing { voter: Some(HostId(4)), via_site: false });
+    stage.wanted_source = Some(2);
+    stage.run_until("host 1 proposes a crew", |stage| {
+        stage.noticed(1, |notice| matches!(notice, Notice::CrewProposed(_)))
+    });
+    assert!(stage.leases.iter().all(|&(host, until)| host != 0 || until <= stage.now));
 }

@@ -17,6 +17,7 @@ mod elections;
 mod endings;
 mod failures;
 mod fence;
+mod forgotten_closes;
 mod former_crews;
 mod late_reports;
 mod lease;

@@ -254,3 +254,19 @@ fn an_answer_that_a_source_has_had_stands_before_it_is_committed() {
     assert_eq!(own_caller(&mut stage).to_call, [Seq(1), Seq(2)], "the answers are committed");
     assert_eq!([1, 2].map(|effect| log_rejection(&mut stage, effect)), [Response::Done, Response::Done]);
 }
+
+/// A restore must learn of the rejection even if the log is lost, or it would have that effect applied after later ones.
+#[test]
+fn no_call_follows_a_rejection_until_a_station_has_synced_it() {
+    let mut stage = owing_two_effects();
+    stage.run(100);
+    stage.stations.iter_mut().for_each(|it| it.process.is_disk_stalled = true);
+    log_rejection(&mut stage, 1);
+    stage.run(100);
+    let calls = stage.calls.len();
+    stage.run(3000);
+    assert_eq!(stage.calls.len(), calls);
+    stage.stations[1].process.is_disk_stalled = false;
+    stage.run_until("the next effect is called", |stage| stage.calls.last().unwrap().1 == Seq(2));
+    assert_eq!(stage.facts(1).last_rejected, Some(Seq(1)));
+}

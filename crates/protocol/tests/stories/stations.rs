@@ -408,3 +408,19 @@ fn a_crew_that_one_station_has_shut_out_deletes_nothing_and_recovers_again() {
         stage.expect_service();
     }
 }
+
+/// A dead log that lacks an earlier term's commit can have a later position, and so would seem to hold that mark.
+#[test]
+fn a_new_source_has_nothing_noted_until_all_that_it_inherited_is_committed() {
+    let mut stage = Stage::serving();
+    [0, 2].into_iter().for_each(|host| stage.hosts[host].disk_stalled = true);
+    stage.run(20);
+    stage.kill(0);
+    stage.run(20);
+    stage.restart_stations_with(vec![Default::default(); 2]);
+    stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+    stage.run(200);
+    assert_eq!(stage.mark(0), None);
+    stage.hosts[2].disk_stalled = false;
+    stage.expect_service();
+}

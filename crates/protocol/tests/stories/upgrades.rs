@@ -283,3 +283,18 @@ fn followers_fetch_the_first_version_again_if_a_session_has_gone_back_to_it() {
     stage.hosts[2].transfers_stalled = false;
     stage.run_until("it has the bundle", |stage| stage.hosts[2].disk.bundles.contains(&FIRST));
 }
+
+/// An upgrade is a turn, which can make outputs and effects and fail inputs. The log may lack later ones.
+#[test]
+fn an_upgrade_waits_until_a_recovered_log_is_confirmed() {
+    let mut stage = Stage::serving();
+    stage.kill_station(1);
+    stage.cut_power();
+    assert_eq!(ask_for(&mut stage, 6000, 1, SECOND), Response::Pending);
+    assert_eq!(stage.state(), Some(State::AwaitsStations(vec![stage.station_id(1)])));
+    assert!(upgrades(&mut stage).is_empty());
+    stage.start_station(1);
+    upgrade(&mut stage, 1, SECOND);
+    stage.expect_service();
+    assert_eq!(upgrades(&mut stage), [SECOND]);
+}

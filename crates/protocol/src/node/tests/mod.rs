@@ -6,6 +6,7 @@ mod evidence;
 mod offers;
 mod recovery;
 mod routing;
+mod stations;
 mod tombstones;
 
 use std::sync::Arc;

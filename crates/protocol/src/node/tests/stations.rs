@@ -1,0 +1,18 @@
+use super::*;
+use crate::wire::{FromStation, HostRequest};
+use crate::{SessionId, StationId};
+
+#[test]
+fn a_stations_answer_is_relayed_only_to_a_host_that_has_lately_asked_it_about_that_session() {
+    let station = |number| StationId { site: spec().site, number };
+    let is_relayed = |number, session, now| {
+        let mut alone = Alone::empty();
+        alone.hear(1, PeerBody::ToStation(station(1), HostRequest::Read.into()));
+        alone.now = now;
+        let message = FromStation::Record { session, record: Box::default() };
+        !alone.handle(Input::Station { from: station(number), message }).is_empty()
+    };
+    assert!(is_relayed(1, spec().id(), 1999));
+    assert!(!is_relayed(1, spec().id(), 2000) && !is_relayed(2, spec().id(), 0));
+    assert!(!is_relayed(1, SessionId([255; 16]), 0));
+}
