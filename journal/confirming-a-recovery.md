@@ -1,5 +1,7 @@
 # Confirming a recovery
 
+[Stations](stations.md) have since replaced this wait. This entry says why hosts alone could not.
+
 A recovered session always waits for a client and for the outside service to confirm its log, however many members survived.
 Of six rules for skipping that wait, the model check refutes four, and the two that it accepts almost never apply.
 

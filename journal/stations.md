@@ -56,6 +56,8 @@ A recovery at which anyone is absent takes 2 s, and one more if the service is. 
 - **Everything that is shown comes from a confirmed crew.** A closed session is recovered to deliver its last outputs, and is never confirmed. Its messages were dropped, until a story showed that.
 - **With no station up, the source would simply wait.** Its clients complained, and it handed over again and again, too soon for `status` ever to say why. It now does not count as serving.
 - **A source that is out of range could skip the service.** After an accepted loss it then went back behind the service (simulator seed 2221). Only an operator can do without it then.
+- **Logs could still be chosen by their ends.** When two newer disks were mounted again, the third host's attempt from old disks had the highest term. It was chosen for ever, and nobody would join it. It is now passed over if most voters outrank it.
+- **An operator's word could wait for a silent station.** It then waived a loss that the operator had never been shown ([O200](bugs/o200-failed-resume-acts-later.md)).
 - **A crew's `confirmed` is its log's generation.** A crew can have heard of a confirmation from a tombstone, and carry on from another log.
 
 ## Left alone
