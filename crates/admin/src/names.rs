@@ -17,6 +17,7 @@ use super::{CREW, NameError, Operator, OperatorError, Records, Survey};
 /// A station that has just started needs this long to dial its hosts and to be refilled by them.
 const STARTING_TIME: Duration = Duration::from_secs(3);
 
+const WITHDRAWING_TIME: Duration = Duration::from_secs(2);
 /// A command founds its session within this time of naming it, even if another site's station is silent.
 const FOUNDING_TIME: Duration = Duration::from_secs(5);
 
@@ -175,16 +176,18 @@ impl Operator {
             }
         };
         let request = StationRequest::Announce(session, facts.into());
-        let claimed = self.stations_at(spec.site).into_iter().try_for_each(|station| {
-            let records = self.ask_for_records(&[station], request.clone());
-            if records.has_any_answer() {
-                ensure_alone(records)
-            } else {
-                Err(OperatorError::StationNeeded(station))
+        let claimed = self.stations_at(spec.site).into_iter().enumerate().try_for_each(|(place, station)| {
+            match self.ask_for_records(&[station], request.clone()) {
+                records if !records.has_any_answer() => Err(OperatorError::StationNeeded(station)),
+                records if place == 0 => ensure_alone(records),
+                _ => Ok(()),
             }
         });
-        let claimed =
-            claimed.and_then(|()| ensure_alone(self.read_records(Wanted::Named(spec.name.clone()))));
+        // Rivals that came second at the first station show until they have withdrawn.
+        let look =
+            |operator: &mut Self| ensure_alone(operator.read_records(Wanted::Named(spec.name.clone())));
+        let claimed = claimed
+            .and_then(|()| self.within(WITHDRAWING_TIME, |it| look(it).ok()).map_or_else(|| look(self), Ok));
         claimed.inspect_err(|_| self.withdraw_name(spec))
     }
 
