@@ -36,6 +36,8 @@ Only the designs in bold were built. The others were ruled out by reasoning or b
   So hosts remember one session of each site for the next station. If every host that answers has restarted too, nobody can tell.
 - **Facts could simply be synced like grants.** A station passes no client's message while such a sync is under way, and the crew is a fact that changes at every handover. That would have put a sync into each pause. It was found by reading.
   The crew is now written late like a mark, and no fact holds up clients' messages.
+- **Whoever sees a namesake can withdraw at once.** Of four creations that raced, all failed in two runs under load: the winner saw a loser that had yet to withdraw. It now waits up to 2 s for that.
+- **A forced close that every station has could exit with 0.** Its data may still be on a majority of the crew, and the documented status for that is 1. It stays 1, and the output says that the close is final.
 - **Stations would replace the search for owners through tombstones.** A site without stations still restores, and tombstones are what refills a station. So the search stays. What has gone, where there are stations, is the need for a closed session's hosts to answer.
 
 ## Rejections

@@ -175,7 +175,7 @@ def stations_stop_the_original_before_a_restore_succeeds():
     saved = cluster.directory / "saved"
     cluster.operate("session", "save", "job", "--out", saved)
     need(client.is_served(10), "the original stopped by itself")
-    cluster.operate("session", "close", "job", "--force")
+    need(json.loads(cluster.attempt("session", "close", "job", "--force", "--json").output)["closed"], "it is not closed")
     time.sleep(0.5)
     before = client.acknowledged, service.applied(original)
     cluster.operate("session", "restore", "job", "--from", saved, "--accept-doubtful-effects")

@@ -100,7 +100,7 @@ fn a_session_in_another_cell_is_resumed_and_discarded() {
 
     let [source, follower, _] = fleet.crew("job");
     [source, follower].into_iter().for_each(|host| fleet.kill(HOSTS + host));
-    let closed = fleet.json("session close job --force --wait 0s");
+    let closed = fleet.failed_json("session close job --force --wait 0s");
     assert_eq!(closed["unreached"].as_array().unwrap().len(), 2, "{closed}");
     assert!(fleet.json("session list").as_array().unwrap().iter().all(|it| it["state"] == "closed"));
 }

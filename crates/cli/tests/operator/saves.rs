@@ -223,7 +223,7 @@ fn effects_that_may_never_have_been_committed_are_not_restored_unless_that_is_ac
     fleet.vouch_for(survivor);
     fleet.await_state("job", "recovering");
     fleet.json("session save job --out saved");
-    fleet.json("session close job --force --wait 0s");
+    fleet.failed_json("session close job --force --wait 0s");
     [first, second, outsider].into_iter().for_each(|host| fleet.restart(host));
     eventually("no host holds it", || {
         let status = fleet.output("status").1;

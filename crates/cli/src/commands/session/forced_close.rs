@@ -21,8 +21,6 @@ const UNCOUNTED: &str = "any unanswered effects and untaken outputs, which no ho
 struct Outcome {
     hosts: Discarded,
     stations: Records,
-    /// No host that answered would have the session again after a restart.
-    is_stored: bool,
 }
 
 /// `through_source` returns whether a source has logged the close.
@@ -44,9 +42,7 @@ pub fn of_held(
     } else {
         operator.discard(&session).into_diagnostic()?
     };
-    let is_stored =
-        !hosts.may_serve || operator.survey().is_ok_and(|survey| operator.are_tombstones_stored(&survey, id));
-    let outcome = Outcome { hosts, stations, is_stored };
+    let outcome = Outcome { hosts, stations };
     if outcome.is_closed() {
         doubtful_bases::forget(&before, out.cluster_path());
     }
@@ -61,7 +57,7 @@ pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &OperatorArgs) 
         unreached: session.silent.iter().copied().collect(),
         may_serve: !session.silent.is_empty(),
     };
-    Outcome { hosts, stations, is_stored: true }.report(&name, id, UNCOUNTED, out)
+    Outcome { hosts, stations }.report(&name, id, UNCOUNTED, out)
 }
 
 impl Outcome {
@@ -69,7 +65,7 @@ impl Outcome {
     fn is_closed(&self) -> bool {
         let is_recorded = self.stations.has_any_answer();
         match self.hosts.may_serve {
-            true => is_recorded && self.stations.silent().is_empty() && self.is_stored,
+            true => is_recorded && self.stations.silent().is_empty(),
             false => is_recorded || self.stations.has_no_stations(),
         }
     }
@@ -109,7 +105,8 @@ impl Outcome {
             "silent_stations": Vec::from_iter(silent.iter().map(ToString::to_string)),
         });
         out.print(json, &text);
-        exit::verdict(is_closed)
+        // A majority of the crew may still have the data, even if it can never be served.
+        exit::verdict(is_closed && !may_serve)
     }
 }
 
