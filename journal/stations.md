@@ -66,6 +66,8 @@ A recovery at which anyone is absent takes 2 s, and one more if the service is. 
 - Hosts used to keep entries and bases from beyond a confirmed log until an operator let them go. Most power cuts leave some, so that was the habit to end. If every station has forgotten, they can be the last copy of acknowledged inputs (harsh seeds 281 and 375).
 - The service is not asked again once its time is up.
 - One newer disk does not take over from a crew that has already re-formed from two old ones. Those would have to cut their logs back before they could vote for it. The session waits, and `session save` keeps that disk's work. Two newer disks are enough.
+- If every host and both stations forget a recovery, the next can draw a lower generation, and terms do not rise (simulator seeds 71065385 and 71075684, of 100,200). Only a clock could order the two. It would have to outweigh a draw of 32 bits, within the 53 that JSON holds.
+- A crew that has just set can miss the 5 s of promise 17 while a host in range is given its state (seed 71050729). Why that host, which had the log, did not stay in the crew was not traced.
 - If the stations forget between two accepted losses, the second can draw the lower generation. Should a disk of the first then return, it prevails.
 - A station that is revoked while it is down never hears of its replacement. If it runs again beside hosts whose configuration is from before the revocation, they ask only it.
 - An added station that loses its disk is not relied on by a new source while every earlier station is down.
