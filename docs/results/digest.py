@@ -38,7 +38,7 @@ print("switch", show(report.get("switch_ms")), "lab us/disk mib", show(report, "
 if report.get("far_pause_ms", {}).get("count") or report["link"].get("ground_growth"):
     print("far", report["far_pause_ms"]["count"], show(report["far_pause_ms"]), "early", show(report["far_early_pause_ms"]),
           "ground bytes", report["link"]["ground_bytes"], f"+{report['link']['ground_growth'] or 0:.2%}",
-          "forwarder us", show(report, "forwarder_us_per_input"))
+          "station us", show(report, "station_us_per_input"))
 if "--brief" in sys.argv:
     sys.exit()
 

@@ -1,4 +1,4 @@
-// Real hosts and a terminal, set up by the same commands that an operator would type.
+// Real hosts, stations and a terminal, set up by the same commands that an operator would type.
 
 import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
@@ -35,6 +35,13 @@ export class Cluster {
         bind = { live = "${port(host)}", bulk = "${port(host, 1)}" }`;
       await writeFile(join(this.directory, `host-${host}.toml`), config);
       this.processes.set(host, spawn(STATITE, ["host", `host-${host}.toml`], { cwd: this.directory, stdio: "ignore" }));
+    }
+    for (const number of [1, 2]) {
+      const name = `station-farm-${number}`;
+      const words = ["station", `${name}.credential`, "--directory", name, "--listen", `${this.ip}:${7310 + number}`];
+      const station = spawn(STATITE, words, { cwd: this.directory, stdio: ["ignore", "pipe", "ignore"] });
+      this.processes.set(name, station);
+      await once(station.stdout, "data");
     }
     this.session = JSON.parse(await this.run("session", "create", "job", "--app", APP, "--json")).id;
     await this.startTerminal();
