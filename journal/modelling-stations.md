@@ -42,7 +42,11 @@ Larger bounds, with `explore_ground` or the earlier tests. Every property holds 
 | Two turns, a move, two recoveries, a late note, two power cuts of the station | 887,024 |
 | Two turns, a move, two recoveries that may draw one generation, two bad disks; only losses were checked | 1,008,984 |
 | Two turns, a move, one bad disk, and a station that is put back, emptied and loses power | 650,350 |
+| Two turns, a move, two recoveries, three bad disks | 3,209,118 |
+| Two stations, two turns, a close, two recoveries, two bad disks, a late note | 3,518,476 |
+| Two stations, one put back and one revoked, two turns, a move, two bad disks; the stated residual loss is allowed | 7,055,272 |
 
 `marks` has up to 271,362 states in its tests, and `endings` 8,190. No station forgets in `endings`, and no model has names or the refilling of a station.
 
 The model of recoveries that hosts and clients decided went with its rules. `2f99873f` is the last commit that has it.
+Four of its rules still hold and are in no model now: clients' rounds, unreadable logs, seals, and a returning disk that stops a crew. Stories, unit tests and the simulator check them.
