@@ -88,3 +88,17 @@ The third run showed what stored bases can cost. Once every copy had been rebuil
 
 The last three changes were read, and the cases in `repair_waits_for_a_turn` run again. Nothing was found. One lead was not tried: repairs of several crews, one after another, can put off an overloaded source's planned bases
 until 26 s before it sets, and a large base may need longer than that on a thin link.
+
+## Cheaper bases gained nothing
+Two more changes were each timed in three alternating pairs of three runs, 27 losses a side, on a 32-core machine with nothing else of ours on it.
+
+| Change | Build | Seconds that the cores waited for real ones | Before: median, slowest | After |
+|---|---|---|---|---|
+| A stored base is sent as it is, and verified on the way (`045b09a4`) | Debug | Under 1 | 6.3 s, 9.5 s | 6.3 s, 9.1 s |
+| Its receiver writes it to disk first, and loads it afterwards (`ab2d768c`) | Release | 104, 44 and 29 before; 63, 45 and 0 after | 7.1 s, 9.8 s | 6.2 s, 10.2 s |
+
+The first is kept, since the donor no longer needs the base's size in memory. The second was removed: its gain in the median is no more than the disturbance explains.
+
+The guess that bases cost too much was wrong. In one repair of about 13 s on a busy machine, each host's transfers took 1.6 to 3.7 s of its core, and its `run` and `replay` threads 3.0 to 8.2 s.
+So the app still takes most of the core during a repair, although long replays are meant to be put off. Whether those threads were replaying, or running paced turns, was not traced.
+Left to try: that, a higher weight in the scheduler for repairs, and one base from several donors.
