@@ -95,6 +95,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 |---|---|
 | [The time that CI takes](ci-time.md) | Its steps overlap, and cases start by what they use |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
+| [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
+| [Simulating stations](simulating-stations.md) | The simulator runs the real station, and draws its faults with the hosts' |
+| [Replaced tests](replaced-tests.md) | An independent check that each is as strict as the one before |
 | [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |
 | [Simulating clients and operators](simulating-incidents.md) | Half of the seeds add their actions, judged by an independent replay of the log |
 | [Judging overload in virtual time](dry-runs.md) | `statite dry-run` runs the production code over modelled apps and links |
