@@ -10,7 +10,7 @@ A connection needs a round trip under 600 ms, and a host that gets no answer dia
 
 ## Fix
 - The emulator has a live thread for every 10 hosts, up to its usual limit of 2 to 6.
-- `up` and `dev` ask every host for its status through the emulator, for up to 30 s, before they say anything.
+- `up` and `dev` wait until every host and station answers through the emulator, for up to 30 s, before they say anything.
 
 With both, 8 of 8 runs passed at a load of about 110, and `up` took 2.1 to 2.7 s. No test fails without the fix on a quiet machine.
 

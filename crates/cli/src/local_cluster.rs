@@ -14,7 +14,7 @@ use statite_cluster::{Cluster, ClusterFile, read_secret, write_secret};
 use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
 use statite_lab::{Lab, Options, StationAccess};
-use statite_net::{Authority, Credential, ProcessId, StationId};
+use statite_net::{Authority, Credential, StationId};
 use statite_terminal::{Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, KEY_FILE};
@@ -37,7 +37,7 @@ pub struct LocalCluster<'a> {
 }
 
 impl<'a> LocalCluster<'a> {
-    /// Returns once the hosts answer and `directory` has all that commands need to reach them.
+    /// Returns once the hosts and stations answer, and `directory` has all that commands need to reach them.
     pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
         make_room(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
@@ -66,7 +66,7 @@ impl<'a> LocalCluster<'a> {
         let (cluster, key) = (Cluster::new(file, inner.sky.clone()), key.clone());
         let local_cluster = Self { lab, cluster, key, console_url: console.url(), directory };
         let mut operator = local_cluster.operator()?;
-        await_answers(&mut operator, local_cluster.cluster.file.book.processes());
+        await_answers(&mut operator, &local_cluster.cluster);
         console.serve(name, &local_cluster.lab, Some(operator))?;
         Ok(local_cluster)
     }
@@ -106,15 +106,28 @@ impl<'a> LocalCluster<'a> {
 
 /// New hosts all call each other at once. On a busy machine, an operator's call can wait behind those for longer than a
 /// command keeps dialling.
-fn await_answers(operator: &mut Operator, mut silent: Vec<ProcessId>) {
+fn await_answers(operator: &mut Operator, cluster: &Cluster) {
+    let (mut hosts, mut stations) = (cluster.file.book.processes(), Vec::from_iter(cluster.file.stations()));
+    let has_host_in_range = |station: &StationId| {
+        let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
+        sky.site_named(&station.site).is_some_and(|site| !sky.in_range(site, now).is_empty())
+    };
     let give_up = Instant::now() + ANSWER_WITHIN;
-    while !silent.is_empty() && Instant::now() < give_up {
+    while !(hosts.is_empty() && stations.is_empty()) {
+        if Instant::now() >= give_up {
+            return eprintln!(
+                "warning: {} host processes and {} stations do not answer yet",
+                hosts.len(),
+                stations.len()
+            );
+        }
         thread::sleep(ASK_EVERY);
-        let mut answers = operator.status_of(&silent).into_iter();
-        silent.retain(|_| answers.next().is_some_and(|answer| answer.is_err()));
-    }
-    if !silent.is_empty() {
-        eprintln!("warning: {} host processes do not answer yet", silent.len());
+        let mut answers = operator.status_of(&hosts).into_iter();
+        hosts.retain(|_| answers.next().is_some_and(|answer| answer.is_err()));
+        let mut answers = operator.info_of_stations(&stations).into_iter();
+        stations.retain(|station| {
+            answers.next().is_some_and(|answer| answer.is_err()) && has_host_in_range(station)
+        });
     }
 }
 
