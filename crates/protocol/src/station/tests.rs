@@ -161,3 +161,12 @@ fn the_sync_of_one_write_does_not_count_for_the_next() {
     assert_eq!(sync(&mut station).len(), 2);
     assert!(passes(&mut station, ms(0), rank(generation, 7)));
 }
+
+/// Otherwise every recovery after an accepted loss would seem to lack effects.
+#[test]
+fn a_new_generation_counts_its_own_effects() {
+    let mark = Some(rank(Term(0), 9));
+    let mut record = StationRecord { mark, last_effect: Seq(4), ..StationRecord::default() };
+    record.apply(SESSION, note(rank(Term::FIRST_GENERATION, 5)));
+    assert_eq!(record.last_effect, Seq(0));
+}

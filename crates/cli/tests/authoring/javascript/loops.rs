@@ -196,6 +196,8 @@ fn fail_a_loop(shape: &str, pause: &str, vice: &str, company: Option<&str>) {
     assert_ne!(fates[0], Fate::Answered, "the input at fault: {case}");
     let is_told = session.suspensions > 0 || fates[0] == Fate::Failed;
     assert!(is_told, "neither the client nor the operator heard of the failure: {case}");
+    let is_undone = !session.tickets.contains(&bad);
+    assert!(!is_undone || fates[1..] == [Fate::Answered; 2], "an undone input has harmed others: {case}");
     let expected = company.map(|code| if code == "slow" { Fate::Waiting } else { Fate::Answered });
     assert_eq!(other.map(|input| session.inputs[input]), expected, "the other input: {case}");
 }
