@@ -14,7 +14,7 @@ The plan was an address for each station in the cluster file. But `keys new --ho
 | **Only a relay, through a host that the station has dialled** | Chosen. A site's link is its dish, so a direct call would cross the same satellite |
 
 The host keeps no state for this: the number of the operator's connection travels with the call. The cost is that a station is out of reach while no host over its site answers,
-and that `status` cannot say why a silent one is silent. Only the question of who is connected goes to many hosts at once. The call itself goes through one, so that it is not repeated by design.
+and that `status` cannot say why a silent one is silent. Only questions that change nothing go to many hosts at once. The call itself goes through one, so that it is not repeated by design.
 
 ## How a host knows that a client is at a station
 
@@ -47,6 +47,7 @@ Keeping them as they are lets a mark that is known to be stale confirm one. So t
 - The list was first `[[book.stations]]` tables with `site = "farm"`. Tests that add a site replace the first `"farm"` in the file, and broke. Scripts would too. It is now `["farm/1", "farm/2"]`, as in commands.
 - `add-stations` first signed the new list and then told the operator to start the stations. Its first case showed clients refused meanwhile: once a site lists a station, nothing is shown without a note.
   That would have stopped a whole fleet until every machine was set up. It now lists only stations that already answer.
+- A call was tried through two hosts that said they were connected. When a plane sets, more than two are wrong about that: [O203](bugs/o203-station-called-through-a-set-host.md).
 - Two processes with one credential replaced each other's connections seven times a second, and `status` said that all was well. Such a station is now `flapping`.
   It does not stop, because neither process can tell which is the right one, or that the cause is not the network.
 

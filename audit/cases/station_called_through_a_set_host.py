@@ -3,14 +3,14 @@
 import time
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, expected_to_fail, need, sky_of, sleep_until
+from harness import Cluster, apps, case, demand, need, sky_of, sleep_until
 
 SETS_AT_S = 10
 
 
-def create_after_a_plane_has_set(loss):
+def create_after_a_plane_has_set(loss, scheduled_s=SETS_AT_S):
     setting = range(4)
-    cluster = Cluster(7, sky_of([(-10, SETS_AT_S)] * 4 + [(-10, 100_000)] * 3), start=False, has_network=True)
+    cluster = Cluster(7, sky_of([(-10, scheduled_s)] * 4 + [(-10, 100_000)] * 3), start=False, has_network=True)
     for index, name in enumerate(cluster.stations.names):
         cluster.stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
     cluster.start(*cluster.hosts)
@@ -33,6 +33,10 @@ def control():
 
 
 @case("O203", seconds=25)
-@expected_to_fail("does not answer")
 def with_its_links_gone():
     create_after_a_plane_has_set(loss=1)
+
+
+@case("O203", seconds=25)
+def with_its_links_gone_while_it_is_in_range():
+    create_after_a_plane_has_set(loss=1, scheduled_s=100_000)

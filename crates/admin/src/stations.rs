@@ -1,19 +1,18 @@
 //! Calls to stations. Nobody can dial a station, so each goes through a host that the station has dialled.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_cluster::Stamp;
-use statite_net::{ProcessId, SiteName, StationId};
+use statite_net::{HostId, ProcessId, SiteName, StationId};
 use statite_protocol::wire::{self, StationAnswer, StationRequest};
 
 use super::{Call, Operator, OperatorError, Reply};
 
 /// A station that works answers within a round trip and a sync.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// A host may have lost its connection without knowing it yet, so a call is tried through a second one.
-const ATTEMPTS: usize = 2;
 /// A station with another clock or another sky dials other hosts. So this many are asked beside those in range.
 const OUT_OF_RANGE_ASKED: usize = 16;
 
@@ -86,54 +85,86 @@ impl Operator {
         call: &StationCall,
         expected: impl Fn(StationReply) -> Option<T>,
     ) -> Vec<Result<T, OperatorError>> {
-        let mut replies: Vec<_> = stations.iter().map(|&it| Err(OperatorError::SilentStation(it))).collect();
-        let (usual, mut failed) = (self.timeout, BTreeSet::new());
+        let usual = self.timeout;
         self.timeout = usual.min(self.patience).min(TIMEOUT);
-        let mut left: Vec<_> = stations.iter().copied().enumerate().collect();
-        for _ in 0..ATTEMPTS {
-            self.find_relays(left.iter().map(|&(_, station)| station).collect(), &failed);
-            left.retain(|(_, station)| self.relays.contains_key(station));
-            let through_relay = |&(_, station): &(_, StationId)| {
-                (self.relays[&station], Call::Station(station, call.clone()))
-            };
-            let mut answers = self.call_all(Vec::from_iter(left.iter().map(through_relay))).into_iter();
-            left.retain(|&(at, station)| {
-                match answers.next() {
-                    Some(Ok(Reply::Station(reply))) => {
-                        replies[at] = expected(reply).ok_or(OperatorError::SilentStation(station))
-                    }
-                    _ => failed.extend(self.relays.remove_entry(&station)),
-                }
-                replies[at].is_err()
-            });
-        }
+        let mut doubtful = self.guess_relays(stations);
+        let mut replies = self.call_through_relays(&doubtful, call);
+        doubtful.retain(|station| !replies.contains_key(station));
+        doubtful.iter().for_each(|&station| self.prove_relay(station));
+        replies.append(&mut self.call_through_relays(&doubtful, call));
         self.timeout = usual;
+        let answer = |station: &StationId| {
+            replies.get(station).cloned().and_then(&expected).ok_or(OperatorError::SilentStation(*station))
+        };
+        stations.iter().map(answer).collect()
+    }
+
+    /// A relay through which no reply comes is forgotten.
+    fn call_through_relays(
+        &mut self,
+        stations: &BTreeSet<StationId>,
+        call: &StationCall,
+    ) -> BTreeMap<StationId, StationReply> {
+        let relays: Vec<_> = stations.iter().filter_map(|&it| Some((it, *self.relays.get(&it)?))).collect();
+        let answers =
+            self.call_all(relays.iter().map(|&(station, host)| (host, Call::Station(station, call.clone()))));
+        let mut replies = BTreeMap::new();
+        for ((station, _), answer) in relays.into_iter().zip(answers) {
+            match answer {
+                Ok(Reply::Station(reply)) => _ = replies.insert(station, reply),
+                _ => _ = self.relays.remove(&station),
+            }
+        }
         replies
     }
 
-    /// Finds a host that each station is connected to, other than those through which it has just `failed` to answer.
-    fn find_relays(&mut self, mut wanted: BTreeSet<StationId>, failed: &BTreeSet<(StationId, ProcessId)>) {
-        wanted.retain(|station| !self.relays.contains_key(station));
+    /// Gives each station that has no relay the first host in range that says it is connected. Returns the stations that
+    /// may be within reach.
+    fn guess_relays(&mut self, stations: &[StationId]) -> BTreeSet<StationId> {
+        let (mut connected, unknown): (BTreeSet<_>, BTreeSet<StationId>) =
+            stations.iter().partition(|it| self.relays.contains_key(it));
+        let mut wanted: BTreeMap<_, _> =
+            unknown.into_iter().map(|it| (it, self.hosts_over(it.site))).collect();
         if wanted.is_empty() {
-            return;
+            return connected;
         }
-        let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
-        let sites = wanted.iter().filter_map(|station| sky.site_named(&station.site));
-        let in_range: BTreeSet<_> =
-            sites.flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect();
-        let (near, far): (Vec<_>, Vec<_>) =
-            self.cluster.file.book.processes().into_iter().partition(|it| in_range.contains(&it.host));
-        let asked = near.into_iter().chain(far.into_iter().take(OUT_OF_RANGE_ASKED));
-        let calls: Vec<_> = asked.map(|process| (process, wire::encode(&Call::ConnectedStations))).collect();
-
+        let calls =
+            self.to_possible_relays(&wanted.values().flatten().copied().collect(), &Call::ConnectedStations);
         let mut found = Vec::new();
         self.exchange_until(&calls, |process, answer| {
-            if let Ok(Reply::ConnectedStations(connected)) = answer {
-                let relays = connected.iter().map(|&station| (station, process));
-                found.extend(relays.filter(|relay| !failed.contains(relay) && wanted.remove(&relay.0)));
+            let Ok(Reply::ConnectedStations(listed)) = answer else { return false };
+            for station in listed {
+                let Some(in_range) = wanted.get(station) else { continue };
+                connected.insert(*station);
+                if in_range.contains(&process.host) {
+                    found.push((*station, process));
+                    wanted.remove(station);
+                }
             }
             wanted.is_empty()
         });
         self.relays.extend(found);
+        connected
+    }
+
+    /// Any number of hosts may have lost their connections without knowing it yet. So the station is called through all
+    /// at once, with a call that changes nothing, and the first through which it answers is taken.
+    fn prove_relay(&mut self, station: StationId) {
+        let calls = self
+            .to_possible_relays(&self.hosts_over(station.site), &Call::Station(station, StationCall::Info));
+        let answers = self.exchange_until(&calls, |_, answer| answer.is_ok());
+        self.relays.extend(answers.iter().position(Result::is_ok).map(|at| (station, calls[at].0)));
+    }
+
+    fn hosts_over(&self, site: SiteName) -> BTreeSet<HostId> {
+        let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
+        sky.site_named(&site).into_iter().flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect()
+    }
+
+    fn to_possible_relays(&self, in_range: &BTreeSet<HostId>, call: &Call) -> Vec<(ProcessId, Bytes)> {
+        let (near, far): (Vec<_>, Vec<_>) =
+            self.cluster.file.book.processes().into_iter().partition(|it| in_range.contains(&it.host));
+        let asked = near.into_iter().chain(far.into_iter().take(OUT_OF_RANGE_ASKED));
+        asked.map(|process| (process, wire::encode(call))).collect()
     }
 }
