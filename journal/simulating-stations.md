@@ -30,6 +30,22 @@ The two new ones are the price of waiting only 2 s for objections. Before, a sil
   The check leaves replay out, and its plans have no hosts that are too slow and no steady loss on laser links. Nothing in the product was changed for it.
 - With 40 ms hops, a re-formed crew once failed its first election, and tried again only 2.6 s later. That was not traced further.
 
+## 100,200 fresh seeds
+
+`statite sim`, from seed 71000000 at `8cdd5015`. A seed takes about 0.12 s of a core. 23 failed.
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 71065385, 71075684 | One emitter: a later recovery drew a lower generation | Every host's disk and both stations went back to before the first grant, with the clients cut off. That is outside the fault model, and the oracle does not excuse it yet |
+| 71050729 | Reopening within 5 s | The crew had set and was moving a base. Not fully traced |
+| 71005148, 71009887, 71010023, 71023647, 71028603, 71045365, 71054451, 71062110, 71088175, 71089370, 71095603 | No refusal after one fault | The client was itself away or frozen for 1.66 to 1.77 s, and was refused just after its return |
+| 71042337, 71052024 | The same | After a host's fault. Not traced |
+| 71022636 | The same | A client was told of a suspension 113 ms after it was lifted. A station had been frozen 3 s earlier |
+| 71036569 | The same | A client of a full session was told that it was behind, 1 s after one station had lost packets for 281 ms. Whether that loss was the cause is not known |
+| 71026362, 71036240, 71063773, 71074944, 71089333 | Served or refused within 2 s | Overlapping faults. Not traced |
+
+Those that miss a limit on service belong to [T5](bugs/t5-failing-seeds.md), whose rate was one in 5,000 before stations too. 4,000 harsh seeds, run shortly before that commit, all passed.
+
 ## The dry run
 
 Stations changed only the instants at which hosts poll, and a test of overload then failed. Over 24 seeds it failed in 4 with stations and in 4 without, so its own seed had been lucky.
@@ -38,6 +54,17 @@ Overload is then contained in 23 of those 24 seeds. In 3, a large session is sti
 
 Draw 100, at a load of 0.9, is as touchy. It refuses nobody at `bf8c219`, and several sessions at `29a78faf`, with the dry run's stations or without. The two runs part at 98 s.
 Six other seeds of the same scenario refused nobody, at `bf8c219` or with stations. In the bad run a source gives up its last near voter 13 s before its fence, and its commits then depend on a full link. That is [T6](bugs/t6-refused-for-good.md).
+
+Later commits shuffled draw 100 back to passing, which is luck and no fix. Three ways of sending fewer second copies of the log were tried, each by itself, on 24 seeds of that scenario with its links 4% thinner.
+
+| Change to `source/log_paths.rs` | Seeds with refusals |
+|---|---|
+| None | 1 |
+| Wait 400 ms in place of 45 while the relaying voter is still heard | 1 |
+| Send the second copy for 200 ms in place of 2 s, if the relay lacks the entries too | 1 |
+| Add twice the relay's last log lag to the 45 ms | 0 |
+
+One seed is no evidence, and the last change would slow the reaction to a lost relay, so none was kept. It is the one to try on more seeds.
 
 ## Left out
 
