@@ -48,6 +48,7 @@ Keeping them as they are lets a mark that is known to be stale confirm one. So t
 - `add-stations` first signed the new list and then told the operator to start the stations. Its first case showed clients refused meanwhile: once a site lists a station, nothing is shown without a note.
   That would have stopped a whole fleet until every machine was set up. It now lists only stations that already answer.
 - A call was tried through two hosts that said they were connected. When a plane sets, more than two are wrong about that: [O203](bugs/o203-station-called-through-a-set-host.md).
+- The upgrade first seeded marks and then added stations. But a source that lists no station cannot know that none has a later mark ([O202](bugs/o202-backup-from-before-stations.md)), so stations now come first.
 - Two processes with one credential replaced each other's connections seven times a second, and `status` said that all was well. Such a station is now `flapping`.
   It does not stop, because neither process can tell which is the right one, or that the cause is not the network.
 
@@ -60,7 +61,7 @@ At `568e390d`, with a debug build on one machine whose 32 cores had a load of ov
 | 100 power cuts, with `POWER_CUTS=25` and `POWER_SEED` from 2 to 5 for `audit/cases/run power_cuts_need_nobody` | None needed an operator. Reopening took 2.3 s at the median and 2.4 s at most, of which 2 s are for objections. The cuts dropped 258 writes of hosts and 289 of stations |
 | Four more, so long that the crew had set. The hosts could still reach each other, and stations dialled only those in range | 1.4 to 1.6 s |
 | The cases about closes, clients and upgrades, with their clients moved to stations | 49 kept their demands, and the one for O117 failed as it does at a terminal |
-| A cluster made and run by `bf8c219`, with a busy session, an idle one and a closed one, and one recovery behind it | Both open sessions waited for an operator after the upgrade. `seed-stations` reopened them, `add-stations` caused no refusal, and the next power cut needed nobody |
+| A cluster made and run by `bf8c219`, with a busy session, an idle one and a closed one, and one recovery behind it | Both open sessions waited for an operator after the upgrade. Run again after O202's fix, `add-stations` and `seed-stations` reopened them, and the next power cut needed nobody |
 
 ## Left alone
 

@@ -40,9 +40,11 @@ def to_a_cluster_whose_hosts_have_all_restarted():
     client.must_be_answered(b"hello")
     cluster.restart(*cluster.hosts)
     demand(waits_for(cluster, session, "has no station"), "with no station, the recovery did not wait for an operator")
+    early = cluster.attempt("cluster", "seed-stations", "--disks-are-current")
+    demand(early.status == 1 and "add-stations" in early.text, f"it does not say what comes first: {early.text}")
+    cluster.stations.add("farm/1", "farm/2")
     cluster.operate("cluster", "seed-stations", "--disks-are-current")
     demand(client.is_served(15), f"the operator's word did not reopen the session: {client}")
-    cluster.stations.add("farm/1", "farm/2")
     survive_a_power_cut(cluster, client)
 
 

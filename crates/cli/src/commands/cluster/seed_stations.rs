@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::{Call, OperatorError, SessionSurvey};
+use statite_admin::{Call, Operator, OperatorError, SessionSurvey};
 use statite_protocol::wire::{Request, State};
 
 use crate::commands::session::describe;
@@ -51,20 +51,30 @@ pub fn run(out: &OperatorArgs, args: &Args) -> Result<ExitCode> {
             }
         }
         left.iter()
-            .all(|it| matches!(it.state(), Some(State::BehindStations(_) | State::Lost)))
+            .all(|it| {
+                lacks_stations(operator, it)
+                    || matches!(it.state(), Some(State::BehindStations(_) | State::Lost))
+            })
             .then_some(Ok(()))
     });
     outcome.transpose().into_diagnostic()?;
-    let text = format!(
+    let mut text = format!(
         "Took your word for {}{}",
         count(seeded.len() as u64, "session"),
         describe::waiting(&left, &[])
     );
+    if left.iter().any(|it| lacks_stations(&operator, it)) {
+        text += "\nRun `statite cluster add-stations` first";
+    }
     out.print(
         json!({ "seeded": seeded, "left": Vec::from_iter(left.iter().map(|it| it.id().to_string())) }),
         &text,
     );
     Ok(exit::verdict(left.is_empty()))
+}
+
+fn lacks_stations(operator: &Operator, session: &SessionSurvey) -> bool {
+    operator.stations_at(session.status().site).is_empty()
 }
 
 fn may_need_a_mark(session: &SessionSurvey) -> bool {
