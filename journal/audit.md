@@ -854,6 +854,60 @@ Rows 32, 39, 41, 43, 45, 49, 51, 53, 54, 57 to 60, 66, 75, 76, 82, 84, 88, 91, 9
 The fixes of H43, O124 to O129 and T17 were not aimed at, and no fix that landed after this commit was run. The open O91 and O100 fit no row, and O148 was filed later and is in none.
 `faults.toml` was not run, nor were fresh seeds of the simulator, and the kernel's own killer of processes has still not been used.
 
+### Stations, while they landed
+
+This check followed main from `e18821d0` to `35420f39`, with debug builds, at load averages of 85 to 310, and of about 15 to 40 for the last two commits.
+The first binary was built from `e18821d0` before that was rebased, and lacks the fix of S2 in `5729b265`. Runs of `audit.py` had two sessions of 500 inputs a second, mostly with one client at stations and one at a terminal.
+
+**What the audit gained.** The plans `stations` and `stations-and-hosts`, a client that has both stations' addresses, wrong clocks at stations, and [power cuts](../audit/README.md#power-cuts).
+Cuts of "all" links now include the stations'. Before, a kill lost no unsynced write at all. The cases undo such writes with a preloaded library, which sees only the calls that it replaces, and no names of files.
+So the audit uses real file systems and shuts them down unflushed. A file written just before each cut must be gone afterwards, and always was. Direct writes that had reached the device survive this, so the two methods cover different things.
+
+| Commit | Runs, with their seeds | Outcome |
+|---|---|---|
+| `e18821d0` | `stations` 1, and attacks under `stations-and-hosts` 6 | **Wrong:** a station aborted when it could write neither its records nor its log ([H50](bugs/h50-error-on-a-full-disk-aborts.md)). Nothing else |
+| | `stations-and-hosts` 5, `links` 7 | Late in 5: a client stayed at a station that was cut off, and was refused. Stations did not yet report `unanswered_ms` |
+| `668d8aba` | `stations` 11 amid changes and clocks, `jumps` 12, eight disasters 13 | Passed. `unseen_rollback` was refused |
+| | `crews` 15 amid changes and clocks | Late by up to 1.1 s. The audit's client changed station without keeping the time itself, which the protocol asks of it. It now does |
+| `9750af80` | `stations-and-hosts` 21 with two cells, `crews` 22, `all-old` 23, `moves` 25, attacks under `restless` 26, `crossings` 27 | Passed |
+| | `all-empty` 24 | Refused, as it must be. The checker calls the refusal `suspended` late, since it came 7 s after the fault. `unreachable` had come in time |
+| `df3344e3` | Thirteen disasters 33, `gamble` 34, `empty-sky` 45, and attacks under `bedlam` 35, `all-old` 41, `crews` 42 (commands and JavaScript) and `strays` 44 | Passed |
+| | `stations` 37 | Late: clients were refused, at a terminal too, while every host's rounds took over 100 ms, in another run as well. The same seed at a higher priority passed |
+| | `rebounds` 36 twice, 136, 137 | Late, by up to 17 s with seed 36, behind backlogs. See below |
+| | `hostile` 43, twice | **Broke down** ([O203](bugs/o203-station-called-through-a-set-host.md)). The first guess was the stall that struck 37 in the same second. That was wrong |
+| `8d0638cd` | `stations` 54 at the reference load and 256 MiB, `rebounds` 36, and `loud.py`'s `peril` 55 and `endings` 56 | Passed. After a station's fault, a new input was served within 0.53 s |
+| `35420f39` | `stations` 63, `stations-and-hosts` 64, `hostile` 43 | Passed |
+| | Attacks under `stations-and-hosts` 65 | **Wrong, by the story's demand:** a restore was refused without `--accept-doubtful-effects`. Within 3 s a station had been emptied, every host killed, one host emptied, and the session closed by force. The documents ask for the flag then, and the story never gives it. The story was left as it is, so this run can fail again |
+
+**Power cuts.** Every session reopened with no operator, and no record broke a promise of safety. Times run from the start of the processes until a new input is served. The state was 1 MiB unless the row says otherwise.
+
+| Commit, seeds | Cuts | With dead bystanders, a lost disk, only a newcomer | Crew overhead: median, worst | Crew has set: cuts, median, worst | Over 5 s |
+|---|---|---|---|---|---|
+| `e18821d0`, 2 to 4 | 104 | 86, 26, 45 | 3.0 s, 6.2 s | 12, 4.3 s, 5.4 s | Six. One is [R141](bugs/r141-move-restarts-a-recoverys-wait.md). In five the session was back within 4.5 s, and a returning client had over 30,000 outputs to take first |
+| `668d8aba`, 14, at 256 MiB | 14 | 9, 4, 8 | 3.2 s, 5.5 s | 2, 6.4 s, 6.5 s | Both with a crew that had set, and two with a handover during the recovery, as in R141 |
+| `df3344e3`, 31 and 32 | 75 | 61, 15, 39 | 2.7 s, 9.4 s | 11, 3.4 s, 6.9 s | Two with a crew that had set. In three, acknowledgements began within 3.5 s, behind a backlog of 5,000 inputs |
+| `8d0638cd`, 51 to 53 | 130 | 92, 30, 68 | 2.3 s, 2.8 s | 10, 2.3 s, 2.6 s | None |
+| `8d0638cd`, 14, at 256 MiB | 33 | 24, 13, 11 | 2.3 s, 2.8 s | 1, 4.6 s | None |
+| `35420f39`, 61 and 62 | 35 | 28, 16, 19 | 2.3 s, 2.6 s | 3, 2.4 s, 2.5 s | None |
+
+About one cut in twenty left a majority running, and needed no recovery. Most of a recovery's time is the 2 s that it allows for objections.
+
+**By hand.** About 25 scripts used the commands with a station down, frozen, emptied, revoked, replaced or run twice, with a whole site dark, in an empty sky, with 110 sessions, and on a cluster that `bf8c219` had made and run.
+That cluster's sessions, saves and unanswered effects came through the documented steps whole. The scripts found [O200](bugs/o200-failed-resume-acts-later.md) and [O202](bugs/o202-backup-from-before-stations.md), which both lost an acknowledged input,
+and [R140](bugs/r140-silent-stations-look-like-service.md) and [O201](bugs/o201-interrupted-create-keeps-its-name.md). The random faults found none of these. Both losses needed an operator, who was asked for a decision before the stations had been heard.
+Only the scripts that found something are kept, as cases. Each of those passed once its bug was fixed.
+O202's fix made the documented order of the upgrade fail at `8d0638cd`. The order was changed, and worked at `35420f39`.
+
+**Noticed and left alone.**
+
+- On the busy machine, a session with a backlog sometimes served only 130 to 300 inputs a second for 10 to 20 s, and then thousands in one second. `bf8c219` was also refused as `overloaded` under `rebounds` 36, with latencies of up to 9 s against 16 s. The same seed passed on a quiet machine, at a later commit. The cause is not known.
+- Hosts whose disks go back to before a station was revoked wait for that station, although the other stations have the newer configuration.
+- With three of six hosts dead, `session create` and `session restore` took about 14 s.
+- `status` counts the backup of a closed session among the open ones.
+
+**Not run:** most of `everything.py`, power cuts at the reference load or with a log that is slow to replay, the lab, the Rust and JavaScript clients, `up`, `dev` and `demo`. In the power cuts every member of the crew came back, learners too.
+The slow service that was to answer a repeated call with 409 never saw one, so conflicts were not tested.
+
 ## The review's reproductions, at `35fac96`
 
 Of the independent review's 68 runs of scripts, 65 no longer showed their bug, and one showed [R17](bugs/r17-new-client-after-a-restart.md), which is open.
