@@ -1,7 +1,7 @@
 # Are the replaced tests as strict?
 
 Stations, the JavaScript contract and the quicker CI changed or removed many tests. A model that wrote none of those changes read the difference from
-`bf8c219` in the tests, cases, harness, simulator, scenarios and `.ci`. **The last commit read is `2282afa2`.** Each change had to be as strict with the same faults,
+`bf8c219` in the tests, cases, harness, simulator, scenarios and `.ci`. **The last commit read is `434e2854`.** Each change had to be as strict with the same faults,
 or to test a deliberately changed contract as strictly. The verdicts come from reading. The move of the simulated disk and copy into `simhost` was not compared line by line.
 
 ## Looser, and put right
@@ -16,7 +16,7 @@ A wrong guess on the last: that inputs wait only after a suspension. If a handle
 
 ## Looser, and still so
 
-- **The simulator's limit for promise 17** (`6f660a9a`) grew by the time to replay every input at half speed, and those seeds lost their slowest hosts. The check had been failing. The promise must name that exception.
+- **The simulator's limit for promise 17** (`6f660a9a`) grew by the time to replay every input at half speed, and those seeds lost their slowest hosts. The check had been failing. The miss is open as [R130](bugs/r130-long-replay-delays-reopening.md).
 - **The recovery model is gone** (`d9ac771d`). The ground model has no flaw for four of its rules that still hold: those of R8, R14, R15 and R26's returning disk. Stories and unit tests hold them.
 - **R141's case amid planned handovers** went from an expected failure to advisory, so it cannot fail. It is a known issue.
 - **A fifth of the mild storm seeds** became single power cuts, and the fixed set did not grow to make up for them.
