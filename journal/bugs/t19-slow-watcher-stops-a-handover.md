@@ -16,3 +16,5 @@ A watcher whose backlog grows that much within the second or two still holds the
 
 ## Tests
 `a_client_that_is_far_behind_does_not_hold_up_every_new_source` allowed a wait of 1,300 ms, and now allows 200. `every_turn_waits_for_the_only_client_while_it_connects_again` demanded the stop beside a client that keeps up. It now demands it only once the backlog grows.
+
+The review's probe, on real processes, then showed a worst round trip of 35 ms.

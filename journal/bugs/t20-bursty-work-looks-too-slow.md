@@ -11,3 +11,5 @@ Time and turns are smoothed apart, and divided afterwards.
 
 ## Tests
 `work_that_comes_in_steps_is_not_taken_for_more_than_it_is`.
+
+The review's probe, on real processes, then had no host judged too slow.
