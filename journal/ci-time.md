@@ -27,6 +27,17 @@ full, and 10 to 11 minutes is about the least that is safe.
 | Installs, Clippy and the lints run beside the build | Their whole time. Clippy has a directory of its own, since Cargo locks one, and there build scripts and macros are not optimised |
 | The reference app is tested apart from the examples | None by itself. Its test replaces a committed file that other tests read, which kept all of `test-apps` from running beside them |
 
+## Whole runs
+
+Both were of a fresh clone on 32 cores, with the system's packages already installed, and with two stations in every case.
+
+| Commit | Beside other work | Build | Cases | In all | |
+|---|---|---|---|---|---|
+| `8cdd5015` | Much, during the build | 278 s | 709 s | 989 s | Eight tests failed, all over stations that had just been added |
+| `19da9b58` | Little | 178 s | 659 s | 838 s | Passed |
+
+The estimate had been 11 minutes. The 683 cases are the longest step, and end 190 s after the others.
+
 ## Keeping load away from deadlines
 
 - Nothing that is judged on time runs during the build.
