@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use super::effects::Effects;
 use super::rivals::Rivals;
-use super::seal::SealKey;
 use super::stations::{Marks, Stations};
 use crate::context::Context;
-use crate::member::LocalClients;
+use crate::member::{LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
     ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Rank, Removal, Seq, StationId, Term,

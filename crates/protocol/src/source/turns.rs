@@ -1,0 +1,105 @@
+//! Opens the pipeline, feeds it, and deals with turns that do not finish.
+
+use std::time::Duration;
+
+use super::pipeline::Pipeline;
+use super::{Source, upgrade};
+use crate::context::Context;
+use crate::member::Member;
+use crate::timing::FIRST_TURN_RETRY;
+use crate::wire::Inputs;
+use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, ServiceAnswer, Time, Usage};
+
+/// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
+const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
+const LONGEST_RETRY: Duration = Duration::from_secs(8);
+
+impl Source {
+    /// Opens the pipeline if it can be. Returns whether it is open.
+    pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
+        if self.pipeline.as_ref().is_some_and(|pipeline| !member.has_copy(pipeline.copy)) {
+            self.drop_pipeline(member);
+        }
+        if self.pipeline.is_none()
+            && let Some(copy) = member.copy().filter(|copy| copy.is_at(member.consensus.end()))
+        {
+            self.pipeline = Some(Pipeline::open(now, copy, &member.consensus, self.has_stray_call));
+            member.reopen_hellos();
+        }
+        self.pipeline.is_some()
+    }
+
+    /// Gives the inputs back if they cannot be taken yet.
+    pub fn on_inputs(
+        &mut self,
+        now: Time,
+        member: &Member,
+        client: ClientId,
+        inputs: Inputs,
+    ) -> Option<Inputs> {
+        let Some(pipeline) = &mut self.pipeline else { return Some(inputs) };
+        pipeline.on_inputs(now, member, client, inputs);
+        None
+    }
+
+    pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
+        self.has_stray_call = false;
+        if let Some(pipeline) = &mut self.pipeline {
+            pipeline.on_answer(now, answer);
+        }
+    }
+
+    /// Logs the turns that the copy has run.
+    pub fn on_ran(&mut self, ctx: &mut Context, member: &mut Member, mut ran: Ran, usage: Usage) {
+        let Some(pipeline) = self.pipeline.as_mut().filter(|_| member.expects(&ran)) else {
+            return member.drop_copy(ctx);
+        };
+        pipeline.on_ran(ctx.now, &mut ran);
+        upgrade::notice(&ran.outcome).into_iter().for_each(|notice| ctx.notice(notice));
+        let (unfinished, is_spoiled) = (ran.outcome.unfinished_turn().cloned(), ran.is_spoiled);
+        member.log_turns(ctx, ran, usage);
+        // The projections are not half changed, so the session moves to one that is hot and in range, or carries on
+        // here once the copy has been built again.
+        if is_spoiled {
+            member.drop_copy(ctx);
+            self.drop_pipeline(member);
+        }
+        if let Some(note) = unfinished {
+            self.on_unfinished_turn(ctx, note);
+        }
+    }
+
+    fn on_unfinished_turn(&mut self, ctx: &mut Context, note: Note) {
+        self.needs_review = true;
+        let (failure, blamed, suspends) = match note {
+            Note::Failed { failure, suspends } => (failure, true, suspends),
+            Note::Attempted { failure, .. } => (failure, false, false),
+            _ => return,
+        };
+        ctx.notice(Notice::TurnFailed { event: failure.event.to_string(), why: failure.why.clone(), blamed });
+        if suspends {
+            ctx.notice(Notice::Suspended(failure.why));
+        }
+        if !blamed {
+            let is_in_range = |&host: &HostId| self.placement.is_in_range(host, ctx.now);
+            let has_second_host = self.tracker.hot_hosts(ctx.now).iter().any(is_in_range);
+            // Before the first turn, no copy has anything to catch up with.
+            let has_second_host = has_second_host || matches!(failure.event, Event::Start { .. });
+            let least = if has_second_host { SECOND_HOST_WITHIN } else { FIRST_TURN_RETRY };
+            let is_repeated = ctx.now < self.turns_wait_until + LONGEST_RETRY;
+            self.turns_wait = (self.turns_wait * 4 * u32::from(is_repeated)).clamp(least, LONGEST_RETRY);
+            self.turns_wait_until = ctx.now + self.turns_wait;
+            self.placement.exclude(ctx, ctx.host.id, Exclusion::TooSlow);
+        }
+    }
+
+    /// Inputs that were received and not run, for the successor.
+    pub fn into_unrun_inputs(self) -> Vec<(ClientId, Inputs)> {
+        self.pipeline.map_or_else(Vec::new, Pipeline::into_unrun_inputs)
+    }
+
+    fn drop_pipeline(&mut self, member: &Member) {
+        self.has_stray_call |= self.pipeline.as_ref().is_some_and(Pipeline::is_calling);
+        (self.pipeline, self.inherited) = (None, member.consensus.end().index);
+    }
+}
