@@ -24,7 +24,10 @@ pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, PendingCalls, RealD
 use disk::{Draft, WritePacer};
 use error::At;
 pub use error::{StoreError, with_retries};
-pub use log::{Damage, LOG_VERSION, Log, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, Submitter};
+pub use log::{
+    Damage, LOG_VERSION, Log, LogBuilder, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused,
+    SessionFacts, Submitter,
+};
 use log::{Recovered, set_aside};
 pub use settings::Settings;
 

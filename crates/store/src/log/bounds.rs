@@ -70,7 +70,7 @@ impl Bounds {
     }
 
     /// It is one sector, overwritten in place, so neither a power cut nor a full disk can spoil it.
-    fn write(self, disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+    pub fn write(self, disk: &dyn Disk, directory: &Path) -> io::Result<()> {
         let path = directory.join(NAME);
         let file = match disk.open(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {

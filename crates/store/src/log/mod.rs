@@ -19,6 +19,7 @@
 
 mod batch;
 mod bounds;
+mod builder;
 mod cache;
 mod catalog;
 mod cleaner;
@@ -60,6 +61,7 @@ use crate::disk::{ALIGNMENT, Aligned, Disk, FilePool, PIECE};
 use crate::error::{At, with_retries};
 use crate::{Settings, StoreError};
 use bounds::BoundsFile;
+pub use builder::{LogBuilder, SessionFacts};
 use catalog::Catalog;
 pub use damage::Damage;
 use queue::Queue;
