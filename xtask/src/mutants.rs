@@ -17,6 +17,9 @@ const SOURCES: &str = "crates/protocol/src";
 const SAFETY_CODE: &[&str] = &[
     "crew.rs",
     "member/consensus.rs",
+    "member/consensus/messages.rs",
+    "member/consensus/metadata.rs",
+    "member/consensus/writes.rs",
     "member/damage.rs",
     "member/election.rs",
     "member/fence.rs",
