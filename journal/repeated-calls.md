@@ -18,10 +18,10 @@ All three are about what a caller knows of its earlier requests, so they have on
 The fence says whether a call is running, and the old source's reports say when it has ended. Reports repeat, so a lost one needs no care. The successor then asks again and gets the stored answer.
 For an attempt that ends within its 5 s, the service never sees two requests at once, so it does not matter how it would have answered them. A conflict on a first attempt is believed at once.
 
-Only when an answer was lost is there doubt, and then time decides: 25 s for a plain 409, and 5 minutes if the service says that the request is running. Neither number is measured.
-25 s is five times the longest call that used to work. What remains is [O175](bugs/o175-plain-conflict-outlasts-the-doubt.md).
+Only when an answer was lost is there doubt, and it lasts for the 5 minutes that a request may take.
+At first a plain 409 was doubted for 25 s, five times the longest call that used to work, which gave [a wrong answer](bugs/o175-plain-conflict-outlasts-the-doubt.md).
 
-The first version let the old source fall silent after its 5 s. By reading, a call of over 30 s and a planned move then still gave the wrong answer, with no fault. Now the old host renews the doubt while its request is open.
+The first version let the old source fall silent after its 5 s. By reading, a call of over 30 s and a planned move then still gave the wrong answer, with no fault. Now the request counts as open until the old host says otherwise.
 
 This state belongs to the host, and not to the source or the log. A call outlasts its term, and a logged note would cost a commit for each attempt and a change of format.
 The price is that a `Retry-After` is forgotten when a source is lost, which costs the service one early call.

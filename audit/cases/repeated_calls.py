@@ -65,6 +65,21 @@ def a_repeat_of_a_slow_call():
     orders(7, reply(409))
 
 
+@case("O175", seconds=45)
+def a_killed_source_and_a_long_call():
+    orders(38, reply(409), fault="kill", within=60)
+
+
+@case("O175")
+def a_slow_true_conflict_is_not_doubted():
+    orders(7, reply(409), real=409, within=15)
+
+
+@case("O175", seconds=25)
+def nor_is_one_that_outlasts_a_move():
+    orders(9, reply(409), real=409, fault="move", within=22)
+
+
 @case("O152", seconds=20)
 def a_stuck_call_is_reported_and_a_move_keeps_its_wait():
     cluster, calls = Cluster(), []

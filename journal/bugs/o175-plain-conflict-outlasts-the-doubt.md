@@ -1,9 +1,23 @@
-Open. **O175: if a source is lost during a call that then runs for over 25 s, a plain 409 for its repeat reaches the app,** although the effect is applied later.
-With `Retry-After`, or words such as "in progress", it takes 5 minutes. A status other than 409 or 423 with neither is believed at once. A former source that leaves the crew during its call counts as lost.
+Fixed. **O175: if a source was lost during a call that then ran for over 25 s, a plain 409 for its repeat reached the app,** although the effect was applied later.
 
-## Why it stays
-Take two histories. In one, the lost request ended with a true 409, which the service repeats. In the other it is still running, and the service gives the same bytes for that reason.
-The only host that could have heard the difference is gone. Any limit is wrong for the second if it runs longer, and no limit blocks the first for ever.
+## Cause
+A request may take 5 minutes, but a conflict after a lost answer was doubted for only 25 s, so that true conflicts would not wait long. That bought time with a wrong answer.
 
-## What was done
-[Hosts follow their requests](../repeated-calls.md), so time decides only when nobody is waiting for the first request any more. A service avoids this by holding a repeat until the first request ends, or by answering it with 425, 429 or 503.
+The first verdict was that it had to stay. In one history the lost request ended with a true 409, and in another it is still running, and the service gives the same bytes in both.
+But the two do differ once the request's time limit has passed.
+
+## Fix
+The doubt lasts as long as a request may. With only that change, every true conflict after a slow call or an unreachable service would have waited 5 minutes with no fault, since those counted as lost answers too.
+So a host now says which of three things happened: an answer was lost, a request is still open, or none is open. Open requests travel in fences and reports, by term, until their host says that they have ended.
+
+A flag that tells the app "this may not be the answer" was considered. Apps that do not read it would still be misled, and the next effect would still overtake.
+
+## Cost
+A plain 409 that is true waits 5 minutes, in place of 25 s, if the effect was unanswered when its source was lost. So do the effects behind it, and `status` reports a stuck call.
+With no fault a slow true conflict no longer waits at all, where it waited 25 s.
+
+A 502 or 503 within a second keeps the doubt of 25 s. That is how gateways say that a service is down, which is common, and HTTP defines 503 as not handled.
+
+## Tests
+In `audit/cases/repeated_calls.py`, `a_killed_source_and_a_long_call` gave the app 409 without the fix, and the two slow true conflicts came too late.
+`a_true_conflict_is_believed_in_the_end` stated the 25 s, and now states the 5 minutes.

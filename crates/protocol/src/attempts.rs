@@ -4,9 +4,10 @@
 //! know that no such request exists, so this follows a session's requests across terms. A fence passes on what its
 //! sender knows, and a former source reports on its last call until that has ended. See `journal/repeated-calls.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::wire::{CallState, StuckCall};
+use crate::wire::{CallState, SlowRequests, StuckCall};
 use crate::{Call, HostId, Seq, ServiceAnswer, Term, Time};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -16,10 +17,12 @@ const LONGEST_BACKOFF_IF_BUSY: Duration = Duration::from_secs(5);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
 /// Another host's call is waited for until that host has been silent for this long.
 const REPORT_WITHIN: Duration = Duration::from_secs(2);
-/// After the answer to a request was lost, a conflict is put down to that request for this long.
-const DOUBT: Duration = Duration::from_secs(25);
-/// The same, if the conflict says so. There is still a limit, since a true conflict can have the same words.
-const DOUBT_IF_STATED: Duration = Duration::from_secs(300);
+/// After the answer to a request was lost, a conflict is put down to that request for as long as one may run.
+pub const LONGEST_REQUEST: Duration = Duration::from_secs(300);
+/// A gateway that answers this soon has not waited for the service, which is probably down.
+const AT_ONCE: Duration = Duration::from_secs(1);
+/// It may still have passed the request on, so conflicts are doubted for this long.
+const BRIEF_DOUBT: Duration = Duration::from_secs(25);
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// What one host knows of the attempts at one session's latest call.
@@ -35,10 +38,14 @@ pub(crate) struct Attempts {
     not_before: Time,
     /// The term of this host's call, while that is in progress.
     own: Option<Term>,
+    called_at: Time,
     /// Another host whose call is in progress, its effect, and when to stop waiting for news of it.
     other: Option<(HostId, Seq, Time)>,
     /// A request for an effect up to this one may be running, whose answer nobody has awaited since then.
     doubt: Option<(Seq, Ago)>,
+    /// Requests that outlasted their attempt, with when they were last known to be open. `None` once all of them have
+    /// ended, which is final if their term is over.
+    slow: BTreeMap<(Seq, Term), Option<Ago>>,
     has_said_running: bool,
     /// The last term at whose start earlier sources' requests were accounted for.
     term: Term,
@@ -76,13 +83,15 @@ impl Attempts {
             (self.effect, self.began) = (effect, Some(Ago(Duration::ZERO, now)));
             (self.failures, self.status, self.has_said_running) = Default::default();
         }
-        self.own = Some(term);
+        self.slow.retain(|&key, open| key.0 >= effect && (open.is_some() || key.1 != term));
+        (self.own, self.called_at) = (Some(term), now);
     }
 
     /// Makes a conflict into a final answer or a postponement. Any other answer is returned as it is.
     pub fn on_answer(&mut self, now: Time, term: Term, answer: ServiceAnswer) -> ServiceAnswer {
         let answer = match answer {
             ServiceAnswer::Conflict { answer, status, says_running, retry_after } => {
+                self.end_requests(term);
                 match self.may_be_running(now, says_running) {
                     true => ServiceAnswer::Postponed { status, retry_after },
                     false => *answer,
@@ -90,19 +99,27 @@ impl Attempts {
             }
             other => other,
         };
-        // A former source's host repeats this for as long as it has a request open.
-        if answer == ServiceAnswer::Failed {
-            self.lose_track(self.effect, Ago(Duration::ZERO, now));
+        match answer {
+            ServiceAnswer::Failed => self.lose_track(self.effect, Ago(Duration::ZERO, now)),
+            ServiceAnswer::Awaited if self.own == Some(term) => {
+                self.slow.insert((self.effect, term), Some(Ago(Duration::ZERO, now)));
+            }
+            ServiceAnswer::NoneOpen => self.end_requests(term),
+            _ => {}
         }
         if self.own.take_if(|own| *own == term).is_none() {
             return answer;
         }
         match answer {
-            ServiceAnswer::Failed => self.back_off(now, None, LONGEST_BACKOFF),
+            _ if answer.is_missing() => self.back_off(now, None, LONGEST_BACKOFF),
             ServiceAnswer::Postponed { status, retry_after } => {
                 // A gateway gives these when it stops waiting for the service.
                 if matches!(status, 408 | 502..=504) {
-                    self.lose_track(self.effect, Ago(Duration::ZERO, now));
+                    let is_down = matches!(status, 502 | 503)
+                        && now.since(self.called_at) < AT_ONCE
+                        && !self.slow.contains_key(&(self.effect, term));
+                    let spent = if is_down { LONGEST_REQUEST - BRIEF_DOUBT } else { Duration::ZERO };
+                    self.lose_track(self.effect, Ago(spent, now));
                 }
                 self.back_off(now, Some(status), LONGEST_BACKOFF_IF_BUSY);
                 self.wait(now, retry_after.unwrap_or_default());
@@ -113,18 +130,23 @@ impl Attempts {
     }
 
     fn may_be_running(&mut self, now: Time, says_running: bool) -> bool {
-        let limit = match (says_running, self.has_said_running) {
-            (true, _) => DOUBT_IF_STATED,
+        if self.has_said_running && !says_running {
             // This service says so when a request is running, and has stopped saying it.
-            (false, true) => Duration::ZERO,
-            (false, false) => DOUBT,
-        };
-        self.has_said_running |= says_running;
-        self.doubt.is_some_and(|(through, since)| self.effect <= through && since.age(now) < limit)
+            return false;
+        }
+        self.has_said_running = says_running;
+        let open = self.slow.iter().filter_map(|(&(effect, _), &open)| Some((effect, open?)));
+        open.chain(self.doubt)
+            .any(|(through, since)| self.effect <= through && since.age(now) < LONGEST_REQUEST)
+    }
+
+    fn end_requests(&mut self, term: Term) {
+        self.slow.iter_mut().filter(|(key, _)| key.1 == term).for_each(|(_, open)| *open = None);
     }
 
     fn lose_track(&mut self, effect: Seq, since @ Ago(age, now): Ago) {
-        let (through, earlier) = self.doubt.unwrap_or((effect, since));
+        let (through, earlier) =
+            self.doubt.filter(|&(through, _)| through >= self.effect).unwrap_or((effect, since));
         self.doubt = Some((through.max(effect), Ago(age.min(earlier.age(now)), now)));
     }
 
@@ -141,6 +163,11 @@ impl Attempts {
     pub fn state(&self, now: Time, me: HostId) -> Option<Box<CallState>> {
         let own = self.own.map(|_| (me, self.effect));
         let doubt = self.doubt.map(|(through, since)| (through, since.age(now)));
+        let describe = |(&(effect, term), open): (_, &Option<Ago>)| SlowRequests {
+            effect,
+            term,
+            open: open.map(|since| since.age(now)),
+        };
         let state = CallState {
             term: self.term,
             effect: self.effect,
@@ -149,7 +176,8 @@ impl Attempts {
             status: self.status,
             wait: self.not_before.since(now),
             running: own.or(self.other.map(|(host, effect, _)| (host, effect))),
-            doubt: doubt.filter(|&(_, age)| age < DOUBT_IF_STATED),
+            doubt: doubt.filter(|&(_, age)| age < LONGEST_REQUEST),
+            slow: self.slow.iter().map(describe).collect(),
         };
         (self.term > Term(0)).then(|| state.into())
     }
@@ -171,16 +199,25 @@ impl Attempts {
         let is_awaited = self.other.is_some_and(|(host, ..)| host == from);
         if is_awaited || running.is_some_and(|(_, effect)| effect >= self.effect) {
             self.follow(now, state, running);
-        } else if let Some((through, age)) = state.doubt.filter(|&(through, _)| through >= self.effect) {
-            self.lose_track(through, Ago(age, now));
+        } else {
+            self.share_doubts(now, state);
         }
     }
 
     fn follow(&mut self, now: Time, state: &CallState, running: Option<(HostId, Seq)>) {
         self.other = running.map(|(host, effect)| (host, effect, now + REPORT_WITHIN));
         self.wait(now, state.wait);
-        if let Some((through, age)) = state.doubt {
+        self.share_doubts(now, state);
+    }
+
+    fn share_doubts(&mut self, now: Time, state: &CallState) {
+        if let Some((through, age)) = state.doubt.filter(|&(through, _)| through >= self.effect) {
             self.lose_track(through, Ago(age, now));
+        }
+        for told in state.slow.iter().filter(|told| told.effect >= self.effect) {
+            let open = told.open.map(|age| Ago(age, now));
+            let known = self.slow.entry((told.effect, told.term)).or_insert(open);
+            *known = known.zip(open).map(|(known, told)| Ago(known.age(now).min(told.0), now));
         }
     }
 

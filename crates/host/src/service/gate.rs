@@ -3,7 +3,7 @@
 //! A timeout is not enough. Connecting to a distant service can take longer than a whole lease, so a connection
 //! that is ready too late is kept for the next attempt.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -41,6 +41,16 @@ impl LeaseEnd {
 thread_local! {
     /// That of the request which this thread is making. One that was left behind must not leave under a later lease.
     static LEASE: RefCell<Option<LeaseEnd>> = const { RefCell::new(None) };
+    static AWAITS_ANSWER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread has sent some of a request, and has had no status for it.
+pub(super) fn awaits_answer() -> bool {
+    AWAITS_ANSWER.get()
+}
+
+pub(super) fn note_answer() {
+    AWAITS_ANSWER.set(false);
 }
 
 pub(super) fn open_until(end: LeaseEnd) {
@@ -99,6 +109,7 @@ impl Transport for Gated {
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
         pass()?;
+        AWAITS_ANSWER.set(true);
         self.inner.transmit_output(amount, timeout)
     }
 

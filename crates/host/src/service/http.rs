@@ -9,8 +9,8 @@ use serde::Deserialize;
 use serde_json::Value;
 use statite_membrane::is_service_url;
 use statite_protocol::{
-    Ancestor, Call, Digest, Effect, EffectKey, Seq, ServiceAnswer, ServicePosition, SessionId, Term,
-    inherited_effects,
+    Ancestor, Call, Digest, Effect, EffectKey, LONGEST_REQUEST, Seq, ServiceAnswer, ServicePosition,
+    SessionId, Term, inherited_effects,
 };
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -25,7 +25,6 @@ const CONNECT_TIME: Duration = Duration::from_secs(2);
 /// Each attempt that runs out of time to connect doubles it for the next, up to this. Then it begins again, since a
 /// service that has been out of reach is found sooner by short attempts.
 const LONGEST_CONNECT_TIME: Duration = Duration::from_secs(32);
-pub(super) const LONGEST_REQUEST: Duration = Duration::from_secs(300);
 /// When this many answers to one effect have broken off, the next would too, so the app is given what there is.
 const MOST_BROKEN_ANSWERS: u32 = 4;
 
@@ -156,6 +155,7 @@ impl ServiceClient {
             .header("Statite-Term", term.0)
             .content_type("application/octet-stream")
             .send(&effect.body[..])?;
+        gate::note_answer();
         if response.status() == StatusCode::CONFLICT && response.headers().contains_key("Statite-Stale-Term")
         {
             if session != self.session {

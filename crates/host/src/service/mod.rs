@@ -72,16 +72,15 @@ impl ServiceCallers {
     }
 
     /// This host is no longer the source, so a request that is still waiting for its connection must not leave. One that has
-    /// left is reported as unanswered while it is open, so that the next source does not take a conflict for its answer.
+    /// left is followed to its end, so that the next source does not take a conflict for its answer.
     pub fn end_lease(&mut self, session: SessionId) {
         let lease = self.leases.remove(&session).inspect(LeaseEnd::make_now);
         let Some((caller, worker)) = lease.and(self.sessions.get_mut(&session)) else { return };
         let (caller, mailbox, spawner) = (caller.clone(), self.mailbox.clone(), self.spawner.clone());
-        let remind =
-            move |term| mailbox.input(Input::Service { session, term, answer: ServiceAnswer::Failed });
+        let report = move |term, answer| mailbox.input(Input::Service { session, term, answer });
         worker.run(move || {
-            if let Some(requests) = caller.requests.lock().take().filter(Requests::any_is_open) {
-                spawner.spawn("requests", move || requests.outlast(remind));
+            if let Some(requests) = caller.requests.lock().take().filter(Requests::needs_report) {
+                spawner.spawn("requests", move || requests.outlast(report));
             }
         });
     }
@@ -123,7 +122,8 @@ impl ServiceCallers {
                 telemetry.metrics.failed_calls.inc();
             }
             telemetry.metrics.calls.inc();
-            report(outcome.unwrap_or(ServiceAnswer::Failed));
+            let account = |_| caller.requests.lock().as_mut().map_or(ServiceAnswer::NoneOpen, Requests::account);
+            report(outcome.unwrap_or_else(account));
         });
     }
 }

@@ -47,9 +47,13 @@ fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
     assert!(!elected(1).believes_conflict(1, 1, false));
     assert!(!elected(1).hand_over(1, A, B).believes_conflict(1, 1, false));
     let postponed = |status| ServiceAnswer::Postponed { status, retry_after: None };
-    for (first, is_believed) in
-        [(ServiceAnswer::Failed, false), (postponed(504), false), (postponed(429), true)]
-    {
+    for (first, is_believed) in [
+        (ServiceAnswer::Failed, false),
+        (postponed(504), false),
+        (postponed(429), true),
+        (ServiceAnswer::Awaited, true),
+        (ServiceAnswer::NoneOpen, true),
+    ] {
         let mut source = elected(0);
         source.call(1000, 1);
         source.on_answer(at(1005), Term(1), first);
@@ -59,7 +63,7 @@ fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
 
 #[test]
 fn a_true_conflict_is_believed_in_the_end() {
-    assert_eq!([24, 25].map(|now| elected(1).believes_conflict(now, 1, false)), [false, true]);
+    assert_eq!([299, 300].map(|now| elected(1).believes_conflict(now, 1, false)), [false, true]);
     assert_eq!([299, 300].map(|now| elected(1).believes_conflict(now, 1, true)), [false, true]);
     let mut source = elected(1);
     assert!(!source.believes_conflict(1, 1, true) && source.believes_conflict(2, 1, false));
@@ -107,4 +111,37 @@ fn waits_double_up_to_a_limit() {
         source.next_at().since(at(now)).as_millis()
     });
     assert_eq!(waits, [100, 200, 400, 800, 1600, 3200, 5000, 5000]);
+}
+
+#[test]
+fn a_gateway_that_has_waited_leaves_a_longer_doubt_than_one_that_answers_at_once() {
+    for (answered, believed) in [(0, 25), (3, 303)] {
+        let mut source = elected(0);
+        source.call(0, 1);
+        source.on_answer(at(answered), Term(1), ServiceAnswer::Postponed { status: 503, retry_after: None });
+        assert_eq!(
+            [believed - 1, believed].map(|now| source.believes_conflict(now, 1, false)),
+            [false, true]
+        );
+    }
+}
+
+#[test]
+fn a_slow_request_is_doubted_until_its_host_says_that_it_has_ended() {
+    for is_lost in [false, true] {
+        let mut first = elected(0);
+        first.call(0, 1);
+        first.on_answer(at(5), Term(1), ServiceAnswer::Awaited);
+        let mut third = first.hand_over(6, A, B).hand_over(7, B, C);
+        assert!(!third.believes_conflict(200, 1, false));
+
+        let overtaken = first.state(at(200), A).unwrap();
+        if is_lost {
+            first.on_answer(at(201), Term(1), ServiceAnswer::Failed);
+        }
+        first.on_answer(at(201), Term(1), ServiceAnswer::NoneOpen);
+        third.on_report(at(201), A, &first.state(at(201), A).unwrap());
+        third.on_report(at(201), A, &overtaken);
+        assert_eq!(third.believes_conflict(202, 1, false), !is_lost);
+    }
 }

@@ -107,7 +107,7 @@ impl Effects {
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) -> Option<Answered> {
         self.call_at = now;
         let (first, previous) = self.failures.map_or((now, now), |(first, _, last)| (first, last));
-        self.failures = (answer == ServiceAnswer::Failed).then_some((first, previous, now));
+        self.failures = answer.is_missing().then_some((first, previous, now));
         let awaited = self.answered.next();
         match answer {
             ServiceAnswer::Effect { number, status, body } if number == awaited => {

@@ -22,6 +22,16 @@ pub struct CallState {
     pub running: Option<(HostId, Seq)>,
     /// The answer to a request for an effect up to this one was lost, so long ago.
     pub doubt: Option<(Seq, Duration)>,
+    pub slow: Vec<SlowRequests>,
+}
+
+/// One term's requests for an effect, of which some outlasted their attempt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlowRequests {
+    pub effect: Seq,
+    pub term: Term,
+    /// How long ago one was known to be open. `None` once all have ended.
+    pub open: Option<Duration>,
 }
 
 /// An effect that has long had no final answer. Later effects wait behind it.
