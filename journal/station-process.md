@@ -49,8 +49,20 @@ Keeping them as they are lets a mark that is known to be stale confirm one. So t
   That would have stopped a whole fleet until every machine was set up. It now lists only stations that already answer.
 - A call was tried through two hosts that said they were connected. When a plane sets, more than two are wrong about that: [O203](bugs/o203-station-called-through-a-set-host.md).
 - The upgrade first seeded marks and then added stations. But a source that lists no station cannot know that none has a later mark ([O202](bugs/o202-backup-from-before-stations.md)), so stations now come first.
-- Two processes with one credential replaced each other's connections seven times a second, and `status` said that all was well. Such a station is now `flapping`.
-  It does not stop, because neither process can tell which is the right one, or that the cause is not the network.
+
+## Two processes with one credential
+
+They replaced each other's connections seven times a second, and either could grant what the other would refuse ([O162](bugs/o162-two-stations-share-a-credential.md)). Only the last option was built.
+
+| Option | |
+|---|---|
+| A host keeps the first connection while it answers | Hosts rise all the time, and each would choose for itself |
+| The process that is replaced ends itself | It may be the one that knows more |
+| Each disk has an identity, which the other station lists | A copied disk has it too, and a recovery would wait for ever for a disk that was emptied |
+| **A host sends everything to both, and asks neither for a grant** | Nothing is stored, sessions are served throughout, and the two differ by a second of notes at most |
+
+A host tells a restart from a second process by probing the earlier connection for half a second. So a station that restarts during a recovery delays its grant by that much.
+A process that no host hears during a recovery is to the hosts a disk that was put back, which [the fault model](../docs/promises.md) covers.
 
 ## What was measured
 

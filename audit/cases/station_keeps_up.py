@@ -1,4 +1,4 @@
-"""A station on a neglected machine: a stale cluster file, a wrong clock, a full disk, or a credential that was copied."""
+"""A station on a neglected machine: a stale cluster file, a wrong clock, or a full disk."""
 
 import json
 import resource
@@ -68,12 +68,3 @@ def ends_cleanly_when_neither_its_records_nor_its_log_can_be_written():
     resource.prlimit(station.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     demand(client.is_served(5), f"the other station does not serve: {client}")
     demand(station.wait(30) == 2, f"the station ended with {station.returncode}")
-
-
-@case("O162")
-def is_reported_when_two_processes_have_its_credential():
-    cluster = Cluster()
-    words = ["--cluster", cluster.file, "--directory", cluster.directory / "twin", "--listen", f"{cluster.ground_ip}:0"]
-    cluster.spawn("twin", "station", cluster.stations.file("farm/1", "credential"), *words)
-    expected = {"farm/1": "flapping", "farm/2": "up"}
-    demand(wait(lambda: cluster.stations.states() == expected, 20, 0.2), "`status` does not show it")

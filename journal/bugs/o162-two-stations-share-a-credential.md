@@ -1,6 +1,8 @@
-Fixed. **O162: nothing showed that two processes were running with one station's credential.**
+Fixed. **O162: of two processes with one station's credential, one could grant a rollback that the other would have refused.**
 
-A host keeps only a station's latest connection, so the two replaced each other's several times a second. Each had its own records, and `status` said that both of the site's stations answered.
+A host kept only a station's latest connection, so the two replaced each other's several times a second. Each had its own records, and a recovery believed whichever had answered last.
+The first fix only reported that, as `flapping`.
 
-A station that connects to one host seven times in 5 s now logs an error, and `status` calls it `flapping`. Running two is still not prevented: [the design entry](../station-process.md#what-went-wrong) says why.
-The case is in `audit/cases/station_keeps_up.py`.
+A host now keeps every connection of a station that still answers, and sends each note and each read to all of them. It passes on no request for a grant while two may be alive, and `status` says `duplicated`.
+A recovered source goes by the highest mark that it has heard from a station. [The design entry](../station-process.md#two-processes-with-one-credential) has the other options, and what nobody can tell.
+The cases are in `audit/cases/station_runs_twice.py`.

@@ -36,8 +36,8 @@ pub struct StationInfo {
     pub sessions: u64,
     /// Its sync is so late that it notes and grants nothing.
     pub is_disk_stalled: bool,
-    /// Its connections keep being closed, as they are when another process has its credential.
-    pub is_flapping: bool,
+    /// Another process has its credential. Only the host that passes the reply on can tell, and sets it.
+    pub is_duplicated: bool,
     /// It has found damage in its records, and no operator has deleted the damaged file yet.
     pub has_kept_damage: bool,
 }

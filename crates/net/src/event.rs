@@ -22,7 +22,7 @@ pub enum Peer {
     Operator(u64),
     /// It carries copies of hosts' messages, which arrive as their senders'. Its latest connection replaces any other.
     Forwarder(SiteName),
-    /// It dials hosts, and forwards as well. Its latest connection replaces any other.
+    /// It dials hosts, and forwards as well. Datagrams go to all of its connections, and lanes to the latest.
     Station(StationId),
 }
 

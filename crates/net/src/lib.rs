@@ -52,7 +52,7 @@ pub use crate::clocks::agree as clocks_agree;
 pub use address::{AddressBook, AddressRule, HostAddress, Plane};
 pub use certificate::{Certificate, Fingerprint};
 pub use config::Config;
-pub use endpoint::{BindError, Endpoint, Forwarding, SendError, wait_any};
+pub use endpoint::{BindError, Duplicate, Endpoint, Forwarding, SendError, wait_any};
 pub use event::{Event, Peer};
 pub use fragments::MAX_DATAGRAM;
 pub use identity::{Grant, Identity};

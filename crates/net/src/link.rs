@@ -84,6 +84,8 @@ pub(crate) struct Link {
     pub since: Instant,
     /// Whether losing this connection can have lost a message.
     pub used: bool,
+    /// Whether a datagram has come on it since its station made a later connection.
+    pub has_outlived_replacement: bool,
     /// Whether it is on the endpoint's list for the next flush.
     pub dirty: bool,
     pub flows: Flows,
@@ -124,6 +126,7 @@ impl Link {
             control: Vec::new(),
             since: now,
             used: false,
+            has_outlived_replacement: false,
             dirty: false,
             flows: Flows::default(),
             envelope_keys: None,

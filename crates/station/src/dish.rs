@@ -12,7 +12,6 @@ use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
 use crate::error::StationError;
-use crate::reconnections::Reconnections;
 use crate::witness::{Sender, Witness};
 
 const REPORT_REACH_EVERY: Duration = Duration::from_secs(1);
@@ -26,7 +25,6 @@ pub(crate) struct Dish {
     uplinks: Vec<Uplink>,
     /// When the state machine is next told which hosts are connected.
     report_reach_at: Instant,
-    reconnections: Reconnections,
 }
 
 impl Dish {
@@ -43,7 +41,6 @@ impl Dish {
             bind,
             uplinks: Vec::new(),
             report_reach_at: Instant::now(),
-            reconnections: Reconnections::default(),
         };
         dish.take_configuration().map(|()| dish)
     }
@@ -105,8 +102,7 @@ impl Dish {
                     }
                 }
             }
-            Event::Connected(Peer::Host(host)) => {
-                self.reconnections.on_connected(Instant::now(), host.in_cell(cell));
+            Event::Connected(Peer::Host(_)) => {
                 self.report_reach_at = Instant::now();
                 None
             }
@@ -139,7 +135,7 @@ impl Dish {
             certificate: self.credential.certificate().bytes().to_vec(),
             sessions: witness.sessions() as u64,
             is_disk_stalled: !witness.can_note(),
-            is_flapping: self.reconnections.is_flapping(Instant::now()),
+            is_duplicated: false,
             has_kept_damage: witness.has_kept_damage(),
         }
     }

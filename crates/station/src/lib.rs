@@ -7,7 +7,6 @@ mod configuration;
 mod directory;
 mod dish;
 mod error;
-mod reconnections;
 mod records;
 mod syncer;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Passes operators' calls on to the stations that have dialled this host, and their replies back. It remembers nothing.
 
 use statite_admin::{LANE, Relayed, Reply, StationCall, StationReply};
-use statite_net::{Endpoint, Lane, Peer, StationId};
+use statite_net::{Duplicate, Endpoint, Lane, Peer, StationId};
 use statite_protocol::wire;
 
 pub(super) fn connected(endpoint: &Endpoint) -> Reply {
@@ -22,7 +22,11 @@ pub(super) fn pass_call(
     sent.err().map(|error| Reply::Refused(format!("cannot call station {to}: {error}")))
 }
 
-pub(crate) fn pass_reply(endpoint: &mut Endpoint, Relayed { operator, message }: Relayed<StationReply>) {
+pub(crate) fn pass_reply(endpoint: &mut Endpoint, from: Peer, reply: Relayed<StationReply>) {
+    let Relayed { operator, mut message } = reply;
+    if let StationReply::Info(info) = &mut message {
+        info.is_duplicated = endpoint.duplicate_of(from) == Duplicate::Heard;
+    }
     // It fails only if the operator has given up.
     let _ = endpoint.send(Peer::Operator(operator), LANE, wire::encode(&Reply::Station(message)));
 }

@@ -188,7 +188,15 @@ impl Endpoint {
             Peer::Host(_) | Peer::OtherCell(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
                 replaced.retain(|&old| self.links.get(old).since + SIMULTANEOUS_DIAL_TIME < now);
             }
-            Peer::Host(_) | Peer::OtherCell(_) | Peer::Forwarder(_) | Peer::Station(_) => {}
+            Peer::Host(_) | Peer::OtherCell(_) | Peer::Forwarder(_) => {}
+            Peer::Station(_) => {
+                route.open.rotate_right(1);
+                route.drop_queues();
+                self.events.extend(replaced.first().map(|_| Event::Disconnected(peer)));
+                replaced = replaced.into_iter().skip(MAX_CONNECTIONS_PER_PEER - 1).collect();
+                // This starts the probes that tell a restart from a second process.
+                self.send_to_duplicates(peer, &[]);
+            }
             _ => replaced = replaced.into_iter().skip(MAX_CONNECTIONS_PER_PEER - 1).collect(),
         }
         attempts.into_iter().filter(|&other| other != handle).for_each(|other| self.discard(other, now));
@@ -248,9 +256,11 @@ impl Endpoint {
         if at == 0 {
             route.drop_queues();
         }
+        // A station's earlier connections cannot take over, since their lanes may have stopped in mid-message.
+        let abandoned = matches!(peer, Peer::Station(_) if at == 0).then(|| std::mem::take(&mut route.open));
         // A client's other connections belong to other processes or are stale. It stays connected while any of
         // them is open.
-        let carries_on = matches!(peer, Peer::Client(_)) && !route.open.is_empty();
+        let carries_on = matches!(peer, Peer::Client(_) | Peer::Station(_)) && !route.open.is_empty();
         if (used || at == 0) && !carries_on {
             self.events.push(Event::Disconnected(peer));
         }
@@ -262,6 +272,7 @@ impl Endpoint {
             }
             _ => drop(self.routes.remove(&peer)),
         }
+        abandoned.into_iter().flatten().for_each(|other| self.discard(other, now));
     }
 
     /// Sends one close frame and forgets the connection. If that packet is lost, the peer's next one is

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod control;
+mod duplicates;
 mod flush;
 mod forwarding;
 mod lifecycle;
@@ -24,6 +25,7 @@ use rustc_hash::FxHashMap;
 use statite_sky::{CellId, HostId, ProcessId, StationId};
 
 use self::acceptor::Acceptor;
+pub use self::duplicates::Duplicate;
 pub use self::forwarding::Forwarding;
 use self::lifecycle::PendingDials;
 use self::route::Route;
@@ -216,7 +218,9 @@ impl Endpoint {
         if bytes.len() > MAX_DATAGRAM {
             return Err(SendError::TooLarge { size: bytes.len(), limit: MAX_DATAGRAM });
         }
-        let handle = self.route(to.into())?.current().ok_or(SendError::NotConnected)?;
+        let to = to.into();
+        let handle = self.route(to)?.current().ok_or(SendError::NotConnected)?;
+        self.send_to_duplicates(to, bytes);
         if self.links.touch(handle).send_datagram(bytes) { Ok(()) } else { Err(SendError::Full) }
     }
 

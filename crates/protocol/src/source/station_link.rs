@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::wire::{HostRequest, PeerBody, ToStation};
-use crate::{Action, HostId, StationId, StationRecord, Time};
+use crate::{Action, HostId, Rank, StationId, StationRecord, Time};
 
 /// After this long without an answer, the next host in range is tried as a relay.
 const RELAY_AFTER: Duration = Duration::from_millis(50);
@@ -13,6 +13,8 @@ pub(super) struct StationLink {
     pub id: StationId,
     /// As of its last answer.
     pub record: Option<StationRecord>,
+    /// The highest mark in any answer. The last may be from another process with its credential, which knows less.
+    pub highest_mark: Option<Rank>,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
     /// When it was first asked since its last answer.
@@ -25,7 +27,15 @@ pub(super) struct StationLink {
 
 impl StationLink {
     pub fn new(id: StationId) -> Self {
-        Self { id, record: None, asked_at: None, unanswered_since: None, relay: None, tried: (0, Time::ZERO) }
+        Self {
+            id,
+            record: None,
+            highest_mark: None,
+            asked_at: None,
+            unanswered_since: None,
+            relay: None,
+            tried: (0, Time::ZERO),
+        }
     }
 
     pub fn send(&mut self, ctx: &mut Context, request: HostRequest, in_range: &[HostId]) {
@@ -44,6 +54,7 @@ impl StationLink {
     }
 
     pub fn on_answer(&mut self, record: StationRecord, relay: Option<HostId>) {
+        self.highest_mark = self.highest_mark.max(record.mark);
         (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
     }
 

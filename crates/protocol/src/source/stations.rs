@@ -244,8 +244,8 @@ impl Stations {
 
     /// What they say of a recovered log of this rank.
     pub fn marks(&self, rank: Rank) -> Marks {
-        let marks = || self.records().filter_map(|(station, record)| Some((station, record?.mark?)));
-        let ahead: Vec<_> = marks().filter(|&(_, mark)| mark > rank).map(|(station, _)| station).collect();
+        let ahead = self.links.values().filter(|link| link.highest_mark > Some(rank));
+        let ahead: Vec<_> = ahead.map(|link| link.id).collect();
         match self.unread() {
             _ if self.links.is_empty() => Marks::Unlisted,
             _ if !ahead.is_empty() => Marks::Ahead(ahead),

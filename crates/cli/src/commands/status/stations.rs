@@ -32,7 +32,7 @@ enum State {
     Up,
     Damaged,
     Lagging,
-    Flapping,
+    Duplicated,
     Silent,
     /// No host is in range of its site.
     Away,
@@ -66,7 +66,7 @@ impl Stations {
             (!self.rows.is_empty()).then(|| format!("\n{answering} of {} stations answer", self.rows.len())),
             line("Start or revoke these silent stations, which recoveries and new sessions need", &|row| row.state == State::Silent),
             line("These stations are lagging, and note nothing until their disks sync", &|row| row.state == State::Lagging),
-line("Stop any second process with the credential of these stations, which keep reconnecting", &|row| row.state == State::Flapping),
+            line("Stop the second process of each of these stations, which grant no recovery until then", &|row| row.state == State::Duplicated),
             line("Check the disks of these stations, and then delete their .damaged files", &|row| row.state == State::Damaged),
             line("Stations with an earlier version of the configuration", &|row| row.version.is_some_and(|it| it < version)),
             line("Stations with a credential that expires within 30 days", &|row| row.expires_soon),
@@ -91,7 +91,7 @@ impl Row {
             state: match info {
                 None if is_away => State::Away,
                 None => State::Silent,
-                Some(info) if info.is_flapping => State::Flapping,
+                Some(info) if info.is_duplicated => State::Duplicated,
                 Some(info) if info.is_disk_stalled => State::Lagging,
                 Some(info) if info.has_kept_damage => State::Damaged,
                 Some(_) => State::Up,

@@ -138,6 +138,13 @@ fn a_log_holds_the_marks_only_once_all_are_read_and_one_is_relied_on() {
 }
 
 #[test]
+fn a_mark_stands_when_another_process_of_its_station_answers_with_a_lower_one() {
+    let mut site = Site::unopposed([noted(6), noted(5)]);
+    site.hear(id(1), noted(5));
+    assert_eq!(site.stations.marks(rank(5)), Marks::Ahead(vec![id(1)]));
+}
+
+#[test]
 fn no_station_is_asked_for_a_grant_until_every_record_is_read() {
     let mut site = Site::new();
     site.hear(id(1), noted(5));
