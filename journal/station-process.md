@@ -37,6 +37,8 @@ A note must be with the operating system at once and synced later, by another th
 - A fixed slot for each session would need no compaction, but records vary in size, and a torn write would destroy a grant that had been synced.
 - **Chosen:** append whole records. After each sync, the header is rewritten with the synced length, and is not itself synced. So it can lag and never leads, and a truncated file shows too.
 
+At first every note wrote the whole record, name and crew included. Marks that have only risen now share one frame for each write, at about 22 bytes each.
+
 Compaction switches to the new file first, and then copies 1,024 records at a time between other writes. Since the latest record wins, their order does not matter.
 
 After damage there were three choices. Refusing to start turns one bad sector into a site that cannot recover. Dropping the earlier records forgets marks that could still refuse a rollback.
@@ -79,7 +81,6 @@ At `568e390d`, with a debug build on one machine whose 32 cores had a load of ov
 
 - A station believes the keys of its cluster file and their successors, as a terminal does. Unlike a host, it does not start with an empty disk, an old file and a credential of a newer key.
 - Records of closed sessions are never dropped, since a close must outlast any backup. They are in memory too.
-- Each note writes the whole record, name included. A short frame for a mark that has only risen would save most of those bytes.
 - Damage to what the very last sync covered passes for a torn write if the power failed before the header reached the disk.
 - A `write` that blocks, unlike a sync, holds the lock. The station is then `silent`, not `lagging`.
 - A station has no `/metrics` or `/health`, and its directory's lock and owner file repeat a little of a host's.

@@ -80,9 +80,11 @@ impl<P: Clone> SimulatedStation<P> {
             self.sync(last + 1);
         }
         let mut actions = Vec::new();
-        self.process.iter_mut().for_each(|station| station.poll(now, &mut actions));
+        let Some(station) = &mut self.process else { return actions };
+        station.poll(now, &mut actions);
         actions.retain_mut(|action| {
-            let StationAction::Write { ticket, records, longest_delay } = action else { return true };
+            let StationAction::Write { ticket, records, marks, longest_delay } = action else { return true };
+            records.extend(marks.iter().map(|(session, _)| (*session, station.records()[session].clone())));
             let due = now + *longest_delay + self.sync_time;
             self.unsynced.push_back(Unsynced { ticket: *ticket, records: std::mem::take(records), due });
             false

@@ -107,8 +107,9 @@ impl Witness {
         for action in actions {
             match action {
                 _ if !state.is_running => {}
-                StationAction::Write { ticket, records, longest_delay } => {
-                    match state.file.append(records.iter().map(|(session, record)| (session, record))) {
+                StationAction::Write { ticket, records, marks, longest_delay } => {
+                    match state.file.append(records.iter().map(|(session, record)| (session, record)), marks)
+                    {
                         Ok(()) => self.sync_within(state, ticket, longest_delay),
                         Err(failure) => self.end(state, Some(failure)),
                     }
@@ -167,7 +168,7 @@ impl Witness {
         let State { station, file, .. } = &mut *self.state.lock();
         let mut left =
             station.records().range((copied.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        file.append(left.clone().take(COPIED_AT_ONCE))?;
+        file.append(left.clone().take(COPIED_AT_ONCE), Vec::new())?;
         Ok(left.nth(COPIED_AT_ONCE - 1).map(|(&session, _)| session))
     }
 

@@ -13,7 +13,7 @@ mod refill;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use statite_sky::ProcessId;
@@ -22,7 +22,7 @@ pub use self::list::StationList;
 pub use self::record::StationRecord;
 use self::refill::Refill;
 use crate::wire::{FromStation, HostMessage, HostRequest, StationAnswer, StationRequest, ToStation};
-use crate::{SessionId, Ticket, Time};
+use crate::{Rank, SessionId, Ticket, Time};
 
 /// A mark is written before anyone sees what it covers, and synced within this time. A sync for each would be a pause.
 const SYNC_WITHIN: Duration = Duration::from_millis(20);
@@ -54,6 +54,8 @@ pub enum StationAction<P> {
     Write {
         ticket: Ticket,
         records: Vec<(SessionId, StationRecord)>,
+        /// The other sessions that have changed, each only by [`StationRecord::raise_mark`].
+        marks: Vec<(SessionId, Rank)>,
         longest_delay: Duration,
     },
     Send {
@@ -67,11 +69,17 @@ pub enum StationAction<P> {
     },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Mark,
+    More,
+}
+
 /// It has no timers: call [`poll`](Self::poll) after any other call, and at no other time.
 pub struct Station<P> {
     records: BTreeMap<SessionId, StationRecord>,
     /// The sessions that the next write is for, and its ticket.
-    changed: BTreeSet<SessionId>,
+    changed: BTreeMap<SessionId, Change>,
     ticket: Ticket,
     /// The writes that are not synced, with when each was made.
     unsynced: VecDeque<(Ticket, Time)>,
@@ -91,7 +99,7 @@ impl<P: Clone> Station<P> {
         Self {
             refill: Refill::new(&records),
             records,
-            changed: BTreeSet::new(),
+            changed: BTreeMap::new(),
             ticket: Ticket(1),
             unsynced: VecDeque::new(),
             awaited: BTreeMap::new(),
@@ -138,7 +146,7 @@ impl<P: Clone> Station<P> {
         // A first mark comes from a source's own note, which it sends as soon as it hears the client.
         let record = self.records.get_mut(&session).filter(|record| record.mark.is_some())?;
         if record.mark < Some(rank) && record.note(session, rank) {
-            self.changed.insert(session);
+            self.changed.entry(session).or_insert(Change::Mark);
         }
         record.covers(rank).then(|| message.into())
     }
@@ -147,10 +155,17 @@ impl<P: Clone> Station<P> {
     pub fn poll(&mut self, now: Time, actions: &mut Vec<StationAction<P>>) {
         if !self.changed.is_empty() {
             let is_awaited = self.awaited.values().any(|&ticket| ticket == self.ticket);
-            let changed = std::mem::take(&mut self.changed).into_iter();
+            let (mut records, mut marks) = (Vec::new(), Vec::new());
+            for (session, change) in std::mem::take(&mut self.changed) {
+                match (change, &self.records[&session]) {
+                    (Change::Mark, StationRecord { mark: Some(mark), .. }) => marks.push((session, *mark)),
+                    (_, record) => records.push((session, record.clone())),
+                }
+            }
             actions.push(StationAction::Write {
                 ticket: self.ticket,
-                records: changed.map(|session| (session, self.records[&session].clone())).collect(),
+                records,
+                marks,
                 longest_delay: if is_awaited { Duration::ZERO } else { SYNC_WITHIN },
             });
             self.unsynced.push_back((self.ticket, now));
@@ -175,7 +190,8 @@ impl<P: Clone> Station<P> {
         let mut record = earlier.clone();
         change(&mut record);
         if record != earlier {
-            self.changed.insert(session);
+            let change = if record.has_only_risen_from(&earlier) { Change::Mark } else { Change::More };
+            self.changed.entry(session).and_modify(|it| *it = change.max(*it)).or_insert(change);
             if record.has_new_promise(&earlier) {
                 self.promised.insert(session, self.ticket);
             }

@@ -60,12 +60,23 @@ impl StationRecord {
     pub(super) fn note(&mut self, session: SessionId, rank: Rank) -> bool {
         let is_accepted = rank.generation >= self.generation && !self.facts.shut_out(session);
         if is_accepted {
-            if self.mark.is_some_and(|mark| mark.generation < rank.generation) {
-                self.last_effect = Seq(0);
-            }
-            (self.generation, self.mark) = (rank.generation, self.mark.max(Some(rank)));
+            self.raise_mark(rank);
         }
         is_accepted
+    }
+
+    /// What an accepted note does to the record. Most writes to a station's disk say only that this has happened.
+    pub fn raise_mark(&mut self, rank: Rank) {
+        if self.mark.is_some_and(|mark| mark.generation < rank.generation) {
+            self.last_effect = Seq(0);
+        }
+        (self.generation, self.mark) = (self.generation.max(rank.generation), self.mark.max(Some(rank)));
+    }
+
+    pub(super) fn has_only_risen_from(&self, earlier: &Self) -> bool {
+        let mut raised = earlier.clone();
+        self.mark.into_iter().for_each(|mark| raised.raise_mark(mark));
+        raised == *self
     }
 
     /// Whether nothing may be shown on this record's word until its change from `earlier` is synced. That leaves out

@@ -82,8 +82,8 @@ fn a_grant_needs_a_new_generation_and_the_mark_unless_its_loss_is_accepted() {
 fn what_is_passed_is_written_first_and_a_late_message_lowers_no_mark() {
     let mut station = marked_at(5);
     assert!(passes(&mut station, ms(0), rank(Term(0), 9)) && passes(&mut station, ms(0), rank(Term(0), 7)));
-    let [StationAction::Write { records, .. }] = &poll(&mut station, ms(0))[..] else { panic!() };
-    assert_eq!(records[0].1.mark, Some(rank(Term(0), 9)));
+    let [StationAction::Write { records, marks, .. }] = &poll(&mut station, ms(0))[..] else { panic!() };
+    assert_eq!((records.len(), &marks[..]), (0, &[(SESSION, rank(Term(0), 9))][..]));
 }
 
 #[test]

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use statite_cluster::replace_file;
-use statite_protocol::{SessionId, StationRecord};
+use statite_protocol::{Rank, SessionId, StationRecord};
 
 use super::EXTENSION;
-use super::format::{self, HEADER_BYTES};
+use super::format::{self, Frame, HEADER_BYTES};
 use crate::directory::Directory;
 use crate::error::{StationError, at};
 
@@ -33,13 +33,16 @@ impl RecordFile {
         Ok(Self { number, length: HEADER_BYTES as u64, path: path.into(), file: file.into() })
     }
 
-    /// Once this returns, the records outlast the process.
+    /// Once this returns, the records and marks outlast the process.
     pub fn append<'a>(
         &mut self,
         records: impl IntoIterator<Item = (&'a SessionId, &'a StationRecord)>,
+        marks: Vec<(SessionId, Rank)>,
     ) -> Result<(), StationError> {
         let mut bytes = Vec::new();
-        records.into_iter().for_each(|(session, record)| format::append_frame(&mut bytes, session, record));
+        let records = records.into_iter().map(|(&session, record)| Frame::Record(session, record));
+        let marks = (!marks.is_empty()).then_some(Frame::Marks(marks));
+        records.chain(marks).for_each(|frame| format::append_frame(&mut bytes, &frame));
         self.file.write_all_at(&bytes, self.length).map_err(at(&self.path))?;
         self.length += bytes.len() as u64;
         Ok(())

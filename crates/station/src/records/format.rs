@@ -1,10 +1,11 @@
 //! The bytes of a file of records. `docs/formats.md` describes them.
 
-use statite_protocol::{SessionId, StationRecord};
+use serde::{Deserialize, Serialize};
+use statite_protocol::{Rank, SessionId, StationRecord};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 8] = b"STATREC\n";
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 /// The header is rewritten in place, so it has a sector to itself.
 pub(super) const HEADER_BYTES: usize = 4096;
 /// Begins each frame, so that the next one can be found after damage.
@@ -13,10 +14,19 @@ const MARKER: &[u8; 4] = b"\xF5REC";
 /// The checksums hold, so another build wrote it.
 pub(super) struct OtherFormat;
 
+/// `R` is a [`StationRecord`] or a reference to one.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Frame<R = Box<StationRecord>> {
+    /// Replaces the session's record.
+    Record(SessionId, R),
+    /// Raises these sessions' marks.
+    Marks(Vec<(SessionId, Rank)>),
+}
+
 #[derive(Default)]
 pub(super) struct Contents {
-    pub records: Vec<(SessionId, StationRecord)>,
-    /// If bytes that had been synced are wrong or missing, how many of the records precede the last of those bytes.
+    pub frames: Vec<Frame>,
+    /// If bytes that had been synced are wrong or missing, how many of the frames precede the last of those bytes.
     pub before_damage: Option<usize>,
 }
 
@@ -31,8 +41,8 @@ pub(super) fn header_of(version: u64, synced: u64) -> Vec<u8> {
     header
 }
 
-pub(super) fn append_frame(bytes: &mut Vec<u8>, session: &SessionId, record: &StationRecord) {
-    let body = postcard::to_stdvec(&(session, record)).expect("every sequence in it knows its length");
+pub(super) fn append_frame(bytes: &mut Vec<u8>, frame: &Frame<&StationRecord>) {
+    let body = postcard::to_stdvec(frame).expect("every sequence in it knows its length");
     bytes.extend(MARKER);
     bytes.extend((body.len() as u32).to_le_bytes());
     bytes.extend(xxh3_64(&body).to_le_bytes());
@@ -45,17 +55,17 @@ pub(super) fn parse(file: &[u8]) -> Result<Contents, OtherFormat> {
     let (mut contents, mut offset) = (Contents::default(), HEADER_BYTES);
     while offset < file.len() {
         if let Some((body, rest)) = split_frame(&file[offset..]) {
-            contents.records.push(postcard::from_bytes(body).map_err(|_| OtherFormat)?);
+            contents.frames.push(postcard::from_bytes(body).map_err(|_| OtherFormat)?);
             offset = file.len() - rest.len();
         } else {
             if (offset as u64) < synced {
-                contents.before_damage = Some(contents.records.len());
+                contents.before_damage = Some(contents.frames.len());
             }
             offset += 1;
         }
     }
     if (file.len() as u64) < synced {
-        contents.before_damage = Some(contents.records.len());
+        contents.before_damage = Some(contents.frames.len());
     }
     Ok(contents)
 }

@@ -1,4 +1,4 @@
-//! The station's records on disk: numbered files of whole records, in which a later one replaces an earlier.
+//! The station's records on disk: numbered files of whole records, and of the marks that have risen since.
 
 mod file;
 mod format;
@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use statite_protocol::{SessionId, StationRecord};
 
 pub(crate) use self::file::RecordFile;
+use self::format::Frame;
 use crate::directory::{DAMAGED, Directory};
 use crate::error::{StationError, at};
 
@@ -25,15 +26,15 @@ pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), Stati
     for (_, path) in &files {
         let bytes = fs::read(path).map_err(at(path))?;
         let contents = format::parse(&bytes).map_err(|_| StationError::OtherFormat(path.clone()))?;
-        let mut found = contents.records.into_iter();
+        let mut found = contents.frames.into_iter();
         if let Some(count) = contents.before_damage {
             // What is lost may have been a later record of any of these. Their marks still refuse a shorter log, but
             // nothing may rely on them until a running source has noted again.
-            records.extend(found.by_ref().take(count));
+            found.by_ref().take(count).for_each(|frame| apply(&mut records, frame));
             records.values_mut().for_each(|record| record.is_relied_on = false);
             damaged.push((path.clone(), bytes));
         }
-        records.extend(found);
+        found.for_each(|frame| apply(&mut records, frame));
     }
     if directory.was_used && files.is_empty() {
         damaged.push((directory.path.join("missing"), Vec::new()));
@@ -49,10 +50,19 @@ pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), Stati
     }
 
     let mut file = RecordFile::create(directory, files.last().map_or(1, |(number, _)| number + 1))?;
-    file.append(&records)?;
+    file.append(&records, Vec::new())?;
     file.sync()?;
     remove_before(directory, &file)?;
     Ok((records, file))
+}
+
+fn apply(records: &mut Records, frame: Frame) {
+    match frame {
+        Frame::Record(session, record) => _ = records.insert(session, *record),
+        Frame::Marks(marks) => {
+            marks.into_iter().for_each(|(session, mark)| records.entry(session).or_default().raise_mark(mark))
+        }
+    }
 }
 
 /// `file` must have every session's record, and be synced.

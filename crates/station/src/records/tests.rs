@@ -2,7 +2,7 @@ use std::time::SystemTime;
 
 use statite_cluster::ClusterFile;
 use statite_net::ClusterKey;
-use statite_protocol::Term;
+use statite_protocol::{Rank, Term};
 use tempfile::TempDir;
 
 use super::format::HEADER_BYTES;
@@ -50,7 +50,7 @@ fn two_of_three_synced() -> (Vec<u8>, [usize; 3]) {
     let mut bytes = vec![0; HEADER_BYTES];
     let ends = [1, 2, 3].map(|session| {
         let (session, record) = record(session, 7);
-        format::append_frame(&mut bytes, &session, &record);
+        format::append_frame(&mut bytes, &Frame::Record(session, &record));
         bytes.len()
     });
     let header = format::header(ends[1] as u64);
@@ -66,7 +66,7 @@ fn a_flipped_bit_costs_one_record_and_is_damage_only_if_that_was_synced() {
             let mut bytes = whole.clone();
             bytes[offset] ^= 1 << bit;
             let contents = format::parse(&bytes).ok().unwrap();
-            assert_eq!(contents.records.len(), if offset < HEADER_BYTES { 3 } else { 2 });
+            assert_eq!(contents.frames.len(), if offset < HEADER_BYTES { 3 } else { 2 });
             assert_eq!(contents.before_damage.is_some(), offset < ends[1], "at {offset}");
         }
     }
@@ -77,7 +77,7 @@ fn a_short_file_is_damaged_only_if_it_lacks_what_was_synced() {
     let (whole, ends) = two_of_three_synced();
     for length in 0..=whole.len() {
         let contents = format::parse(&whole[..length]).ok().unwrap();
-        assert_eq!(contents.records.len(), ends.iter().filter(|&&end| end <= length).count());
+        assert_eq!(contents.frames.len(), ends.iter().filter(|&&end| end <= length).count());
         assert_eq!(contents.before_damage.is_some(), length < ends[1], "at {length}");
     }
 }
@@ -105,7 +105,7 @@ fn the_latest_record_outlasts_restarts_and_a_deleted_file_is_not_a_new_disk() {
     let (_, mut file, is_reported) = disk.start().unwrap();
     assert!(!is_reported);
     for generation in [4, 5] {
-        file.append(&Records::from([record(1, generation)])).unwrap();
+        file.append(&Records::from([record(1, generation)]), Vec::new()).unwrap();
     }
     for _restart in 0..2 {
         let (records, _, is_reported) = disk.start().unwrap();
@@ -116,12 +116,22 @@ fn the_latest_record_outlasts_restarts_and_a_deleted_file_is_not_a_new_disk() {
 }
 
 #[test]
+fn a_mark_that_is_written_alone_raises_its_record_after_a_restart() {
+    let (disk, (session, earlier)) = (Disk::new(), record(1, 4));
+    let (mut file, mark) = (disk.start().unwrap().1, Rank { generation: Term(5), ..Rank::default() });
+    file.append([(&session, &earlier)], Vec::new()).unwrap();
+    file.append([], vec![(session, mark)]).unwrap();
+    let raised = StationRecord { generation: Term(5), mark: Some(mark), ..earlier };
+    assert_eq!(disk.start().unwrap().0, [(session, raised)].into());
+}
+
+#[test]
 fn a_later_format_is_refused_and_left_as_it_is() {
     let disk = Disk::new();
     disk.start().unwrap();
-    fs::write(disk.only_file(), format::header_of(2, 0)).unwrap();
+    fs::write(disk.only_file(), format::header_of(3, 0)).unwrap();
     assert!(matches!(disk.start(), Err(StationError::OtherFormat(_))));
-    assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(2, 0));
+    assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(3, 0));
 }
 
 #[test]
