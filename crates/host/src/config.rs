@@ -153,10 +153,6 @@ pub struct Tuning {
     /// Whether bases are paced to meet their deadlines, and yield to live traffic. Otherwise they are sent as
     /// fast as possible.
     pub paced_seeding: bool,
-    /// Whether the log is written through io_uring where the system allows it. Otherwise a thread writes it.
-    // It saves about a tenth of a host's processor time. It is off because the farm's pause was mostly over 10 ms at
-    // p95 with it, and mostly under without. Turn it on where cores matter more (journal/bugs/t10-long-pauses.md).
-    pub io_uring: bool,
 }
 
 /// How a projection that is behind gets hot.
@@ -291,7 +287,6 @@ impl Default for Tuning {
             least_log_mib: usual.least_log_bytes >> 20,
             log_budget_mib: usual.log_budget_bytes >> 20,
             paced_seeding: true,
-            io_uring: false,
         }
     }
 }

@@ -25,8 +25,7 @@ use disk::{Draft, WritePacer};
 use error::At;
 pub use error::{StoreError, with_retries};
 pub use log::{
-    Damage, LOG_VERSION, Log, LogBuilder, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused,
-    SessionFacts, Submitter,
+    Damage, LOG_VERSION, Log, LogBuilder, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, SessionFacts,
 };
 use log::{Recovered, set_aside};
 pub use settings::Settings;

@@ -4,7 +4,6 @@
 //! writes in the process until they are synced, and remembers which names are not yet durable.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -233,16 +232,6 @@ impl File for FaultyFile {
             }
         }
         self.cache.real.sync()
-    }
-
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        let Conditions { disk_full, sync_delay, .. } = *self.disk.conditions.lock();
-        let is_plain = !self.disk.volatile && !disk_full && sync_delay.is_zero();
-        is_plain.then(|| self.cache.real.descriptor())?
-    }
-
-    fn wait_for_writes(&self) -> io::Result<()> {
-        self.cache.real.wait_for_writes()
     }
 }
 

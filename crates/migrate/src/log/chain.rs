@@ -102,7 +102,6 @@ fn is_segment_name(name: &str) -> bool {
 /// The inner error is the disk's refusal of that sector.
 fn first_sector(disk: &dyn Disk, path: &Path) -> io::Result<io::Result<[u8; 512]>> {
     let (file, mut sector) = (disk.open(path)?, [0; 512]);
-    file.wait_for_writes()?;
     Ok(read_block(&*file, 0, &mut sector).map(|_| sector))
 }
 

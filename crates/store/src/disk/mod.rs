@@ -9,7 +9,6 @@ mod stream;
 mod watched;
 
 use std::io;
-use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 
 pub(crate) use aligned::{ALIGNMENT, Aligned};
@@ -92,15 +91,4 @@ pub trait File: Send + Sync {
     /// even if a later sync succeeds. It has to be written again. Only the caller may ever learn of the
     /// failure, so a file must have one writer at a time.
     fn sync(&self) -> io::Result<()>;
-
-    /// The file descriptor, if a synced write to it is currently equivalent to `write_at` followed by `sync`.
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        None
-    }
-
-    /// Waits until no write through another handle's descriptor is under way. Such a write can outlive its
-    /// process. If its frame landed after recovery, it could overwrite one that was written since.
-    fn wait_for_writes(&self) -> io::Result<()> {
-        Ok(())
-    }
 }

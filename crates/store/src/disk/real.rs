@@ -6,10 +6,8 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 
 use super::aligned::{ALIGNMENT, Aligned};
 use super::{Disk, File};
@@ -85,8 +83,6 @@ fn make_private(file: &fs::File, path: &Path) -> io::Result<()> {
 struct RealFile {
     file: fs::File,
     sector: usize,
-    /// Whether this handle holds the lock that `wait_for_writes` waits for.
-    locked: OnceLock<bool>,
 }
 
 impl RealFile {
@@ -95,7 +91,7 @@ impl RealFile {
         make_private(&file, path)?;
         // Through the cache, the kernel writes whole pages.
         let sector = bypass_cache(&file).unwrap_or(ALIGNMENT);
-        Ok(Box::new(Self { file, sector, locked: OnceLock::new() }))
+        Ok(Box::new(Self { file, sector }))
     }
 
     fn read_aligned(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -187,14 +183,5 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
-    }
-
-    /// The kernel keeps the file open, and so locked, for as long as a write is under way.
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.locked.get_or_init(|| self.file.try_lock_shared().is_ok()).then(|| self.file.as_fd())
-    }
-
-    fn wait_for_writes(&self) -> io::Result<()> {
-        self.file.lock().and_then(|()| self.file.unlock())
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -125,14 +124,5 @@ impl File for Watched<Box<dyn File>> {
 
     fn sync(&self) -> io::Result<()> {
         self.calls.during(|| self.inner.sync())
-    }
-
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.inner.descriptor()
-    }
-
-    /// This waits for another process, which says nothing about the disk.
-    fn wait_for_writes(&self) -> io::Result<()> {
-        self.inner.wait_for_writes()
     }
 }

@@ -8,15 +8,13 @@ pub(super) struct Batch {
     /// None for writes that were taken out of later batches.
     pub ticket: Option<Ticket>,
     pub writes: Vec<(SessionId, Write)>,
-    /// Somebody is waiting for it.
-    pub is_urgent: bool,
     pub bytes: usize,
 }
 
 impl Batch {
     pub fn new(ticket: Option<Ticket>, writes: Vec<(SessionId, Write)>) -> Self {
         let payload: usize = writes.iter().map(|(_, w)| record::encoded_size(w)).sum();
-        Self { ticket, writes, is_urgent: false, bytes: size_of::<Self>() + payload }
+        Self { ticket, writes, bytes: size_of::<Self>() + payload }
     }
 
     pub fn frees_space(&self) -> bool {

@@ -30,7 +30,6 @@ impl Files {
         for path in paths {
             let mut bytes = [0; HEADER_BYTES];
             let file = disk.open(&path).at(&path)?;
-            file.wait_for_writes().at(&path)?;
             if let Err(error) = damage::read_block(&*file, 0, &mut bytes) {
                 files.unknown.push(path.clone());
                 refused.push((path, error));

@@ -4,8 +4,6 @@
 //! syncs it and then its [`receipt`], and enters it in the [`catalog`]. The [`reader`] finds entries through the
 //! catalog, the [`cleaner`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
 //!
-//! Where io_uring is allowed, the [`submitter`] writes most frames in the place of the writer.
-//!
 //! On a full disk, the writes that free space ([`releases`]) go first, into the [`reserve`]. [`damage`] handles
 //! frames that become corrupt while the log is open, and [`set_aside`] keeps those that the disk refuses at a start.
 //!
@@ -44,7 +42,6 @@ mod scrub;
 mod segment;
 pub(crate) mod set_aside;
 mod spares;
-mod submitter;
 mod writer;
 
 use std::io;
@@ -70,7 +67,6 @@ pub(crate) use recovery::Recovered;
 use reserve::Reserve;
 pub use segment::VERSION as LOG_VERSION;
 use spares::Spares;
-pub use submitter::Submitter;
 use writer::Writer;
 
 pub const MAX_BATCH_BYTES: usize = 128 << 20;
@@ -212,12 +208,6 @@ impl Log {
         longest_delay: Duration,
     ) -> Result<(), Refused> {
         self.shared.queue.push(ticket, writes, longest_delay)
-    }
-
-    /// Lets the calling thread write most frames itself. There may be one at a time. Tickets that it does not return
-    /// are still reported, and may be earlier than one that it has returned.
-    pub fn submitter(&self) -> io::Result<Submitter> {
-        Submitter::new(self.shared.clone())
     }
 
     /// Reads synced entries from `from` on, up to about `max_bytes`, and waits for them.

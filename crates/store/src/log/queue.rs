@@ -4,14 +4,12 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use statite_protocol::{Entry, SessionId, Ticket, Write};
 
 use super::batch::Batch;
-use super::head::Head;
 use super::segment::SegmentNumber;
 use super::{MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, releases};
-use crate::disk::Aligned;
 
 /// A request from the cleaner to rewrite a segment's live records at the end of the log.
 pub(super) struct Carry {
@@ -26,34 +24,6 @@ pub(super) enum Payload {
     Entries(SessionId, Vec<Entry>),
     /// Only makes the writer move on from a damaged segment.
     Nothing,
-}
-
-/// The head, as the [`Submitter`](super::Submitter) hands it back.
-pub(super) enum Returned {
-    /// It may be borrowed again.
-    Idle(Head),
-    /// The next frame is one for the writer.
-    Unusable(Head),
-    /// This frame, which holds these batches, may or may not have been written at its end.
-    Failed { head: Head, frame: Aligned, batches: Vec<Batch> },
-}
-
-/// Who may write the log.
-#[derive(Default)]
-#[allow(clippy::large_enum_variant, reason = "a log has one, and a box would be allocated for every write")]
-enum Loan {
-    /// The writer has the head.
-    #[default]
-    None,
-    Returned(Returned),
-    /// The submitter has it.
-    Out,
-}
-
-/// What the writer does next.
-pub(super) enum Work {
-    Frame(Option<Carry>, Vec<Batch>),
-    TakeBack(Returned),
 }
 
 #[derive(Default)]
@@ -72,20 +42,9 @@ struct State {
     due: Option<Instant>,
     last_taken: Option<Instant>,
     closed: bool,
-    /// There is a submitter to lend the head to.
-    lending: bool,
-    loan: Loan,
 }
 
 impl State {
-    /// Whether batches are the submitter's to write when they fall due.
-    fn is_lent(&self) -> bool {
-        matches!(self.loan, Loan::Out)
-            || (matches!(self.loan, Loan::Returned(Returned::Idle(_)))
-                && self.lending
-                && self.carry.is_none())
-    }
-
     /// One frame's worth. A frame that is larger than a segment cannot use the reserve.
     fn pop_frame(&mut self, now: Instant, most_bytes: usize) -> Vec<Batch> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
@@ -111,7 +70,7 @@ impl Queue {
         longest_delay: Duration,
     ) -> Result<(), Refused> {
         let due = Instant::now() + longest_delay;
-        let batch = Batch { is_urgent: longest_delay.is_zero(), ..Batch::new(Some(ticket), writes) };
+        let batch = Batch::new(Some(ticket), writes);
         let bytes = batch.bytes;
         if bytes > MAX_BATCH_BYTES {
             return Err(Refused::TooLarge(bytes));
@@ -127,7 +86,8 @@ impl Queue {
         // deadline moves earlier.
         if state.due.is_none_or(|earlier| due < earlier) {
             state.due = Some(due);
-            self.wake_writer(state);
+            drop(state);
+            self.changed.notify_one();
         }
         Ok(())
     }
@@ -140,16 +100,12 @@ impl Queue {
     }
 
     /// Waits until the writer has something to do. `None` once closed.
-    pub fn take(&self, most_bytes: usize) -> Option<Work> {
+    pub fn take(&self, most_bytes: usize) -> Option<(Option<Carry>, Vec<Batch>)> {
         let mut state = self.state.lock();
         while !state.closed {
             let now = Instant::now();
-            if state.is_lent() {
-                self.changed.wait(&mut state);
-            } else if let Loan::Returned(returned) = std::mem::take(&mut state.loan) {
-                return Some(Work::TakeBack(returned));
-            } else if state.carry.is_some() || state.due.is_some_and(|due| due <= now) {
-                return Some(Work::Frame(state.carry.take(), state.pop_frame(now, most_bytes)));
+            if state.carry.is_some() || state.due.is_some_and(|due| due <= now) {
+                return Some((state.carry.take(), state.pop_frame(now, most_bytes)));
             } else if let Some(due) = state.due {
                 self.changed.wait_until(&mut state, due);
             } else {
@@ -157,50 +113,6 @@ impl Queue {
             }
         }
         None
-    }
-
-    pub fn set_lending(&self, lending: bool) {
-        let mut state = self.state.lock();
-        state.lending = lending;
-        self.wake_writer(state);
-    }
-
-    pub fn is_lending(&self) -> bool {
-        self.state.lock().lending
-    }
-
-    /// Takes the head and one frame's worth, if they are due. If more than that is waiting, the head goes back
-    /// to the writer.
-    pub fn borrow_head(&self, now: Instant, most_bytes: usize) -> Option<(Head, Vec<Batch>)> {
-        let mut state = self.state.lock();
-        state.due.filter(|&due| due <= now && state.is_lent())?;
-        let Loan::Returned(Returned::Idle(head)) = std::mem::replace(&mut state.loan, Loan::Out) else {
-            return None;
-        };
-        if state.bytes > most_bytes {
-            state.loan = Loan::Returned(Returned::Unusable(head));
-            self.wake_writer(state);
-            return None;
-        }
-        Some((head, state.pop_frame(now, most_bytes)))
-    }
-
-    pub fn return_head(&self, returned: Returned) {
-        let mut state = self.state.lock();
-        state.loan = Loan::Returned(returned);
-        self.wake_writer(state);
-    }
-
-    pub fn due_for_borrower(&self) -> Option<Instant> {
-        let state = self.state.lock();
-        state.due.filter(|_| state.is_lent())
-    }
-
-    fn wake_writer(&self, state: MutexGuard<State>) {
-        if !state.is_lent() {
-            drop(state);
-            self.changed.notify_one();
-        }
     }
 
     /// Returns batches that there was no room for to the front.
