@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use statite_sky::SkyTime;
 
 use crate::{Position, Term};
 
@@ -19,6 +20,13 @@ pub struct Rank {
 impl Term {
     /// Stations grant no earlier generation, so theirs outrank every recovery that was confirmed without them.
     pub const FIRST_GENERATION: Self = Self(1 << 48);
+
+    /// Where a recovery at this time draws its generation from. If every host and station has forgotten an earlier
+    /// recovery, only the time can put this one above it. A draw is worth 18 minutes, and half of the terms that JSON
+    /// can hold are left to a clock that is wildly wrong.
+    pub(crate) fn least_generation_at(time: SkyTime) -> Self {
+        Self::FIRST_GENERATION + (4 * time.as_micros()).min(1 << 52) as u64
+    }
 }
 
 impl fmt::Display for Rank {

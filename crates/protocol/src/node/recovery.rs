@@ -343,7 +343,12 @@ impl Recovery {
         fresh.insert(me, MemberId::new(me, ctx.host.random()));
         let rename = |half: &[MemberId]| half.iter().map(|member| fresh[&member.host()]).collect();
         let end = own.end;
-        let first = ctx.host.stations.at(self.site).next().map_or(Term(0), |_| Term::FIRST_GENERATION);
+        let first = ctx
+            .host
+            .stations
+            .at(self.site)
+            .next()
+            .map_or(Term(0), |_| Term::least_generation_at(ctx.host.sky_time));
         let term = latest_term.max(self.shut_out_by).max(first).jump(ctx.host.random());
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },
