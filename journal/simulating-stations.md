@@ -19,7 +19,7 @@ So the oracle keeps what each station still remembers, and no recovery may go be
 | A former crew's old disks may cost data | Only if a station's disk is old or empty too |
 | So may lost tombstones of a closed session | The same |
 | The session may go back behind its service | New. Only if the stations forgot that part, and the confirming source never heard the service. 5 of the first 3,000 seeds did that, each with both stations put back |
-| A host may delete the last copy of an acknowledged input | New. Only if no station remembers it, and a crew was confirmed without it |
+| A host may delete the last copy of an acknowledged input | New, and [gone again](bugs/r220-longer-log-deleted-after-an-unseen-rollback.md) |
 
 The two new ones are the price of waiting only 2 s for objections. Before, a silent service or host held the recovery up for ever.
 
@@ -36,7 +36,7 @@ The two new ones are the price of waiting only 2 s for objections. Before, a sil
 
 | Seeds | Check | Cause |
 |---|---|---|
-| 71065385, 71075684 | One emitter: a later recovery drew a lower generation | Every host's disk and both stations went back to before the first grant, with the clients cut off. That is outside the fault model, and the oracle does not excuse it yet |
+| 71065385, 71075684 | One emitter: a later recovery drew a lower generation | Every host's disk and both stations went back to before the first grant, with the clients cut off. That is [R222](bugs/r222-term-falls-after-everyone-forgets.md) |
 | 71050729 | Reopening within 5 s | The crew had set and was moving a base. Not fully traced |
 | 71005148, 71009887, 71010023, 71023647, 71028603, 71045365, 71054451, 71062110, 71088175, 71089370, 71095603 | No refusal after one fault | The client was itself away or frozen for 1.66 to 1.77 s, and was refused just after its return |
 | 71042337, 71052024 | The same | After a host's fault. Not traced |

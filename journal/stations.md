@@ -59,16 +59,14 @@ A recovery at which anyone is absent takes 2 s, and one more if the service is. 
 - **Logs could still be chosen by their ends.** When two newer disks were mounted again, the third host's attempt from old disks had the highest term. It was chosen for ever, and nobody would join it. It is now passed over if most voters outrank it.
 - **An operator's word could wait for a silent station.** It then waived a loss that the operator had never been shown ([O200](bugs/o200-failed-resume-acts-later.md)).
 - **A crew's `confirmed` is its log's generation.** A crew can have heard of a confirmation from a tombstone, and carry on from another log.
+- **What the fault model excuses need not be handled.** Hosts deleted entries from beyond a confirmed log ([R220](bugs/r220-longer-log-deleted-after-an-unseen-rollback.md)), a late client was refused alone ([R221](bugs/r221-late-objection-stops-nothing.md)), and terms could fall ([R222](bugs/r222-term-falls-after-everyone-forgets.md)).
 
 ## Left alone
 
-- A client that returns with more after the confirmation is refused alone, and does not stop the session. Its seal proves that it was served in a term, and not how far, so any past client could otherwise stop a recovered session at will.
-- Hosts used to keep entries and bases from beyond a confirmed log until an operator let them go. Most power cuts leave some, so that was the habit to end. If every station has forgotten, they can be the last copy of acknowledged inputs (harsh seeds 281 and 375).
 - The service is not asked again once its time is up.
 - One newer disk does not take over from a crew that has already re-formed from two old ones. Those would have to cut their logs back before they could vote for it. The session waits, and `session save` keeps that disk's work. Two newer disks are enough.
-- If every host and both stations forget a recovery, the next can draw a lower generation, and terms do not rise (simulator seeds 71065385 and 71075684, of 100,200). Only a clock could order the two. It would have to outweigh a draw of 32 bits, within the 53 that JSON holds.
 - A crew that has just set can miss the 5 s of promise 17 while a host in range is given its state (seed 71050729). Why that host, which had the log, did not stay in the crew was not traced.
-- If the stations forget between two accepted losses, the second can draw the lower generation. Should a disk of the first then return, it prevails.
+- If the stations forget between two accepted losses that are under 18 minutes apart, the second can draw the lower generation. Should a disk of the first then return, it prevails.
 - A station that is revoked while it is down never hears of its replacement. If it runs again beside hosts whose configuration is from before the revocation, they ask only it.
 - An added station that loses its disk is not relied on by a new source while every earlier station is down.
 - The census still widens its list by clients' clocks and configurations. That can now only use up the 2 s.

@@ -1,12 +1,14 @@
 //! What a host keeps on disk for a session, apart from its bases.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "host")]
 use crate::member::ReplicaMetadata;
 use crate::wire::Tombstone;
-use crate::{Index, Position, SessionId, wire};
+use crate::{BundleHash, Index, Position, SessionId, SessionSpec, Term, wire};
 
 /// One entry of a session's log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,6 +96,22 @@ impl Stored {
         let Self::Retired { tombstone, .. } = self else { return false };
         wire::decode(tombstone).is_ok_and(|it: Tombstone| it.ending.is_some() || base <= it.crew.since)
     }
+}
+
+/// A stretch of a session's history that a recovery has left out, and that may have been acknowledged.
+#[derive(Clone, Debug)]
+pub struct LeftOut {
+    pub spec: Arc<SessionSpec>,
+    /// The position just before its first entry, and whether the disk has the state there.
+    pub start: Position,
+    pub has_base: bool,
+    pub end: Position,
+    /// Entries up to here may be damaged, and are skipped if they are.
+    pub readable_after: Index,
+    /// Every version of the app that it may name.
+    pub bundles: Vec<BundleHash>,
+    /// The last recovery before it.
+    pub reformed: Term,
 }
 
 /// The outline of a log without a hole.

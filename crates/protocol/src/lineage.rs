@@ -86,12 +86,6 @@ impl Crew {
         self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
     }
 
-    /// Whether this base may be all that is left of acknowledged work. Once the log is confirmed, one from beyond it is
-    /// only that of a copy which ran ahead of its log.
-    pub(crate) fn may_need_base(&self, base: Position, term: Term) -> bool {
-        !self.is_confirmed() && self.may_lack(base, term)
-    }
-
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
     /// another recovery of that log is under way.
     pub fn is_contradicted_by(&self, evidence: &Evidence) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{HostMessage, ToStation};
-use statite_protocol::{Call, CopyId, HostId, Index, Input, SessionId, Term, Ticket, TransferId};
+use statite_protocol::{Call, CopyId, HostId, Index, Input, LeftOut, SessionId, Term, Ticket, TransferId};
 
 use crate::faults::Fault;
 use crate::host::Base;
@@ -48,6 +48,7 @@ pub enum HostEvent {
         from: Index,
         max_bytes: usize,
     },
+    SetAside(Box<LeftOut>),
     PendingOperation(SessionId, PendingOperation),
 }
 

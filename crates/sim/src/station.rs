@@ -79,7 +79,11 @@ impl World {
         };
         let actions = station.process.poll(Time::at(now));
         for session in &mut self.sessions {
-            session.oracle.station_holds(number, station.process.written(session.id))?;
+            let record = station.process.written(session.id);
+            if station.process.is_up() {
+                session.oracle.check_grants_are_kept(number, record)?;
+            }
+            session.oracle.station_holds(number, record)?;
         }
         if let Some(due) = station.process.next_sync().map(|due| due.since(Time::ZERO))
             && station.alarm.set(due)

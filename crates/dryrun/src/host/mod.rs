@@ -184,6 +184,9 @@ impl Process {
                 self.later(env, takes, HostEvent::Saved { session, transfer, base });
             }
             Action::DropBase { session, base } => _ = self.bases.remove(&(session, base)),
+            Action::SetAside(it) => {
+                self.answer(env, SYNC, Input::SetAside { session: it.spec.id(), end: Some(it.end) })
+            }
             Action::PrepareBundle { .. } => unreachable!("no scenario upgrades an app"),
             Action::Forget { .. } => {}
             Action::Greet(_) => self.tell_siblings(env),

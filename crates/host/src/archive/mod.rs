@@ -3,6 +3,7 @@
 //! `docs/formats.md` describes the files. They hold all that the app has in memory, so only their
 //! owner may read them.
 
+mod left_out;
 mod plan;
 mod replay;
 mod restore;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
 use statite_protocol::{BundleHash, Divergence, HostId, Index, Position, SessionSpec, Term};
 
+pub(crate) use self::left_out::LeftOutSaves;
 pub use self::replay::{FailedTurn, Replayed};
 pub use self::restore::SavedState;
 

@@ -62,7 +62,10 @@ impl Archive {
         self.fill(|| self.try_plans(operator, session.clone(), will_do))
     }
 
-    fn fill(&self, save: impl FnOnce() -> Result<Saved, ArchiveError>) -> Result<Saved, ArchiveError> {
+    pub(super) fn fill(
+        &self,
+        save: impl FnOnce() -> Result<Saved, ArchiveError>,
+    ) -> Result<Saved, ArchiveError> {
         let lock = self.prepare_directory()?;
         let saved = save();
         fs::remove_file(self.directory.join(UNFINISHED)).map_err(self.failed(UNFINISHED))?;
@@ -202,12 +205,16 @@ impl Archive {
             short_of,
         };
         let files: Vec<_> = bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG]).collect();
+        self.finish(&saved, &files).map(|()| saved)
+    }
+
+    pub(super) fn finish(&self, saved: &Saved, files: &[&str]) -> Result<(), ArchiveError> {
         files.iter().try_for_each(|name| self.sync(name))?;
-        self.write_summary(&saved, &files)?;
+        self.write_summary(saved, files)?;
         self.sync(SUMMARY)?;
         // A parent that cannot be read cannot be synced, which is no reason to discard the save.
         let _ = File::open(self.directory.join("..")).and_then(|parent| parent.sync_all());
-        Ok(saved)
+        Ok(())
     }
 
     /// A member that has never built a copy, or not yet replayed an upgrade, may lack a bundle.
@@ -260,9 +267,7 @@ impl Archive {
                 entries.retain(|entry| entry.position.index <= through.index);
                 last = entries.last().expect("the first is the one asked for").position;
                 upgrades.extend(entries.iter().filter_map(Entry::upgrade));
-                let part = wire::encode(&entries);
-                let length = (part.len() as u64).to_le_bytes();
-                file.write_all(&length).and_then(|()| file.write_all(&part)).map_err(self.failed(LOG))?;
+                self.append(&mut file, &entries)?;
             }
             if last != through {
                 return Err(ArchiveError::Changed(host));
@@ -271,11 +276,17 @@ impl Archive {
         Ok(upgrades)
     }
 
-    fn sync(&self, name: &str) -> Result<(), ArchiveError> {
+    pub(super) fn append(&self, log: &mut File, entries: &[Entry]) -> Result<(), ArchiveError> {
+        let part = wire::encode(&entries);
+        let length = (part.len() as u64).to_le_bytes();
+        log.write_all(&length).and_then(|()| log.write_all(&part)).map_err(self.failed(LOG))
+    }
+
+    pub(super) fn sync(&self, name: &str) -> Result<(), ArchiveError> {
         self.open(name)?.get_ref().sync_all().map_err(self.failed(name))
     }
 
-    fn create(&self, name: &str) -> Result<File, ArchiveError> {
+    pub(super) fn create(&self, name: &str) -> Result<File, ArchiveError> {
         let path = self.directory.join(name);
         File::options().write(true).create_new(true).mode(0o600).open(path).map_err(self.failed(name))
     }

@@ -31,6 +31,7 @@ pub(crate) struct Metrics {
     pub forwarded: Counter,
     pub sibling_reports: Counter,
     pub unexplained: Gauge,
+    pub left_out: Gauge,
     pub round_seconds: Histogram,
     pub cut_stop_seconds: Histogram,
     takeovers: Labelled<Counter>,
@@ -53,6 +54,7 @@ impl Metrics {
             forwarded: Counter::default(),
             sibling_reports: Counter::default(),
             unexplained: Gauge::default(),
+            left_out: Gauge::default(),
             round_seconds: from(1e-3 / 64.0),
             cut_stop_seconds: from(1e-3 / 64.0),
             takeovers: counters("by", &["founding", "fence", "election"]),
@@ -135,6 +137,8 @@ impl Metrics {
         }
         let help = "Bases, bundles and parts of the log, found at start, that belong to no known session";
         registry.register("unexplained_data", help, self.unexplained.clone());
+        let help = "Saves that this host has made of entries that a recovery left out";
+        registry.register("left_out_saves", help, self.left_out.clone());
         registry.register("app_seconds", "Time that copies spent in turns", self.app_seconds.clone());
         registry.register("takeovers", "Times this host became a source", self.takeovers.clone());
         registry.register("troubles", "Events that deserve a look at the logs", self.troubles.clone());

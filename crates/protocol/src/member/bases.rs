@@ -202,8 +202,7 @@ impl Bases {
     }
 }
 
-/// Such a base may hold the only copy of acknowledged work, so it is kept until the recovery is confirmed.
+/// Such a base may hold the only copy of acknowledged work, so it stays until the host leaves and sets it aside.
 fn is_beyond_recovery(consensus: &Consensus, base: Position) -> bool {
-    consensus.crew().may_need_base(base, consensus.term())
-        && consensus.log().outline.judge(base) != Verdict::Holds
+    consensus.crew().may_lack(base, consensus.term()) && consensus.log().outline.judge(base) != Verdict::Holds
 }

@@ -24,8 +24,13 @@ impl SealKey {
 
     /// Whether a source of this session has really served the client in the term that it names.
     pub fn proves(&self, client: ClientId, hello: &Hello) -> bool {
-        let term = if hello.term == Term(0) { hello.inherited_term } else { hello.term };
-        hello.seal == self.seal(client, term)
+        hello.seal == self.seal(client, hello.sealed_term())
+    }
+}
+
+impl Hello {
+    pub(crate) fn sealed_term(&self) -> Term {
+        if self.term == Term(0) { self.inherited_term } else { self.term }
     }
 }
 

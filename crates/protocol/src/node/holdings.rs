@@ -51,14 +51,13 @@ impl Node {
     ///
     /// Against a crew of a lower rank the whole log counts, but for what a full disk has never synced: a member is not
     /// told of a commit at once, and forgets it when it restarts. A crew of a higher rank has been found to hold all that
-    /// was shown, so only a known commit counts against it.
+    /// was shown, so only a known commit counts against it. The rest is [set aside](Self::set_aside).
     pub(super) fn has_more_log_than(&self, crew: &Crew, session: SessionId) -> bool {
         let Some(evidence) = self.evidence(session) else { return false };
         if crew.has_lost_close(&evidence) {
             return true;
         }
-        let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
-        let end = joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end));
+        let end = self.log_end(session);
         let outranks = |&end: &Position| evidence.crew.rank_at(end) > crew.rank();
         // A tombstone is worth keeping only as proof.
         (end.is_some() || crew.is_contradicted_by(&evidence))
@@ -95,11 +94,20 @@ impl Node {
     /// Whether deleting the session here could delete work that `crew` lacks. A base that the log leads to holds no
     /// more than the log, whose crew says whether that may have been acknowledged.
     pub(super) fn holds_more_than(&self, crew: &Crew, session: SessionId) -> bool {
+        let is_needed = |base| !crew.is_confirmed() && crew.may_lack(base, crew.since.term);
+        self.has_more_log_than(crew, session) || self.stray_bases(session).into_iter().any(is_needed)
+    }
+
+    pub(super) fn log_end(&self, session: SessionId) -> Option<Position> {
+        let joined = self.replicas.get(&session).map(|replica| replica.member.consensus.end());
+        joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end))
+    }
+
+    /// Those that the log does not lead to.
+    pub(super) fn stray_bases(&self, session: SessionId) -> Vec<Position> {
         let joined = self.replicas.get(&session).map(|replica| replica.member.stray_bases());
         let recovered = || self.recovered_replicas.get(&session).map(|it| it.log.lacking(&it.bases));
-        let bases = joined.or_else(recovered).unwrap_or_default();
-        self.has_more_log_than(crew, session)
-            || bases.iter().any(|&base| crew.may_need_base(base, crew.since.term))
+        joined.or_else(recovered).unwrap_or_default()
     }
 }
 

@@ -37,6 +37,9 @@ impl Node {
         if tombstone.ending.is_none() && self.report_save(now, session, &tombstone.crew.hosts()) {
             return;
         }
+        if tombstone.ending.is_none() && !self.set_aside(now, session, &tombstone.crew) {
+            return;
+        }
         // A host that never read the close from the log knows less of it.
         let knows_less = tombstone.ending.is_some() && tombstone.progress.is_none();
         if let Some(recorded) =

@@ -9,11 +9,11 @@ use super::effects::Effects;
 use super::rivals::Rivals;
 use super::stations::{Marks, Stations};
 use crate::context::Context;
-use crate::member::{LocalClients, SealKey};
+use crate::member::{LocalClient, LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
-    ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Rank, Removal, Seq, StationId, Term,
-    Time,
+    ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Removal, Seq,
+    StationId, Term, Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
@@ -56,10 +56,14 @@ pub(super) struct Confirmation {
 impl Confirmation {
     /// `None` if the log needs no confirmation.
     pub fn of(newest: &Ledger, crew: &Crew, crew_waits_until: Time) -> Option<Self> {
-        let reformed = crew.reformed;
-        let (dispute, is_final) = (newest.dispute.clone(), newest.is_final);
-        (newest.vouched < reformed).then(|| Self {
-            reformed,
+        (newest.vouched < crew.reformed)
+            .then(|| Self::new(newest, crew, newest.dispute.clone(), crew_waits_until))
+    }
+
+    pub fn new(newest: &Ledger, crew: &Crew, dispute: Dispute, crew_waits_until: Time) -> Self {
+        let is_final = newest.is_final;
+        Self {
+            reformed: crew.reformed,
             rank: crew.rank(),
             crew_waits_until,
             marks: Marks::default(),
@@ -76,7 +80,7 @@ impl Confirmation {
             waiver: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
             is_concluded: false,
-        })
+        }
     }
 
     /// Whether the service is all that is waited for.
@@ -324,6 +328,25 @@ impl Confirmation {
     }
 }
 
+/// What clients show against a log that has been confirmed without them. Each needs the seal of a term that a recovery
+/// cut short, and must have had no turn since. So a client that lies can do no more than it could during that recovery.
+pub(super) fn late_dispute(
+    (crew, term): (&Crew, Term),
+    clients: &Clients,
+    local_clients: &LocalClients,
+    seals: SealKey,
+) -> Option<Dispute> {
+    let unanswered = local_clients.iter().filter(|(_, it)| !it.answered);
+    let objections = unanswered.filter_map(|(&client, LocalClient { hello, .. })| {
+        let last_seen = Position { term: hello.sealed_term(), ..Position::LAST };
+        (crew.may_lack(last_seen, term) && clients.get(client).is_none_or(|it| it.predates_recovery))
+            .then(|| objection(clients, client, hello).filter(|_| seals.proves(client, hello)))?
+            .map(|objection| (client, objection))
+    });
+    let dispute = Dispute { clients: objections.collect(), service: None, has_seal: true };
+    (!dispute.is_empty()).then_some(dispute)
+}
+
 /// A process that was restarted has no seal. Its word counts if the log knows its client, or knows no client whose
 /// word would be better. Otherwise anyone with a token could stop the recovery.
 fn may_object_unproven(clients: &Clients, client: ClientId) -> bool {
@@ -344,7 +367,6 @@ fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objec
 mod tests {
     use super::*;
     use crate::fixtures::{at, members, ms, recovered_crew, spec};
-    use crate::member::LocalClient;
     use crate::{Digest, ServicePosition, Step};
 
     fn unopposed() -> Confirmation {

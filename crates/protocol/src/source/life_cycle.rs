@@ -12,8 +12,8 @@ use crate::ledger::EVERY_RECOVERY;
 use crate::member::{Consensus, LocalClients, Member};
 use crate::wire::Resume;
 use crate::{
-    ClientId, Closure, End, Facts, Index, Ledger, Note, Owner, Ownership, Saving, Seq, SessionId, Tenure,
-    Time,
+    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Saving, Seq,
+    SessionId, Tenure, Time,
 };
 
 pub(super) struct LifeCycle {
@@ -159,6 +159,16 @@ impl LifeCycle {
             self.notes.push(note);
         }
         barred
+    }
+
+    /// Takes the confirmation back. It is too late for that once a close has run its last turn.
+    pub fn dispute(&mut self, committed: &Ledger, crew: &Crew, dispute: Dispute) -> bool {
+        let is_in_time = !self.is_final && self.closure != Closure::Closed;
+        if is_in_time {
+            self.notes.push(Note::Disputed(Box::new(dispute.clone())));
+            self.confirmation = Some(Confirmation::new(committed, crew, dispute, Time::ZERO));
+        }
+        is_in_time
     }
 
     pub fn close(&mut self, closure: Closure) {

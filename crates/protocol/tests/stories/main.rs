@@ -40,4 +40,5 @@ mod status;
 mod tokens;
 mod tombstones;
 mod undo;
+mod unseen_rollbacks;
 mod upgrades;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use statite_protocol::{Crew, Entry, EntryKind, Index, Position, Rank, StationRecord, Term, wire};
+use statite_protocol::{Index, Position, Rank, StationRecord, Term};
 
 use super::Oracle;
 use crate::report::{Checked, ensure};
@@ -12,16 +12,15 @@ use crate::station::STATIONS;
 pub(super) struct Marks {
     /// The furthest that any station has ever noted each generation.
     noted: BTreeMap<Term, Position>,
-    /// Where each recovery was first logged as confirmed.
-    confirmations: BTreeMap<Term, Position>,
     stations: [Memory; STATIONS],
 }
 
 #[derive(Default)]
 struct Memory {
     mark: Option<Rank>,
-    /// The latest generation that it has ever granted.
-    granted: Term,
+    generation: Option<Term>,
+    /// Every generation that it has ever had, in the order in which it first had them.
+    grants: Vec<Term>,
     /// Its last mark in each generation, less what it has forgotten. No recovery may go back behind these.
     binding: BTreeMap<Term, Position>,
 }
@@ -31,7 +30,8 @@ impl Oracle {
     pub fn station_holds(&mut self, station: usize, record: Option<&StationRecord>) -> Checked {
         let (memory, mark) =
             (&mut self.marks.stations[station], record.filter(|it| it.is_relied_on).and_then(|it| it.mark));
-        memory.granted = memory.granted.max(record.map_or(Term(0), |it| it.generation));
+        memory.generation = record.map(|it| it.generation);
+        memory.grants.extend(memory.generation.filter(|it| !memory.grants.contains(it)));
         let earlier = std::mem::replace(&mut memory.mark, mark);
         if mark < earlier {
             memory.binding.retain(|&generation, &mut end| Some(Rank { generation, end }) <= mark);
@@ -44,7 +44,7 @@ impl Oracle {
             station + 1
         );
         // A station that has forgotten a grant can note what the granted crew lacks.
-        if generation >= memory.granted {
+        if memory.grants.iter().all(|&granted| generation >= granted) {
             memory.binding.insert(generation, end);
         }
         let noted = self.marks.noted.entry(generation).or_default();
@@ -52,20 +52,22 @@ impl Oracle {
         Ok(())
     }
 
-    pub(super) fn note_confirmation(&mut self, entry: &Entry) {
-        if entry.kind == EntryKind::Crew
-            && let Ok(Crew { confirmed, .. }) = wire::decode(&entry.data)
-            && confirmed > Term(0)
-        {
-            self.marks.confirmations.entry(confirmed).or_insert(entry.position);
-        }
+    /// Only a fault that stops a station can make it forget a grant.
+    pub fn check_grants_are_kept(&self, station: usize, record: Option<&StationRecord>) -> Checked {
+        let is_kept = record.map(|it| it.generation) >= self.marks.stations[station].generation;
+        ensure!(is_kept, OneEmitter, "station {} has gone back to an earlier generation", station + 1);
+        Ok(())
     }
 
-    /// The loss that the fault model allows: no station remembers this entry, and a crew has been confirmed without it.
-    pub fn is_beyond_the_fault_model(&self, entry: Position) -> bool {
-        let has_it = |end: &Position| self.entries.leads_to(entry, *end);
-        self.marks.confirmations.values().any(|it| it.term > entry.term && !has_it(it))
-            && !self.marks.stations.iter().flat_map(|memory| memory.binding.values()).any(has_it)
+    /// Whether every station had forgotten the generation of `earlier` when it granted the lower one of `term`.
+    pub(super) fn was_granted_in_ignorance(&self, term: Term, earlier: Term) -> bool {
+        self.marks.stations.iter().all(|memory| {
+            let place_of = |term| {
+                let generation = memory.grants.iter().filter(|&&it| it <= term).max()?;
+                memory.grants.iter().position(|it| it == generation)
+            };
+            place_of(earlier).zip(place_of(term)).is_some_and(|(first, second)| first < second)
+        })
     }
 
     pub fn has_a_mark(&self) -> bool {

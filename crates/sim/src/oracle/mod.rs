@@ -36,6 +36,8 @@ pub struct Oracle {
     history: History,
     marks: Marks,
     emitter: Option<(Term, HostId)>,
+    /// Each term that has emitted, and how many histories had been abandoned by then.
+    terms: BTreeMap<Term, usize>,
     forgets: bool,
     /// Two disks have been damaged, so the newest entries may exist nowhere.
     pub may_lose: bool,
@@ -62,7 +64,6 @@ struct Abandoned {
     history: History,
     /// The last entry that was kept.
     fork: Index,
-    replaced_in: Term,
 }
 
 impl Oracle {
@@ -74,6 +75,7 @@ impl Oracle {
             history: History::new(policy),
             marks: Marks::default(),
             emitter: None,
+            terms: BTreeMap::new(),
             forgets,
             may_lose: false,
             rebuildable: BTreeMap::new(),
@@ -137,12 +139,11 @@ impl Oracle {
         if self.closure() == Closure::Closed || (self.may_lose && self.requests.forced) {
             return Ok(());
         }
-        self.follow(host, log, log.term)?;
+        self.follow(host, log)?;
         self.justify(host, log, |history| history.closure == Closure::Closed)
     }
 
     pub fn written(&mut self, before: Position, entries: &[Entry]) -> Checked {
-        entries.iter().for_each(|entry| self.note_confirmation(entry));
         self.entries.add(before, entries)
     }
 
@@ -252,7 +253,11 @@ impl Oracle {
 
     /// Packets of an abandoned history may arrive long after it was abandoned.
     fn history_of(&self, term: Term) -> &History {
-        self.abandoned.iter().find(|old| term < old.replaced_in).map_or(&self.history, |old| &old.history)
+        self.abandoned_since(term).first().map_or(&self.history, |old| &old.history)
+    }
+
+    fn abandoned_since(&self, term: Term) -> &[Abandoned] {
+        &self.abandoned[self.terms.get(&term).copied().unwrap_or(0)..]
     }
 
     /// A client's application went back to what it had saved.
@@ -265,14 +270,14 @@ impl Oracle {
 
     fn saw(&mut self, client: ClientProcess, term: Term, index: Index) -> Checked {
         self.check_noted(term, index)?;
-        let mut later = self.abandoned.iter().filter(|old| term < old.replaced_in).peekable();
-        let is_current = later.peek().is_none();
+        let later = self.abandoned_since(term);
+        let is_current = later.is_empty();
         ensure!(
             !is_current || !self.contradicted.contains(&client),
             HonestRefusal,
             "{client:?} is served from older state than it saw"
         );
-        if later.any(|old| index > old.fork) {
+        if later.iter().any(|old| index > old.fork) {
             self.contradicted.insert(client);
         }
         let seen = self.seen.entry(client).or_default();
@@ -280,22 +285,28 @@ impl Oracle {
         Ok(())
     }
 
-    /// Terms never go back, each has one host, and a new one begins with all of history.
+    /// Terms never go back, each has one host, and a new one begins with all of history. The exception is a recovery
+    /// after the crew's disks and every station have forgotten an earlier one, which nothing tells from a first.
     fn authorise(&mut self, host: HostId, log: Position, term: Term) -> Checked {
-        match self.emitter.replace((term, host)) {
+        let earlier = self.emitter.replace((term, host));
+        let may_follow =
+            |newest| newest < term || (self.may_lose && self.was_granted_in_ignorance(term, newest));
+        match earlier {
             Some(same) if same == (term, host) => return Ok(()),
-            Some((newest, other)) if newest >= term => {
+            Some((newest, other)) if !may_follow(newest) || self.terms.contains_key(&term) => {
                 let what =
                     format!("host {} emits in term {term} after host {} has in {newest}", host.0, other.0);
                 return Promise::OneEmitter.broken(what);
             }
             _ => {}
         }
-        self.follow(host, log, term)
+        self.follow(host, log)?;
+        self.terms.insert(term, self.abandoned.len());
+        Ok(())
     }
 
     /// Makes history a part of this log, which is allowed to lack some only if disks were lost.
-    fn follow(&mut self, host: HostId, log: Position, term: Term) -> Checked {
+    fn follow(&mut self, host: HostId, log: Position) -> Checked {
         let (end, fork) = (self.history.end(), self.entries.fork(self.history.end(), log));
         if fork == end {
             return Ok(());
@@ -310,18 +321,12 @@ impl Oracle {
         let has_heard_sink =
             confirmation.is_none_or(|at| self.sink_heard_at.iter().any(|it| it.term == at.term && *it < at));
         let loss_accepted = crews.first().map_or(Term(0), |(_, crew)| crew.loss_accepted);
-        self.roll_back(fork, term, loss_accepted, has_heard_sink)
+        self.roll_back(fork, loss_accepted, has_heard_sink)
     }
 
     /// What a station remembers can be lost only on an operator's word. What the sink has applied can be lost only if the
     /// sink did not say so in time. A client that received something which is lost must be refused.
-    fn roll_back(
-        &mut self,
-        fork: Position,
-        term: Term,
-        loss_accepted: Term,
-        has_heard_sink: bool,
-    ) -> Checked {
+    fn roll_back(&mut self, fork: Position, loss_accepted: Term, has_heard_sink: bool) -> Checked {
         let is_accepted = self.requests.accepted_loss && loss_accepted > fork.term;
         let marks = self.check_marks_are_kept(fork);
         let is_unseen = marks.is_ok() && !(has_heard_sink && self.sink_keeps_position);
@@ -337,7 +342,7 @@ impl Oracle {
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
         let history = std::mem::replace(&mut self.history, History::new(self.policy));
-        self.abandoned.push(Abandoned { history, fork: fork.index, replaced_in: term });
+        self.abandoned.push(Abandoned { history, fork: fork.index });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))
     }
@@ -397,7 +402,7 @@ mod tests {
         if forgets {
             (0..2).for_each(|station| oracle.station_holds(station, None).unwrap());
         }
-        oracle.roll_back(Position::GENESIS, Term(99), Term(accepted.1), has_heard_sink).is_ok()
+        oracle.roll_back(Position::GENESIS, Term(accepted.1), has_heard_sink).is_ok()
     }
 
     #[test]
@@ -417,6 +422,21 @@ mod tests {
             [true, false].map(|has_heard_sink| is_passed(true, true, has_heard_sink, (false, 0))),
             [false, true]
         );
+    }
+
+    #[test]
+    fn a_term_may_fall_only_after_every_station_has_forgotten_a_grant() {
+        let may_fall = |forgetful: usize| {
+            let mut world = calm_world();
+            let oracle = &mut world.sessions[0].oracle;
+            oracle.may_lose = true;
+            [(Term(90), 2), (Term(50), forgetful)].into_iter().all(|(generation, stations)| {
+                let record = statite_protocol::StationRecord { generation, ..Default::default() };
+                (0..stations).for_each(|station| oracle.station_holds(station, Some(&record)).unwrap());
+                oracle.authorise(HostId(0), oracle.end(), generation).is_ok()
+            })
+        };
+        assert_eq!([0, 1, 2].map(may_fall), [false, false, true]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! A host whose disk, copy and transfers do what the story says and nothing else.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub struct Disk {
     pub rotten_bases: Vec<Position>,
     /// The versions of the app that upgrades have brought.
     pub bundles: Vec<BundleHash>,
+    /// Where each save of what a recovery left out ends.
+    pub set_aside: BTreeSet<Position>,
 }
 
 impl Deref for Disk {
@@ -34,7 +36,7 @@ impl Deref for Disk {
 impl Disk {
     fn apply(&mut self, write: Write) {
         if let Write::Retire(_) = write {
-            *self = Self::default();
+            *self = Self { set_aside: std::mem::take(&mut self.set_aside), ..Self::default() };
         }
         self.log.apply(&write).unwrap();
     }
