@@ -80,7 +80,8 @@ At `568e390d`, with a debug build on one machine whose 32 cores had a load of ov
 ## Left alone
 
 - A station believes the keys of its cluster file and their successors, as a terminal does. Unlike a host, it does not start with an empty disk, an old file and a credential of a newer key.
-- Records of closed sessions are never dropped, since a close must outlast any backup. They are in memory too.
+- Records of closed sessions are never dropped. A close must outlast any backup, and session ids are random, so nothing shorter than a list of them can say which have ended.
+  Cutting old records down to their ids would save only two thirds, and a restore needs the rest. So a station keeps one record for each session of its own site, in memory too. Only `create` and `restore` read them all.
 - Damage to what the very last sync covered passes for a torn write if the power failed before the header reached the disk.
 - A `write` that blocks, unlike a sync, holds the lock. The station is then `silent`, not `lagging`.
 - A station has no `/metrics` or `/health`, and its directory's lock and owner file repeat a little of a host's.

@@ -1,6 +1,8 @@
 //! What an operator can ask of a station. The station only records and answers: the operator sees from the records
 //! whether a rival was there first.
 
+use std::collections::BTreeSet;
+
 use super::{Station, StationAction, StationRecord};
 use crate::wire::{StationAnswer, StationRequest, Wanted};
 use crate::{SessionId, Time};
@@ -25,17 +27,29 @@ impl<P: Clone> Station<P> {
             }
             StationRequest::Read(wanted) => wanted,
         };
-        let records = self.records.iter().filter(|&(&session, record)| is_wanted(&wanted, session, record));
-        let records = records.map(|(&session, record)| (session, record.clone())).collect();
-        let answer = StationAnswer { records, coverage: self.refill.coverage() };
+        let answer = StationAnswer { records: self.find(&wanted), coverage: self.refill.coverage() };
         self.answers.push((self.awaited.values().max().copied(), StationAction::Answer { to: from, answer }));
+    }
+
+    /// Closed sessions' records are kept for good, and clients wait meanwhile. So the usual questions do not read those.
+    fn find(&self, wanted: &Wanted) -> Vec<(SessionId, StationRecord)> {
+        let lookup = |session| self.records.get_key_value(session);
+        let candidates: Box<dyn Iterator<Item = _>> = match wanted {
+            Wanted::Open => Box::new(self.refill.watched().filter_map(lookup)),
+            Wanted::Sessions(sessions) => {
+                Box::new(BTreeSet::from_iter(sessions).into_iter().filter_map(lookup))
+            }
+            Wanted::Named(_) | Wanted::Copies(_) => Box::new(self.records.iter()),
+        };
+        let found = candidates.filter(|&(&session, record)| is_wanted(wanted, session, record));
+        found.map(|(&session, record)| (session, record.clone())).collect()
     }
 }
 
 fn is_wanted(wanted: &Wanted, session: SessionId, StationRecord { facts, .. }: &StationRecord) -> bool {
     match wanted {
         Wanted::Open => facts.name_held().is_some(),
-        Wanted::Sessions(sessions) => sessions.contains(&session),
+        Wanted::Sessions(_) => true,
         Wanted::Named(name) => facts.label.as_ref().is_some_and(|it| it.name == *name),
         Wanted::Copies(origin) => facts.origin.unwrap_or(session) == *origin,
     }

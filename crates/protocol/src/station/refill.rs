@@ -66,6 +66,11 @@ impl<P> Refill<P> {
         }
     }
 
+    /// Every session that holds a name is among them.
+    pub fn watched(&self) -> impl Iterator<Item = &SessionId> {
+        self.watched.keys()
+    }
+
     /// Some host holds the session, or is about to.
     pub fn hear_of(&mut self, now: Time, session: SessionId) {
         self.watched.entry(session).and_modify(|it| *it = Silence { since: Some(now), ..Silence::default() });
