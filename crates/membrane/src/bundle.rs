@@ -3,20 +3,12 @@
 //! The grants are under the hash along with the code, so they change only together, in an upgrade, and
 //! no two hosts can disagree about what it may do.
 
-mod project;
-
-use std::{
-    collections::BTreeMap,
-    io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::project::Directory;
-use crate::{AsyncifyError, Manifest, ManifestError, Reason, command::asyncify};
+use crate::{AsyncifyError, Manifest, ManifestError};
 
 /// The last byte is the version of the format.
 const MAGIC: &[u8; 8] = b"statapp\x01";
@@ -78,38 +70,6 @@ impl Bundle {
         Self::decode(bytes.into())
     }
 
-    /// Bundles a project, given its directory or its manifest. The module must have been built.
-    pub fn read_project(path: &Path) -> Result<Self, BundleError> {
-        let (directory, manifest) = Self::read_manifest(path)?;
-        let mut project = Directory::open(&directory)?;
-        let module = project.read(&directory.join(&manifest.module))?;
-        let assets = match &manifest.capabilities.assets {
-            Some(assets) => project.read_assets(&directory.join(assets))?,
-            None => Assets::new(),
-        };
-        Self::new(&manifest, &module, &assets)?.resumable()
-    }
-
-    /// If all that keeps the module from running is that it is a command, transforms it so that it can block.
-    pub fn resumable(self) -> Result<Self, BundleError> {
-        match crate::check(&self) {
-            Err(rejection) if rejection.0 == [Reason::NotResumable] => {
-                Self::new(self.manifest(), &asyncify::make_resumable(self.module())?, self.assets())
-            }
-            _ => Ok(self),
-        }
-    }
-
-    /// Reads a project's manifest, and returns it with the directory that its paths are relative to.
-    pub fn read_manifest(path: &Path) -> Result<(PathBuf, Manifest), BundleError> {
-        let file = if path.is_dir() { path.join(Manifest::FILE_NAME) } else { path.to_owned() };
-        let directory =
-            file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let bytes = Directory::open(directory)?.read(&file)?;
-        let text = io::read_to_string(&bytes[..]).map_err(reading(&file))?;
-        Ok((directory.to_owned(), Manifest::parse(&text)?))
-    }
-
     pub fn decode(bytes: Bytes) -> Result<Self, BundleError> {
         if bytes.len() > Self::MAX_BYTES {
             return Err(BundleError::TooLarge(bytes.len()));
@@ -155,10 +115,6 @@ impl std::fmt::Debug for Bundle {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{}@{:.12}", self.manifest().name, blake3::Hash::from(self.hash()).to_hex())
     }
-}
-
-fn reading(path: &Path) -> impl Fn(io::Error) -> BundleError {
-    move |cause| BundleError::Read { path: path.to_owned(), cause }
 }
 
 #[cfg(test)]

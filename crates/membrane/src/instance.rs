@@ -6,8 +6,8 @@ use statite_protocol::Event;
 use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams, WasmResults};
 
 use crate::{
-    Program, abi, command::unwind::Unwinder, failure::Failure, load::names, membrane::Membrane,
-    stack::STACK_BUDGET, unfinished::Retry,
+    Program, abi, failure::Failure, load::names, membrane::Membrane, process::Unwinder, stack::STACK_BUDGET,
+    unfinished::Retry,
 };
 
 type Handler<Params> = Option<TypedFunc<Params, ()>>;

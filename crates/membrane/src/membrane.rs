@@ -1,9 +1,12 @@
 //! The host's side of an instance: what each capability does, whichever interface the app calls it through.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    cmp::Ordering,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bytes::Bytes;
-use statite_protocol::{BundleHash, ClientId, Effect, Emission};
+use statite_protocol::{BundleHash, ClientId, Effect, Emission, Handling};
 use statite_sys::thread_time;
 use wasmtime::{Memory, ResourceLimiter};
 
@@ -11,11 +14,11 @@ use crate::{
     Bindings, Bundle, Capability, LogLevel,
     abi::Declined,
     clock::ClockEstimate,
-    command::{Reading, Written, unwind::Phase},
     failure::Failure,
     limits,
+    process::{Phase, Reading, Written},
     state::State,
-    tape::{Kind, Tape},
+    tape::{Kind, Revision, Tape},
     time_limit::TimeLimit,
 };
 
@@ -181,6 +184,36 @@ impl Membrane {
         self.turn.emitted.push(Emission::Effect(effect));
         self.state.effects_emitted += 1;
         Ok(self.state.effects_emitted)
+    }
+
+    pub fn input_continues(
+        &mut self,
+        client: ClientId,
+        ticket: u64,
+    ) -> Result<Result<(), Declined>, Failure> {
+        if self.turn.input_from != Some(client) {
+            return Ok(Err(Declined::Invalid));
+        }
+        let has_room = match self.state.unfinished.inputs.cmp(&limits::UNFINISHED_INPUTS) {
+            Ordering::Less => true,
+            // Otherwise no input could wake the others, and so make room.
+            Ordering::Equal => self.turn.continues && self.tape.has(Revision::RoomToWake)?,
+            Ordering::Greater => false,
+        };
+        if !has_room {
+            return Ok(Err(Declined::TooMany));
+        }
+        self.turn.input_from = None;
+        self.state.unfinished.inputs += 1;
+        self.turn.emitted.push(Emission::Handling(Handling::Continues { client, ticket }));
+        Ok(Ok(()))
+    }
+
+    pub fn input_ended(&mut self, client: ClientId, ticket: u64, failure: Option<String>) {
+        if let Some(fewer) = self.state.unfinished.inputs.checked_sub(1) {
+            self.state.unfinished.inputs = fewer;
+            self.turn.emitted.push(Emission::Handling(Handling::Ended { client, ticket, failure }));
+        }
     }
 
     pub fn export(&mut self, part: &[u8]) -> Result<(), Declined> {

@@ -1,16 +1,16 @@
-//! Everything about an app that is not in its linear memory, and the header in which that travels.
+//! Everything about an app that is not in its linear memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ImageError, Program, abi::Declined, clock::PULSE, command::Process, limits, unfinished::Unfinished,
+    abi::Declined,
+    clock::PULSE,
+    limits,
+    process::{Process, RESUME},
+    unfinished::Unfinished,
 };
-
-const VERSION: u8 = 2;
-/// Followed by [`State::closed`], and then the same. A header is digested, so it has this form only if it needs to.
-const VERSION_WITH_CLOSED: u8 = 3;
 
 /// The capability table's changing part. Its grants are in the bundle, and its bindings stay on the host.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,6 +38,36 @@ impl State {
     pub fn has_closed(&self, fd: u32) -> bool {
         self.closed.checked_shr(fd).is_some_and(|bits| bits & 1 == 1)
     }
+
+    /// A turn has failed. If all that it did was to read a line from an earlier input, that line is to blame.
+    pub fn skip_failed_line(&mut self, skips: bool) {
+        if let Some(Process { stdin, .. }) = &mut self.process {
+            stdin.skip_line(skips);
+            self.resume_if_unread();
+        }
+    }
+
+    /// Whether a command is blocked, but not in a read, and has no timer. Its timer may have been dropped with a failed
+    /// turn. If not, waking it does no harm, since it blocks again.
+    pub fn may_have_lost_its_timer(&self) -> bool {
+        let is_blocked = |it: &Process| it.stack.is_some() && it.has_client && !it.stdin.is_awaited;
+        self.process.as_ref().is_some_and(is_blocked) && self.timers.earliest().is_none()
+    }
+
+    /// Whether a command has input left to read, or is sleeping or writing and so may not have finished with a line.
+    pub fn is_amid_input(&self) -> bool {
+        let is_busy =
+            |it: &Process| it.stdin.len() > 0 || it.polling_since.is_some() || it.written_so_far > 0;
+        self.process.as_ref().is_some_and(|it| is_busy(it) || self.timers.earliest().is_some())
+    }
+
+    /// Each line that is left gets a turn, and new inputs wait so that none is blamed for it.
+    pub fn resume_if_unread(&mut self) {
+        if self.process.as_ref().is_some_and(|it| it.stdin.is_awaited && it.stdin.len() > 0) {
+            self.timers.set(RESUME, self.clock).expect("it is the only timer, and is not reserved");
+            self.holds_inputs = true;
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +85,10 @@ pub(crate) struct Timers {
 }
 
 impl Timers {
+    pub fn len(&self) -> usize {
+        self.deadlines.len()
+    }
+
     /// Setting a timer again moves it.
     pub fn set(&mut self, id: u64, deadline: u64) -> Result<(), Declined> {
         if id == PULSE {
@@ -90,68 +124,5 @@ impl From<BTreeMap<u64, u64>> for Timers {
 impl From<Timers> for BTreeMap<u64, u64> {
     fn from(timers: Timers) -> Self {
         timers.deadlines
-    }
-}
-
-/// An image's header. It holds nothing about the host, the engine or the time at which it was cut.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Header {
-    pub bundle: [u8; 32],
-    pub memory_len: u64,
-    /// The bits of each mutable global, in the module's order.
-    pub globals: Vec<u128>,
-    pub state: State,
-}
-
-impl Header {
-    pub fn encode(&self) -> Vec<u8> {
-        let start = match self.state.closed {
-            0 => vec![VERSION],
-            closed => vec![VERSION_WITH_CLOSED, closed],
-        };
-        let bytes = match &self.state.process {
-            None => postcard::to_extend(self, start),
-            Some(process) if process.stdin.parts.is_empty() => postcard::to_extend(&(self, process), start),
-            Some(process) => postcard::to_extend(&(self, process, &process.stdin.parts), start),
-        };
-        bytes.expect("a Vec accepts any bytes")
-    }
-
-    /// Accepts only a header that `program` could have written beside `memory_len` bytes of memory.
-    pub fn decode(bytes: &[u8], program: &Program, memory_len: usize) -> Result<Self, ImageError> {
-        let (closed, body) = match bytes {
-            [VERSION, body @ ..] => (0, body),
-            [VERSION_WITH_CLOSED, closed @ 1..16, body @ ..] => (*closed, body),
-            _ => return Err(ImageError::Header),
-        };
-        let (mut header, mut rest) = postcard::take_from_bytes::<Self>(body).or(Err(ImageError::Header))?;
-        header.state.closed = closed;
-        if header.bundle != program.bundle().hash() {
-            return Err(ImageError::OtherApp);
-        }
-        let summary = &program.outline.summary;
-        if summary.is_command {
-            let mut process: Process;
-            (process, rest) = postcard::take_from_bytes(rest).or(Err(ImageError::Header))?;
-            if !rest.is_empty() {
-                (process.stdin.parts, rest) = postcard::take_from_bytes(rest).or(Err(ImageError::Header))?;
-            }
-            header.state.process = Some(process);
-        }
-        if header.memory_len != memory_len as u64
-            || !(summary.initial_memory..=summary.max_memory).contains(&header.memory_len)
-        {
-            return Err(ImageError::MemorySize(memory_len));
-        }
-        let State { timers, files, effects_emitted, effects_answered, process, .. } = &header.state;
-        let possible = rest.is_empty()
-            && process.as_ref().is_none_or(|it| it.is_within_limits() && timers.deadlines.len() <= 1)
-            && process.as_ref().is_none_or(|it| it.stdin.has_possible_parts())
-            && header.globals.len() == program.outline.mutable_globals.len()
-            && timers.deadlines.len() <= limits::TIMERS
-            && files.len() <= limits::OPEN_FILES
-            && effects_answered <= effects_emitted
-            && *effects_emitted < i64::MAX as u64;
-        if possible { Ok(header) } else { Err(ImageError::Header) }
     }
 }

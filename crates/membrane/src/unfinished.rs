@@ -7,16 +7,16 @@
 //! An input cannot be given again, since its client has been told that it failed. So an app whose input wakes others
 //! ends that turn first, and has the rest run as steps.
 
-use std::{cmp::Ordering, collections::VecDeque, mem};
+use std::{collections::VecDeque, mem};
 
 use serde::{Deserialize, Serialize};
-use statite_protocol::{ClientId, Emission, Event, Handling};
+use statite_protocol::Event;
 
-use crate::{abi::Declined, clock::PULSE, failure::Failure, limits, membrane::Membrane, tape::Revision};
+use crate::clock::PULSE;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Unfinished {
-    inputs: u32,
+    pub inputs: u32,
     /// Events to be retried. Each has suspended the session, so they are few.
     events: VecDeque<Event>,
     /// The app has taken an event again, and has steps left.
@@ -36,10 +36,6 @@ pub(crate) enum Retry {
 }
 
 impl Unfinished {
-    pub fn inputs(&self) -> u32 {
-        self.inputs
-    }
-
     pub fn is_retrying(&self) -> bool {
         self.has_steps || !self.events.is_empty()
     }
@@ -87,37 +83,5 @@ impl Unfinished {
             self.events.pop_front();
         }
         self.failures = 0;
-    }
-}
-
-impl Membrane {
-    pub fn input_continues(
-        &mut self,
-        client: ClientId,
-        ticket: u64,
-    ) -> Result<Result<(), Declined>, Failure> {
-        if self.turn.input_from != Some(client) {
-            return Ok(Err(Declined::Invalid));
-        }
-        let has_room = match self.state.unfinished.inputs.cmp(&limits::UNFINISHED_INPUTS) {
-            Ordering::Less => true,
-            // Otherwise no input could wake the others, and so make room.
-            Ordering::Equal => self.turn.continues && self.tape.has(Revision::RoomToWake)?,
-            Ordering::Greater => false,
-        };
-        if !has_room {
-            return Ok(Err(Declined::TooMany));
-        }
-        self.turn.input_from = None;
-        self.state.unfinished.inputs += 1;
-        self.turn.emitted.push(Emission::Handling(Handling::Continues { client, ticket }));
-        Ok(Ok(()))
-    }
-
-    pub fn input_ended(&mut self, client: ClientId, ticket: u64, failure: Option<String>) {
-        if let Some(fewer) = self.state.unfinished.inputs.checked_sub(1) {
-            self.state.unfinished.inputs = fewer;
-            self.turn.emitted.push(Emission::Handling(Handling::Ended { client, ticket, failure }));
-        }
     }
 }

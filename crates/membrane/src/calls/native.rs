@@ -3,10 +3,10 @@
 use statite_protocol::ClientId;
 use wasmtime::{Linker, Result};
 
-use super::{Caller, reading, write_part, writing};
 use crate::{
     LogLevel,
     abi::{Declined, MODULE},
+    access::{Caller, reading, write_part, writing},
     failure::Failure,
     membrane::Membrane,
 };

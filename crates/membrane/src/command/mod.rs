@@ -2,116 +2,21 @@
 //!
 //! A turn runs the program until it blocks. Its call stack is then unwound into bytes ([`unwind`]), so between turns
 //! it is what any other app is: memory, globals and a header. The next event rewinds the stack and retries the call
-//! that blocked. The code for that is added once, when the app is bundled ([`asyncify`]).
+//! that blocked. The code for that is added once, when the app is bundled ([`asyncify`](crate::asyncify)).
 
-pub(crate) mod asyncify;
-mod stdin;
 pub(crate) mod unwind;
 
 use std::mem;
 
-use serde::{Deserialize, Serialize};
 use statite_protocol::Event;
 
-use self::stdin::Stdin;
-use crate::{failure::Failure, limits, membrane::Membrane, state::State, tape::Revision};
-
-/// The timer that resumes a command. It has no others.
-pub(crate) const RESUME: u64 = 0;
-/// How much of what a command last wrote is quoted when it exits.
-const QUOTED_BYTES: usize = 400;
-
-/// What a command has outside its memory between turns.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Process {
-    /// The unwound call stack. `None` before `main` has been called.
-    stack: Option<Vec<u8>>,
-    pub stdin: Stdin,
-    /// Until a client has joined, an output would reach nobody, so writes block.
-    has_client: bool,
-    /// When the `poll_oneoff` that is blocked was first made. Its timeouts count from then.
-    pub polling_since: Option<u64>,
-    /// How much of the write that is blocked went out in earlier turns.
-    pub written_so_far: u32,
-}
-
-impl Process {
-    pub fn await_client(&mut self) {
-        self.has_client = false;
-    }
-
-    pub fn is_within_limits(&self) -> bool {
-        self.stdin.len() <= limits::UNREAD_INPUT_BYTES
-            && self.stack.as_ref().is_none_or(|stack| stack.len() <= limits::BLOCKED_STACK_BYTES)
-    }
-}
-
-/// The last thing that a command did with its standard input, in the latest turn.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Reading {
-    Nothing,
-    TookSome,
-    AskedForMore,
-}
-
-/// What a command has written in this turn.
-#[derive(Default)]
-pub(crate) struct Written {
-    for_clients: Vec<u8>,
-    /// The end of what went to either stream.
-    last: Vec<u8>,
-}
-
-impl Written {
-    pub fn remember(&mut self, text: &[u8]) {
-        self.last.extend_from_slice(&text[text.len().saturating_sub(QUOTED_BYTES)..]);
-        self.last.drain(..self.last.len().saturating_sub(QUOTED_BYTES));
-    }
-
-    pub fn send(&mut self, text: &[u8]) {
-        self.for_clients.extend_from_slice(text);
-    }
-
-    /// Exiting fails the turn, so its outputs are dropped. Their end usually says why the program gave up.
-    pub fn exit(&self, status: u32) -> Failure {
-        match String::from_utf8_lossy(&self.last).replace(char::is_control, " ").trim() {
-            "" => Failure::Exited(status),
-            text => Failure::ExitedAfter(status, text.to_owned()),
-        }
-    }
-}
-
-impl State {
-    /// A turn has failed. If all that it did was to read a line from an earlier input, that line is to blame.
-    pub fn skip_failed_line(&mut self, skips: bool) {
-        if let Some(Process { stdin, .. }) = &mut self.process {
-            stdin.skip_line(skips);
-            self.resume_if_unread();
-        }
-    }
-
-    /// Whether a command is blocked, but not in a read, and has no timer. Its timer may have been dropped with a failed
-    /// turn. If not, waking it does no harm, since it blocks again.
-    pub fn may_have_lost_its_timer(&self) -> bool {
-        let is_blocked = |it: &Process| it.stack.is_some() && it.has_client && !it.stdin.is_awaited;
-        self.process.as_ref().is_some_and(is_blocked) && self.timers.earliest().is_none()
-    }
-
-    /// Whether a command has input left to read, or is sleeping or writing and so may not have finished with a line.
-    pub fn is_amid_input(&self) -> bool {
-        let is_busy =
-            |it: &Process| it.stdin.len() > 0 || it.polling_since.is_some() || it.written_so_far > 0;
-        self.process.as_ref().is_some_and(|it| is_busy(it) || self.timers.earliest().is_some())
-    }
-
-    /// Each line that is left gets a turn, and new inputs wait so that none is blamed for it.
-    fn resume_if_unread(&mut self) {
-        if self.process.as_ref().is_some_and(|it| it.stdin.is_awaited && it.stdin.len() > 0) {
-            self.timers.set(RESUME, self.clock).expect("it is the only timer, and is not reserved");
-            self.holds_inputs = true;
-        }
-    }
-}
+use crate::{
+    failure::Failure,
+    limits,
+    membrane::Membrane,
+    process::{Process, RESUME, Reading},
+    tape::Revision,
+};
 
 impl Membrane {
     /// Panics unless the app is a command.

@@ -6,14 +6,15 @@
 
 use std::{mem, sync::Arc, task::Poll};
 
-use wasmtime::{AsContextMut, Caller, Global, Instance, Result, Store, TypedFunc};
+use wasmtime::{AsContextMut, Caller, Global, Instance, Result, Store};
 
 use crate::{
     abi::{START_REWIND, START_UNWIND, STOP_REWIND, STOP_UNWIND},
-    calls::{write, writing},
+    access::{write, writing},
     failure::Failure,
     limits,
     membrane::Membrane,
+    process::{Phase, Unwinder},
 };
 
 const BUFFER: u32 = 0;
@@ -21,25 +22,6 @@ const BUFFER: u32 = 0;
 const FRAMES: u32 = BUFFER + 8;
 /// A local takes at most 16 bytes in the buffer, and counts 8 towards the stack limit.
 const SAVED_PER_COUNTED: u32 = 2;
-
-pub(crate) struct Unwinder {
-    start_unwind: TypedFunc<u32, ()>,
-    stop_unwind: TypedFunc<(), ()>,
-    start_rewind: TypedFunc<u32, ()>,
-    stop_rewind: TypedFunc<(), ()>,
-    depth: Global,
-}
-
-/// Each phase that has a buffer holds the bytes that the buffer displaced.
-#[derive(Default)]
-pub(crate) enum Phase {
-    /// `main` is not on the stack, so nothing can block.
-    #[default]
-    Outside,
-    Rewinding(Arc<Unwinder>, Vec<u8>),
-    Running(Arc<Unwinder>),
-    Unwinding(Vec<u8>),
-}
 
 impl Unwinder {
     pub fn new(store: &mut Store<Membrane>, instance: Instance, depth: Global) -> Result<Arc<Self>> {

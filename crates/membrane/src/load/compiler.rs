@@ -23,7 +23,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use wasmtime::Module;
 
-use super::{Reason, interrupted};
+use super::rejection::{Reason, interrupted};
 use crate::{Assets, Bundle, Engine};
 
 /// In its environment, this makes a program a compiler before its `main` has begun.

@@ -11,13 +11,23 @@ use wasmparser::{
     types::{Types, TypesRef},
 };
 
-use super::{
-    Summary,
-    rejection::{Reason, Rejection},
-};
-use crate::{
-    Bundle, Manifest, abi, calls::wasi, command::asyncify, engine::FEATURES, region::WASM_PAGE, stack,
-};
+use super::rejection::{Reason, Rejection};
+use crate::{Bundle, Manifest, abi, asyncify, calls::wasi, engine::FEATURES, region::WASM_PAGE, stack};
+
+/// What a module that can be moved asks of its hosts.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    /// Whether it has a `main` that blocks, instead of handlers.
+    pub is_command: bool,
+    /// The handlers that it exports.
+    pub handlers: Vec<&'static str>,
+    /// The capabilities behind the host calls that it imports. WASI's are decided call by call.
+    pub capabilities: Vec<crate::Capability>,
+    /// WASI functions that it imports and that always fail with `ENOSYS`.
+    pub unsupported_wasi: Vec<String>,
+    pub initial_memory: u64,
+    pub max_memory: u64,
+}
 
 const MAX_MUTABLE_GLOBALS: u64 = 1024;
 /// Tables live outside the memory limit, so they need their own.

@@ -86,3 +86,8 @@ impl fmt::Display for Rejection {
 }
 
 impl std::error::Error for Rejection {}
+
+/// For an error that no module can cause.
+pub(super) fn interrupted(error: wasmtime::Error) -> Reason {
+    Reason::Interrupted(format!("{error:#}"))
+}

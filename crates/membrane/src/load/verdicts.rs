@@ -13,7 +13,7 @@ use std::{
 };
 
 use super::{Budget, Program, Reason, Rejection, Summary, check, compiler};
-use crate::{Bundle, Engine, command::asyncify::cache_directory};
+use crate::{Bundle, Engine, asyncify::cache_directory};
 
 /// How long a host waits before it compiles a module again. The wait doubles with each failure.
 const AFTER_INTERRUPTION: Duration = Duration::from_secs(1);

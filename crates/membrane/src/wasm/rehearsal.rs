@@ -14,7 +14,7 @@ use statite_protocol::{Event, Trap};
 use statite_sys::thread_time;
 
 use super::Wasm;
-use crate::{Bindings, LogLevel, command::Reading, time_limit::TimeLimit};
+use crate::{Bindings, LogLevel, process::Reading, time_limit::TimeLimit};
 
 /// A program may never read again. This many turns are 4 GiB of output.
 const MOST_TURNS: usize = 4096;

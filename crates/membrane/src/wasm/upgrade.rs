@@ -89,7 +89,7 @@ impl Wasm {
 
         let mut state = self.membrane().state.clone();
         // Only the app knows whether the data has their work, so to report them as failed is a guess.
-        if let count @ 1.. = state.unfinished.inputs()
+        if let count @ 1.. = state.unfinished.inputs
             && !may_fail_inputs
         {
             return Err(Trap::new(format!(

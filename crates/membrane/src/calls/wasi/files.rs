@@ -8,7 +8,7 @@ use super::{STDERR, STDIN, STDOUT, buffers, errno, streams, succeed};
 use crate::{
     Assets, Capability,
     abi::WASI_MODULE,
-    calls::{Caller, reading, write_part},
+    access::{Caller, reading, write_part},
     limits,
     membrane::Membrane,
     state::OpenFile,

@@ -11,10 +11,10 @@ mod strings;
 use wasmparser::ValType::{I32, I64};
 use wasmtime::{Linker, Module, Result, Val};
 
-use super::{Caller, reading, write, writing};
 use crate::{
     Capability,
     abi::{Function, WASI_MODULE, function},
+    access::{Caller, reading, write, writing},
     membrane::Membrane,
 };
 

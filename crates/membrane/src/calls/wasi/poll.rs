@@ -9,10 +9,11 @@ use wasmtime::Result;
 use super::{CLOCK_MONOTONIC, CLOCK_REALTIME, STDIN, errno, files, streams};
 use crate::{
     Capability,
-    calls::{Caller, reading, write},
-    command::{Reading, unwind::blocking},
+    access::{Caller, reading, write},
+    command::unwind::blocking,
     failure::Failure,
     membrane::Membrane,
+    process::Reading,
     tape::Revision,
 };
 

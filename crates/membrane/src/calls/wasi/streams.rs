@@ -7,9 +7,10 @@ use wasmtime::Result;
 use super::{STDERR, STDOUT, buffers, errno, succeed};
 use crate::{
     Capability, LogLevel, Stderr,
-    calls::{Caller, reading, writing},
-    command::{Reading, unwind::blocking},
+    access::{Caller, reading, writing},
+    command::unwind::blocking,
     membrane::Membrane,
+    process::Reading,
 };
 
 /// A command's standard input never ends, since another client can always come.

@@ -5,7 +5,7 @@ use wasmtime::{Linker, Result};
 use super::{errno, succeed};
 use crate::{
     abi::WASI_MODULE,
-    calls::{Caller, write},
+    access::{Caller, write},
     membrane::Membrane,
 };
 

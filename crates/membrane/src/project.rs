@@ -5,11 +5,49 @@
 
 use std::{
     fs,
-    io::Read,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
-use super::{Assets, Bundle, BundleError, reading};
+use crate::{Assets, Bundle, BundleError, Manifest, Reason, asyncify};
+
+impl Bundle {
+    /// Bundles a project, given its directory or its manifest. The module must have been built.
+    pub fn read_project(path: &Path) -> Result<Self, BundleError> {
+        let (directory, manifest) = Self::read_manifest(path)?;
+        let mut project = Directory::open(&directory)?;
+        let module = project.read(&directory.join(&manifest.module))?;
+        let assets = match &manifest.capabilities.assets {
+            Some(assets) => project.read_assets(&directory.join(assets))?,
+            None => Assets::new(),
+        };
+        Self::new(&manifest, &module, &assets)?.resumable()
+    }
+
+    /// If all that keeps the module from running is that it is a command, transforms it so that it can block.
+    pub fn resumable(self) -> Result<Self, BundleError> {
+        match crate::check(&self) {
+            Err(rejection) if rejection.0 == [Reason::NotResumable] => {
+                Self::new(self.manifest(), &asyncify::make_resumable(self.module())?, self.assets())
+            }
+            _ => Ok(self),
+        }
+    }
+
+    /// Reads a project's manifest, and returns it with the directory that its paths are relative to.
+    pub fn read_manifest(path: &Path) -> Result<(PathBuf, Manifest), BundleError> {
+        let file = if path.is_dir() { path.join(Manifest::FILE_NAME) } else { path.to_owned() };
+        let directory =
+            file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let bytes = Directory::open(directory)?.read(&file)?;
+        let text = io::read_to_string(&bytes[..]).map_err(reading(&file))?;
+        Ok((directory.to_owned(), Manifest::parse(&text)?))
+    }
+}
+
+fn reading(path: &Path) -> impl Fn(io::Error) -> BundleError {
+    move |cause| BundleError::Read { path: path.to_owned(), cause }
+}
 
 /// A directory that nothing may lead out of.
 pub(super) struct Directory {
