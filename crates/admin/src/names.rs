@@ -1,7 +1,8 @@
 //! Which sessions exist, and which has a name, even while their crews are silent.
 //!
 //! A name is recorded at every station of its session's site. So any one station of each site can say whether a name is
-//! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew.
+//! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew. At a site without stations, only
+//! those hosts can say.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -12,7 +13,7 @@ use statite_protocol::wire::{StationRequest, Wanted};
 use statite_protocol::{End, Facts, HostId, SessionId, SessionSpec};
 use statite_sky::CellId;
 
-use super::{CREW, NameError, Operator, OperatorError, Records, Survey};
+use super::{CREW, NameError, Operator, OperatorError, Records, SessionSurvey, Survey};
 
 /// A station that has just started needs this long to dial its hosts and to be refilled by them.
 const STARTING_TIME: Duration = Duration::from_secs(3);
@@ -56,22 +57,27 @@ impl Unheld {
     }
 }
 
-/// Silent hosts that are enough to hold a session of which no station that answers knows.
+/// Silent hosts that are enough to hide something of which no station that answers knows.
 #[derive(Clone, Debug)]
 pub struct Gap {
     site: SiteName,
     hosts: Vec<ProcessId>,
+    has_stations: bool,
     silent_stations: Vec<StationId>,
 }
 
 impl fmt::Display for Gap {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (site, hosts) = (self.site, listed(&self.hosts));
-        write!(
-            f,
-            "{hosts} do not answer, and no station of site {site} that does has heard from them since it started. "
-        )?;
-        write!(f, "Start or revoke those hosts")?;
+        let (verb, them, those) =
+            if self.hosts.len() == 1 { ("does", "it", "that host") } else { ("do", "them", "those hosts") };
+        write!(f, "{hosts} {verb} not answer, and ")?;
+        if self.has_stations {
+            write!(f, "no station of site {site} that does has heard from {them} since it started")?;
+        } else {
+            write!(f, "site {site} has no station to ask")?;
+        }
+        write!(f, ". Start or revoke {those}")?;
         self.silent_stations.iter().try_for_each(|station| write!(f, ", or start station {station}"))
     }
 }
@@ -191,24 +197,61 @@ impl Operator {
         claimed.inspect_err(|_| self.withdraw_name(spec))
     }
 
-    /// Sites without stations are left out: nothing but their crews ever knows of their sessions.
+    /// Where a whole session can hide, which takes a majority of a crew.
     pub(super) fn gaps(&self, survey: &Survey, records: &Records) -> Vec<Gap> {
+        let sky = &self.cluster.sky;
+        let sites = sky.sites().filter_map(|site| sky.site_name(site)?.parse().ok());
+        let gap = |site| {
+            let unheard = self.unheard(survey, records, site, &[]).into_values();
+            self.gap(records, site, unheard.filter(|it| it.len() > CREW / 2).flatten().collect())
+        };
+        sites.filter_map(gap).collect()
+    }
+
+    /// Where a save of the session can hide. One host is enough to have given it, unless stations had to record that.
+    pub fn gap_hiding_a_save(&self, survey: &Survey, session: &SessionSurvey) -> Option<Gap> {
+        self.gap_around(survey, &Records::default(), session).filter(|gap| !gap.has_stations)
+    }
+
+    /// Where a tombstone of the session can hide, or a restored copy. A station with its mark would know of those.
+    pub fn gap_hiding_an_end(&mut self, survey: &Survey, session: &SessionSurvey) -> Option<Gap> {
+        let records = self.read_records(Wanted::Sessions(vec![session.id()]));
+        if records.has_mark(session.id()) {
+            return None;
+        }
+        self.gap_around(survey, &records, session).or_else(|| self.gaps(survey, &records).pop())
+    }
+
+    fn gap_around(&self, survey: &Survey, records: &Records, session: &SessionSurvey) -> Option<Gap> {
+        let (site, crew) = (session.status().site, Vec::from_iter(session.holders.iter().map(|it| it.0)));
+        self.gap(records, site, self.unheard(survey, records, site, &crew).remove(&session.cell)?)
+    }
+
+    fn gap(&self, records: &Records, site: SiteName, hosts: Vec<ProcessId>) -> Option<Gap> {
+        let silent_stations = records.silent().into_iter().filter(|it| it.site == site).collect();
+        let has_stations = !self.stations_at(site).is_empty();
+        (!hosts.is_empty()).then_some(Gap { site, hosts, has_stations, silent_stations })
+    }
+
+    /// The silent processes that could hold a session of the site, and for which no station can speak.
+    fn unheard(
+        &self,
+        survey: &Survey,
+        records: &Records,
+        site: SiteName,
+        crew: &[HostId],
+    ) -> BTreeMap<CellId, Vec<ProcessId>> {
         let (file, sky, now) = (&self.cluster.file, &self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let answering = BTreeSet::from_iter(survey.answering_in(None));
-        let gap = |site: SiteName| {
-            let near = sky.possible_holders(&site, &sky.hosts_near(sky.site_named(&site)?, now), now, now);
-            let mut unheard = BTreeMap::<_, Vec<_>>::new();
-            for process in near.into_iter().flat_map(|host| host.processes(file.book.cells())) {
-                if file.is_usable(process) && !answering.contains(&process) && !records.covers(site, process)
-                {
-                    unheard.entry(process.cell).or_default().push(process);
-                }
+        let near = sky.site_named(&site).map_or_else(Vec::new, |site| sky.hosts_near(site, now));
+        let holders = sky.possible_holders(&site, if crew.is_empty() { &near } else { crew }, now, now);
+        let mut unheard = BTreeMap::<_, Vec<_>>::new();
+        for process in holders.into_iter().flat_map(|host| host.processes(file.book.cells())) {
+            if file.is_usable(process) && !answering.contains(&process) && !records.covers(site, process) {
+                unheard.entry(process.cell).or_default().push(process);
             }
-            let hosts: Vec<_> = unheard.into_values().filter(|it| it.len() > CREW / 2).flatten().collect();
-            let silent_stations = records.silent().into_iter().filter(|it| it.site == site).collect();
-            (!hosts.is_empty()).then_some(Gap { site, hosts, silent_stations })
-        };
-        BTreeSet::from_iter(file.stations().map(|station| station.site)).into_iter().filter_map(gap).collect()
+        }
+        unheard
     }
 }
 

@@ -45,6 +45,10 @@ impl Records {
         self.sessions().remove(&session)
     }
 
+    pub(super) fn has_mark(&self, session: SessionId) -> bool {
+        self.records().any(|(id, record)| *id == session && record.mark.is_some())
+    }
+
     /// The sessions for which all of their sites' stations have answered, and none has a mark.
     pub(super) fn unmarked(&self) -> BTreeSet<SessionId> {
         let marked: BTreeSet<_> =

@@ -65,12 +65,13 @@ pub struct Args {
 pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let archive = args.save.as_deref().map(Archive::at);
     // These two must hear from every host that they can, however long that takes.
-    let found = match args.force || args.save.is_some() {
-        true => operator.find(&args.session).map(|session| (session, args.wait)),
-        false => operator.find_within(&args.session, args.wait),
+    let surveyed = match args.force || args.save.is_some() {
+        true => operator.survey_for(&args.session).map(|survey| (survey, args.wait)),
+        false => operator.survey_within(&args.session, args.wait),
     };
-    let mut session;
-    (session, args.wait) = match found {
+    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(&args.session)?, survey, wait)));
+    let (mut session, survey);
+    (session, survey, args.wait) = match found {
         Ok(found) => found,
         Err(OperatorError::Name(NameError::Unheld(session))) if args.force => {
             return Ok(forced_close::of_unheld(&session, operator, out));
@@ -91,6 +92,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             return Ok(ExitCode::SUCCESS);
         }
     };
+    operator.set_cell(session.cell);
     if args.force && !args.discard_unsaved {
         doubtful_bases::ensure_all_are_kept(&session, out.cluster_path())?;
     }
@@ -127,16 +129,19 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         // Nothing is known to be saved by it.
         None => (is_remembered || unlogged.exists()).then_some(Saving::Through(Index(0))),
     };
+    let would_discard = saved.is_none() && saving.is_none() && !args.discard_unsaved;
+    let gap = operator
+        .gap_hiding_a_save(&survey, &session)
+        .filter(|_| would_discard && session.is_open() && !has_stopped(&session));
     let may_close = match saving {
         Some(saving) => operator.log_saving(&mut session, saving, args.wait),
-        None => saved.is_none(),
+        None => saved.is_none() && gap.is_none(),
     };
     let mut is_closed = may_close && closer.close(operator, &mut session);
     // Only once its turns have stopped: if this command were cut short, the note would also give up later inputs.
     let is_unsaved = session.state() == Some(&State::Unsaved);
-    let has_stopped = is_unsaved || matches!(session.state(), Some(State::Closing { .. }));
     let is_given_up = args.discard_unsaved
-        && has_stopped
+        && has_stopped(&session)
         && !is_closed
         && operator.log_saving(&mut session, Saving::Unwanted, args.wait);
     if is_given_up && is_unsaved {
@@ -149,6 +154,10 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
+        _ if let Some(gap) = gap => format!(
+            "{name} has not begun to close, because a silent host may have given a save that lacks its last inputs: \
+             {gap}; or close it with --save DIRECTORY, or with --discard-unsaved if no save will be restored"
+        ),
         Some(error) if !matches!(error, CallError::Unlogged) && closer.has_asked => {
             format!("{name} is not closed: {}\n{MAY_STILL_CLOSE}.", explain_doubt(error))
         }
@@ -170,6 +179,10 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         &text,
     );
     Ok(exit::verdict(is_closed))
+}
+
+fn has_stopped(session: &SessionSurvey) -> bool {
+    matches!(session.state(), Some(State::Unsaved | State::Closing { .. }))
 }
 
 /// `None` if the session does not stop in time. Its hosts keep it until they are told of the save, so nothing is lost if

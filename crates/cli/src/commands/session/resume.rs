@@ -47,8 +47,8 @@ pub struct Args {
     without_service: bool,
     // It resumes without waiting for the copy's hosts. There is no gain to measure. It is off because the
     // session could then run twice. Use it once those disks are known to be gone. See journal/restoring.md.
-    /// Resume although a session that was restored from this state cannot be reached. If that ever runs again, both
-    /// will serve clients and call the outside service
+    /// Resume although a session that was restored from this state cannot be reached, or silent hosts may know of one, or
+    /// of a close. If such a session ever runs again, both will serve clients and call the outside service
     #[arg(long)]
     copy_will_never_run: bool,
     // It resumes although a restored session's rejections cannot be read. There is no gain to measure. It is off
@@ -86,6 +86,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             risks.join("\n  ")
         ));
         needs = missing_flags(&session, &resume)?;
+        if needs.is_none()
+            && !args.copy_will_never_run
+            && let Some(gap) = operator.gap_hiding_an_end(&survey, &session)
+        {
+            bail!(
+                "nothing was changed, because {name} may have been closed or restored since these disks were written: \
+                 {gap}; or give --copy-will-never-run, if you know that it was not"
+            );
+        }
     } else if let Some(State::Suspended { .. } | State::Restoring) = session.state() {
         ensure!(
             resume.bar.is_empty(),
