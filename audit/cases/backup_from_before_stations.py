@@ -1,12 +1,12 @@
 """Every host is restored from a backup that was made before the site had stations, as one from before an upgrade is.
 
-The hosts' configuration goes back too. Both stations are up and know better, and the operator's cluster file lists them.
+The hosts' configuration goes back too. Both stations are up and know better.
 """
 
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, need, wait_for
+from harness import Cluster, apps, case, changes, demand, need, wait, wait_for
 
 
 def add_stations(cluster):
@@ -28,6 +28,7 @@ def roll_back(closes):
     cluster.freeze(*cluster.hosts)
     shutil.copytree(cluster.directory / "data", cluster.directory / "old")
     cluster.thaw(*cluster.hosts)
+    changes.other_operator(cluster, "old-operator")
     add_stations(cluster)
     client.must_be_answered(apps.note("second"))
     # Every source notes at every station each second.
@@ -58,3 +59,22 @@ def is_resumed_after_its_close():
     demand(not newcomer.is_served(5), "a closed session serves again, although both stations have its close")
     cluster.operate("cluster", "apply")
     wait_for(lambda: "has been closed" in (cluster.show(session).get("waits_for") or ""), "the crew to hear of the close", 0.2)
+
+
+def as_old_operator(cluster, *words):
+    return cluster.attempt(*words, file=cluster.directory / "old-operator/cluster.toml")
+
+
+@case("O202", seconds=25)
+def is_resumed_after_its_close_with_a_cluster_file_as_old():
+    cluster, session, newcomer = roll_back(closes=True)
+    resumed = as_old_operator(cluster, "session", "resume", session, "--accept-loss", "--wait", "5s")
+    demand(not newcomer.is_served(5), "a closed session serves again, although both stations have its close")
+    demand("has been closed" in resumed.text, resumed.text)
+
+
+@case("O202", seconds=25)
+def is_shown_as_behind_to_an_operator_with_a_cluster_file_as_old():
+    cluster, session, _ = roll_back(closes=False)
+    risks = lambda: as_old_operator(cluster, "session", "resume", session).text
+    demand(wait(lambda: "as noted at" in risks(), 10, 0.5), f"the stations were not asked: {risks()}")

@@ -205,6 +205,7 @@ impl Gossip {
     }
 
     pub fn on_message(&mut self, from: Peer, message: Message, endpoint: &mut Endpoint) {
+        let is_station = matches!(from, Peer::Station(_));
         match (message, endpoint.process_of(from)) {
             (Message::Have(stamp), Some(process)) => self.on_report(from, process, stamp, endpoint),
             (Message::Want, _) if self.offered.insert(from) => {
@@ -214,7 +215,11 @@ impl Gossip {
                         .post(Mail::Offer { to: from, offer: Message::Offer(configuration.offer()).encode() })
                 });
             }
-            (Message::Offer(offer), Some(_)) => self.on_offer(from, offer),
+            // A station is not waited for, as a host is, so none can keep a host from serving.
+            (Message::Have(stamp), None) if is_station && self.stamp().may_lack(&stamp) => {
+                let _ = endpoint.send(from, LANE, Message::Want.encode());
+            }
+            (Message::Offer(offer), process) if is_station || process.is_some() => self.on_offer(from, offer),
             (Message::Challenge(asked), _) if from == Peer::Host(asked.from) => {
                 let _ = endpoint.send(from, LANE, Message::Proof(self.contact.answer(&asked)).encode());
             }
