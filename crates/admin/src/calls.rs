@@ -129,6 +129,8 @@ pub enum Reservation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HostInfo {
     pub stamp: Stamp,
+    /// It started with an empty disk, and does not count towards a majority yet.
+    pub is_catching_up: bool,
     /// From the last `RecordConfirmation`.
     pub confirmed_layout: Option<LayoutOrigin>,
     pub build: String,

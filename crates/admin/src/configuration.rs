@@ -1,11 +1,14 @@
 //! Reading the cluster's configuration from hosts, and giving them a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp};
+use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp, TooFew};
 use statite_net::{CellId, Certificate, HostAddress, ProcessId};
 
 use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, Survey, done};
+
+const CATCHING_UP_TIME: Duration = Duration::from_secs(2);
 
 impl Operator {
     /// The answers are in the order of `hosts`.
@@ -14,7 +17,29 @@ impl Operator {
             Reply::HostInfo(info) => Ok(info),
             _ => Err(OperatorError::Garbled(host.host)),
         };
-        hosts.iter().zip(self.call_each(hosts, &Call::HostInfo)).map(info).collect()
+        let infos = Vec::from_iter(hosts.iter().zip(self.call_each(hosts, &Call::HostInfo)).map(info));
+        let behind = hosts.iter().zip(&infos).filter(|(_, it)| it.as_ref().is_ok_and(|it| it.is_catching_up));
+        self.catching_up.extend(behind.map(|(process, _)| process.host));
+        infos
+    }
+
+    /// Gives hosts with empty disks a moment to catch up, if `answering` are a majority only with them.
+    pub fn await_catching_up(&mut self, answering: &[ProcessId]) {
+        let quorum = self.quorum();
+        if self.check_majority(&quorum, answering).is_err()
+            && quorum.check(answering, &BTreeSet::new()).is_ok()
+        {
+            self.within(CATCHING_UP_TIME, |operator| {
+                operator.catching_up.clear();
+                let seen = operator.collect_from(answering);
+                operator.check_majority(&quorum, &seen).ok()
+            });
+        }
+    }
+
+    /// `hosts` must have been asked for their [info](Self::info_of).
+    pub fn check_majority(&self, quorum: &Quorum, hosts: &[ProcessId]) -> Result<(), TooFew> {
+        quorum.check(hosts, &self.catching_up)
     }
 
     /// Learns what `hosts` know of the configuration. Returns whether the operator's has changed. Edits to the
@@ -55,12 +80,7 @@ impl Operator {
 
     /// Who must take a change of the operator's configuration.
     pub fn quorum(&self) -> Quorum {
-        let Cluster { configuration, file, .. } = &self.cluster;
-        if configuration.layout_origin() == self.confirmed_layout {
-            Quorum::of(&file.book)
-        } else {
-            configuration.quorum()
-        }
+        self.cluster.configuration.quorum_given(self.confirmed_layout)
     }
 
     /// The hosts of the [`quorum`](Self::quorum) that are no longer in the book.

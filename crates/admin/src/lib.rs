@@ -119,6 +119,8 @@ pub struct Operator {
     pub keeps_own_version: bool,
     /// The stations that have been waited for in vain.
     silent_stations: BTreeSet<StationId>,
+    /// Hosts that have said so. What they answered then does not count, even if they have caught up since.
+    catching_up: BTreeSet<HostId>,
 }
 
 impl Operator {
@@ -146,6 +148,7 @@ impl Operator {
             confirmed_layout: None,
             keeps_own_version: false,
             silent_stations: BTreeSet::new(),
+            catching_up: BTreeSet::new(),
         })
     }
 

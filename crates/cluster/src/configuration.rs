@@ -111,6 +111,11 @@ impl Configuration {
         Quorum::named_in(version.map_or("", |it| &it.signed.text), &self.file.book)
     }
 
+    /// The same for somebody who knows that the layout `confirmed` is.
+    pub fn quorum_given(&self, confirmed: Option<LayoutOrigin>) -> Quorum {
+        if self.layout_origin() == confirmed { Quorum::of(&self.file.book) } else { self.quorum() }
+    }
+
     /// Whether a process with the stamp `other` may refuse somebody whom this one accepts.
     pub fn may_trust_more_than(&self, other: &Stamp) -> bool {
         let differs = (other.trust, other.authority) != (self.stamp.trust, self.stamp.authority);

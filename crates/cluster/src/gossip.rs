@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use statite_net::{HostId, Lane, LastingKey, LastingPublicKey};
 
-use crate::{Signed, Stamp};
+use crate::{LayoutOrigin, Signed, Stamp};
 
 /// After every lane of the log, so that an offer never holds up an entry. Clients have no lanes, and send datagrams.
 pub const LANE: Lane = Lane(Lane::COUNT - 1);
@@ -22,6 +22,27 @@ pub enum Message {
     /// Between the hosts of a cell. It is answered with `Proof`, after any `Have` that is due.
     Challenge(Challenge),
     Proof(Proof),
+    /// The sender's disk, between the hosts of the first cell. It is answered with `Standing`.
+    Disk(DiskId),
+    Standing(Box<Standing>),
+}
+
+/// Drawn at random by a host that starts with an empty disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// What a host with an empty disk needs to know from a peer, before it counts towards a majority.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The first with which the sender has known the host that asks.
+    pub first_disk: DiskId,
+    /// Whether the sender counts.
+    pub counts: bool,
+    pub stamp: Stamp,
+    pub reserved_layout: Option<LayoutOrigin>,
+    pub confirmed_layout: Option<LayoutOrigin>,
+    /// The retirement of the stamp's authority has been announced.
+    pub is_retiring: bool,
 }
 
 /// Asks a host to show, with its lasting key, that it is the one that had that name before.

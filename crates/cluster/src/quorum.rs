@@ -5,6 +5,7 @@
 //! that change is known to be confirmed, as in Raft's joint consensus. A version names them in signed comments.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::net::SocketAddr;
 
 use statite_net::{AddressBook, HostId, Plane, ProcessId};
@@ -20,12 +21,32 @@ pub struct Quorum {
     former: Vec<Hosts>,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("only {count} of {of} {}", if *are_former { "former hosts" } else { "hosts" })]
+#[derive(Debug)]
 pub struct TooFew {
     count: usize,
     of: usize,
     are_former: bool,
+    catching_up: Vec<HostId>,
+}
+
+impl fmt::Display for TooFew {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "only {} of {} {}",
+            self.count,
+            self.of,
+            if self.are_former { "former hosts" } else { "hosts" }
+        )?;
+        if self.catching_up.is_empty() {
+            return Ok(());
+        }
+        let hosts = Vec::from_iter(self.catching_up.iter().map(ToString::to_string)).join(", ");
+        write!(
+            f,
+            " (not counting {hosts}, which started with an empty disk and must first hear from more hosts)"
+        )
+    }
 }
 
 impl Quorum {
@@ -34,16 +55,32 @@ impl Quorum {
         Self { current: book.host_ids().into_iter().filter_map(with_address).collect(), former: Vec::new() }
     }
 
-    /// Succeeds if `processes` are a majority of the current hosts, and of each set of former ones.
-    pub fn check(&self, processes: &[ProcessId]) -> Result<(), TooFew> {
+    /// Succeeds if `processes` are a majority of the current hosts, and of each set of former ones, without those that are
+    /// `catching_up`.
+    pub fn check(&self, processes: &[ProcessId], catching_up: &BTreeSet<HostId>) -> Result<(), TooFew> {
         let present = BTreeSet::from_iter(processes.iter().filter(|it| it.cell.is_first()).map(|it| it.host));
         for (at, hosts) in [&self.current].into_iter().chain(&self.former).enumerate() {
-            let count = hosts.keys().filter(|it| present.contains(it)).count();
-            if count <= hosts.len() / 2 {
-                return Err(TooFew { count, of: hosts.len(), are_former: at > 0 });
+            let (catching_up, counted): (Vec<_>, Vec<_>) =
+                hosts.keys().filter(|it| present.contains(it)).partition(|it| catching_up.contains(it));
+            if counted.len() <= hosts.len() / 2 {
+                return Err(TooFew {
+                    count: counted.len(),
+                    of: hosts.len(),
+                    are_former: at > 0,
+                    catching_up,
+                });
             }
         }
         Ok(())
+    }
+
+    /// Whether `host` has every confirmed change that any other still has, given all that `peers` have. Each comes with
+    /// whether it counts itself. Every majority includes one of any half of the hosts.
+    pub fn has_caught_up(&self, host: HostId, peers: &BTreeMap<HostId, bool>) -> bool {
+        [&self.current].into_iter().chain(&self.former).filter(|it| it.contains_key(&host)).all(|hosts| {
+            2 * hosts.keys().filter(|it| peers.get(it) == Some(&true)).count() >= hosts.len()
+                || hosts.keys().all(|it| *it == host || peers.contains_key(it))
+        })
     }
 
     pub fn has_former_hosts(&self) -> bool {
@@ -104,11 +141,21 @@ mod tests {
     }
 
     #[test]
+    fn a_host_catches_up_from_half_of_the_hosts_that_count_or_from_all() {
+        let suffice = |hosts: &[u32], counting: &[u32], others: &[u32]| {
+            let peers = counting.iter().chain(others).map(|it| (HostId(*it), counting.contains(it)));
+            Quorum::of(&book(hosts)).has_caught_up(HostId(0), &peers.collect())
+        };
+        assert!(suffice(&[0, 1, 2, 3], &[1, 2], &[]) && suffice(&[0, 1, 2], &[], &[1, 2]));
+        assert!(!suffice(&[0, 1, 2], &[1], &[]) && !suffice(&[0, 1, 2, 3, 4], &[1, 2], &[3]));
+    }
+
+    #[test]
     fn the_hosts_of_every_unconfirmed_version_count() {
         let [first, second, third] = [&[0, 1, 2, 3, 4][..], &[0, 1, 2], &[0, 1, 5]].map(book);
         let next = |quorum: Quorum, book| Quorum::named_in(&quorum.lines(book), book);
         let quorum = next(next(Quorum::of(&first), &second), &third);
-        let suffice = |hosts: &[u32]| quorum.check(&book(hosts).processes()).is_ok();
+        let suffice = |hosts: &[u32]| quorum.check(&book(hosts).processes(), &BTreeSet::new()).is_ok();
         assert!(suffice(&[0, 1, 4]) && suffice(&[0, 2, 3, 5]));
         assert!(!suffice(&[0, 1, 5]) && !suffice(&[0, 3, 4, 5]) && !suffice(&[0, 2, 3, 4]));
         assert_eq!(quorum.removed(), Quorum::of(&book(&[2, 3, 4])).current);

@@ -31,6 +31,7 @@ fn a_session_follows_the_sky_and_leaves_nothing_behind() {
             files.all(|file| {
                 file.file_name() == "disks"
                     || file.file_name() == "known-peers"
+                    || file.file_name() == "disk-ids"
                     || file
                         .path()
                         .extension()

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use statite_client::{Cluster, Updates};
 use statite_cluster::gossip::{self, Message};
-use statite_net::{BindError, CellId, Credential, Endpoint, Event, HostId, Identity, Lane, Peer, Shared, SiteName};
+use statite_net::{
+    BindError, CellId, Credential, Endpoint, Event, HostId, Identity, Lane, Peer, Shared, SiteName,
+};
 
 /// Also how soon a host that has risen or restarted is called.
 const REFRESH_EVERY: Duration = Duration::from_millis(250);
@@ -103,7 +105,11 @@ impl Uplink {
     /// A host's configuration goes back with its disk, and a station's does not.
     fn report_version(&mut self, host: Peer) {
         if self.is_station {
-            let _ = self.endpoint.send(host, gossip::LANE, Message::Have(self.cluster.configuration.stamp).encode());
+            let _ = self.endpoint.send(
+                host,
+                gossip::LANE,
+                Message::Have(self.cluster.configuration.stamp).encode(),
+            );
         }
     }
 

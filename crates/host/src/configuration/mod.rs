@@ -5,6 +5,7 @@
 //! host knows enough to serve anybody.
 
 mod admission;
+mod catch_up;
 mod challenges;
 mod contact;
 mod gossip;
@@ -17,12 +18,14 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use statite_admin::{HostInfo, Removal, Reservation};
-use statite_cluster::{Cluster, Configuration, LayoutOrigin, Signed, Unusable, read_secret};
+use statite_cluster::gossip::{DiskId, Standing};
+use statite_cluster::{Cluster, Configuration, LayoutOrigin, Quorum, Signed, Unusable, read_secret};
 use statite_net::{Credential, Identity, Invalid, LastingKey, Shared, Trust, Versions};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::Layout;
 use statite_protocol::{Input, StationList};
 
+use self::catch_up::DiskIds;
 use self::contact::KnownPeers;
 pub(crate) use self::gossip::Gossip;
 use self::notices::Notices;
@@ -41,6 +44,8 @@ pub(crate) struct Configurator {
     notices: Mutex<Notices>,
     is_starting: AtomicBool,
     is_shut_out: AtomicBool,
+    /// Towards a majority. See [`catch_up`].
+    counts: AtomicBool,
     mailbox: Mailbox,
 }
 
@@ -64,6 +69,7 @@ impl Configurator {
             notices,
             is_starting: true.into(),
             is_shut_out: false.into(),
+            counts: false.into(),
             mailbox,
         })
     }
@@ -249,6 +255,65 @@ impl Configurator {
         }
     }
 
+    fn disk_ids(&self) -> Option<DiskIds> {
+        self.stored.lock().disk_ids()
+    }
+
+    fn store_disk_ids(&self, disks: &DiskIds) {
+        if let Err(error) = self.stored.lock().save_disk_ids(disks) {
+            tracing::warn!(%error, "cannot record the ids of this host's disk and its peers'");
+        }
+    }
+
+    fn set_counts(&self, counts: bool) {
+        self.counts.store(counts, Ordering::SeqCst);
+    }
+
+    fn quorum(&self) -> Quorum {
+        self.cluster().configuration.quorum_given(self.notices.lock().confirmed)
+    }
+
+    fn standing(&self, first_disk: DiskId, counts: bool) -> Standing {
+        let (stored, configuration) = (self.stored.lock(), self.cluster().configuration);
+        let (authority, notices) = (configuration.file.authority.fingerprint(), self.notices.lock().clone());
+        Standing {
+            first_disk,
+            counts,
+            stamp: configuration.stamp,
+            reserved_layout: stored.reservation(authority),
+            confirmed_layout: notices.confirmed,
+            is_retiring: notices.retiring == Some(authority),
+        }
+    }
+
+    /// Takes on what operators have told a peer, since they may have told this host the same before it lost its disk.
+    fn take_promises(&self, peer: &Standing) {
+        let configuration = self.cluster().configuration;
+        if peer.stamp != configuration.stamp {
+            return;
+        }
+        let authority = configuration.file.authority.fingerprint();
+        let confirmed = peer.confirmed_layout.filter(|&it| Some(it) == configuration.layout_origin());
+        let take = || {
+            let stored = self.stored.lock();
+            if let Some(layout) = peer.reserved_layout.filter(|&it| Some(it) > stored.reservation(authority))
+            {
+                stored.save_reservation(authority, layout)?;
+            }
+            drop(stored);
+            if !peer.is_retiring && confirmed.is_none() {
+                return Ok(());
+            }
+            self.note(|notices| {
+                notices.retiring = peer.is_retiring.then_some(authority).or(notices.retiring);
+                notices.confirmed = confirmed.or(notices.confirmed);
+            })
+        };
+        if let Err(error) = take() {
+            tracing::warn!(%error, "cannot record what operators have told this host's peers");
+        }
+    }
+
     fn reload_cluster_file(&self) -> Result<(), HostError> {
         let file = Configuration::load(&self.config.cluster)?;
         if file.stamp.is_unsigned && file.stamp != self.cluster().configuration.stamp {
@@ -315,7 +380,8 @@ impl Configurator {
 
     pub fn info(&self) -> HostInfo {
         HostInfo {
-            // This is read first, so that the stamp is no older.
+            // These are read first, so that the stamp is no older.
+            is_catching_up: self.config.process().cell.is_first() && !self.counts.load(Ordering::SeqCst),
             confirmed_layout: self.notices.lock().confirmed,
             stamp: self.cluster().configuration.stamp,
             build: env!("CARGO_PKG_VERSION").into(),

@@ -11,6 +11,7 @@ use statite_cluster::gossip::Message;
 use statite_cluster::{Configuration, FileError, LayoutOrigin, Signed, replace_file};
 use statite_net::Fingerprint;
 
+use super::catch_up::DiskIds;
 use super::contact::KnownPeers;
 use super::notices::Notices;
 
@@ -18,6 +19,7 @@ const CONFIGURATION: &str = "configuration";
 const RESERVATION: &str = "reserved-layout";
 const NOTICES: &str = "notices";
 const KNOWN_PEERS: &str = "known-peers";
+const DISK_IDS: &str = "disk-ids";
 const TIME: &str = "agreed-time";
 
 pub(crate) struct Stored {
@@ -90,6 +92,14 @@ impl Stored {
 
     pub fn save_known_peers(&self, peers: &KnownPeers) -> Result<(), FileError> {
         self.save_json(KNOWN_PEERS, peers)
+    }
+
+    pub fn disk_ids(&self) -> Option<DiskIds> {
+        self.json_copies(DISK_IDS).next()
+    }
+
+    pub fn save_disk_ids(&self, disks: &DiskIds) -> Result<(), FileError> {
+        self.save_json(DISK_IDS, disks)
     }
 
     fn save_json(&self, name: &str, value: &impl Serialize) -> Result<(), FileError> {

@@ -40,7 +40,9 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
     let Review { file, changes, mut mistakes, stranded, answering, only_merges, .. } =
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
     let old = &operator.cluster().file;
-    if let (false, Err(few)) = (only_merges || file.has_layout_of(old), operator.quorum().check(&answering)) {
+    if let (false, Err(few)) =
+        (only_merges || file.has_layout_of(old), operator.check_majority(&operator.quorum(), &answering))
+    {
         mistakes.push(format!("{few} answer. {MAJORITY_ADVICE}"));
     }
     let (version, refusals) = (operator.cluster().file.version, [mistakes, stranded].concat());

@@ -117,7 +117,7 @@ fn retire(
     let mut too_few = None;
     let mut collect = |change: &mut Change, hosts: &[ProcessId]| {
         let compared = change.operator.collect_from(hosts);
-        too_few = change.operator.quorum().check(&compared).err();
+        too_few = change.operator.check_majority(&change.operator.quorum(), &compared).err();
         if let (false, Some(few)) = (without_majority, &too_few) {
             bail!("nothing was changed, because {few} answer. {MAJORITY_ADVICE}");
         }

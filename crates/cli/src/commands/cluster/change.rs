@@ -237,8 +237,8 @@ impl<'a> Change<'a> {
         let layout = current.configuration.layout_origin();
         self.replaced = layout;
         let told = self.publish(&current.configuration, self.everybody());
-        let can_now_reserve =
-            layout.is_some_and(LayoutOrigin::is_forced) && quorum.check(&takers(&told)).is_ok();
+        let can_now_reserve = layout.is_some_and(LayoutOrigin::is_forced)
+            && self.operator.check_majority(&quorum, &takers(&told)).is_ok();
         if can_now_reserve || !declining(&told).is_empty() {
             return self.amend(|_| ());
         }
@@ -251,7 +251,7 @@ impl<'a> Change<'a> {
     /// Says why the layout of `new` is not confirmed, or else has the hosts record that it is, if that matters.
     fn conclude(&mut self, new: &Configuration, quorum: &Quorum, told: &[Told]) -> Option<String> {
         let (layout, takers) = (self.replaced.and(new.layout_origin())?, takers(told));
-        let doubt = match quorum.check(&takers) {
+        let doubt = match self.operator.check_majority(quorum, &takers) {
             Err(few) => format!("{few} have taken it"),
             Ok(()) if layout.is_forced() => "no majority had reserved it".into(),
             Ok(()) => {
@@ -422,8 +422,8 @@ impl Outcome {
     }
 
     /// A key's retirement asks a majority, and drops whatever that key has signed and those lack.
-    pub fn require_majority(&mut self, quorum: &Quorum) {
-        self.problems.extend(quorum.check(&self.takers).err().map(|few| {
+    pub fn require_majority(&mut self, operator: &Operator) {
+        self.problems.extend(operator.check_majority(&operator.quorum(), &self.takers).err().map(|few| {
             format!(
                 "it is not confirmed: {few} have it, so retiring this key could drop it. Run the command again when a \
                  majority answers"
@@ -468,7 +468,8 @@ pub fn connect(out: &OperatorArgs) -> Result<Operator> {
 pub fn catch_up(operator: &mut Operator) -> Result<()> {
     let mut hosts = by_urgency(operator.cluster());
     hosts.truncate(ASKED);
-    operator.catch_up_with(&hosts);
+    let answering = operator.collect_from(&hosts);
+    operator.await_catching_up(&answering);
     // Without a host to say what is in force, edits that nobody has checked would pass for that.
     if operator.cluster().configuration.stamp.is_unsigned {
         operator.survey().into_diagnostic()?;

@@ -56,7 +56,7 @@ impl LayoutChange {
     ) -> Result<Signed> {
         let quorum = operator.quorum();
         let hosts = Vec::from_iter(self.answering.iter().copied().filter(|it| it.cell.is_first()));
-        if let (true, Err(few)) = (self.needs_majority, quorum.check(&hosts)) {
+        if let (true, Err(few)) = (self.needs_majority, operator.check_majority(&quorum, &hosts)) {
             bail!("nothing was changed, because {few} answer. {MAJORITY_ADVICE}");
         }
         for _ in 0..RESERVATIONS {
@@ -71,7 +71,7 @@ impl LayoutChange {
                     Reservation::Failed(why) => failure = format!(" ({}: {why})", host.number()),
                 }
             }
-            match (taken, quorum.check(&made)) {
+            match (taken, operator.check_majority(&quorum, &made)) {
                 (Some(version), _) => file.version = version.saturating_add(1),
                 (None, Ok(())) => return Ok(signed),
                 (None, Err(few)) if self.needs_majority => {

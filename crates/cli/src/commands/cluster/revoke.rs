@@ -70,7 +70,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
     let is_new = current.revoked.extend(&revoked) || current.next_authority.is_some();
     let mut outcome =
         if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
-    outcome.require_majority(&change.operator.quorum());
+    outcome.require_majority(&change.operator);
 
     let (mut json, mut text) = (outcome.json(), outcome.text());
     if let Some((session, client)) = barred {

@@ -3,6 +3,8 @@
 //! Each peer is asked by itself, and has at most one offer in the worker's queue. So a peer that claims a version and
 //! never sends it, or sends nonsense, does not keep another's from being taken.
 
+mod standing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,6 +15,7 @@ use statite_net::{CellId, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection}
 
 use super::Configurator;
 use super::admission::{Admission, Admits};
+use super::catch_up::CatchUp;
 use super::challenges::{Search, challenge, challenge_everybody};
 use super::contact::Contact;
 use crate::mail::{Mail, Mailbox};
@@ -45,6 +48,7 @@ pub(crate) struct Gossip {
     mailbox: Mailbox,
     worker: Worker,
     admission: Admission,
+    catch_up: CatchUp,
     contact: Contact,
     needs_contact: bool,
     /// How many are in the book.
@@ -84,10 +88,14 @@ impl Gossip {
     pub fn new(own: ProcessId, configurator: Arc<Configurator>, mailbox: Mailbox, spawner: &Spawner) -> Self {
         let (cluster, now) = (configurator.cluster(), Instant::now());
         let neighbours = cluster.configuration.stamp.is_versioned().then(|| neighbours(&cluster.file, own));
+        let mut catch_up = CatchUp::new(own.host, configurator.disk_ids(), now);
         if neighbours.is_none() {
             configurator.finish_starting();
+            catch_up.count_at_once();
         }
+        configurator.set_counts(catch_up.counts());
         Self {
+            catch_up,
             admission: Admission::new(neighbours.clone(), now),
             contact: Contact::new(own.host, configurator.lasting_key(), configurator.known_peers(), now),
             search: Search::new(now),
@@ -169,6 +177,7 @@ impl Gossip {
             self.contact.forget_proof_of(host);
             self.unproven_offers.remove(&peer);
             challenge(&self.contact, peer, endpoint);
+            self.name_disk_to(host, endpoint);
         }
     }
 
@@ -223,6 +232,8 @@ impl Gossip {
             (Message::Challenge(asked), _) if from == Peer::Host(asked.from) => {
                 let _ = endpoint.send(from, LANE, Message::Proof(self.contact.answer(&asked)).encode());
             }
+            (Message::Disk(disk), _) if let Peer::Host(host) = from => self.on_disk(host, disk),
+            (Message::Standing(answer), _) if let Peer::Host(host) = from => self.on_standing(host, *answer),
             (Message::Proof(proof), _) if let Peer::Host(host) = from => {
                 self.contact.on_proof(host, proof, Instant::now())
             }
@@ -309,6 +320,7 @@ impl Gossip {
         self.admission.on_new_version();
         self.admission.retain_refusals(|it| configuration.file.is_usable(it));
         endpoint.peers().collect::<Vec<_>>().into_iter().for_each(|peer| self.tell(peer, endpoint));
+        self.own_neighbours().into_iter().for_each(|host| self.name_disk_to(host, endpoint));
         self.notify_neighbours(endpoint);
     }
 
@@ -324,6 +336,7 @@ impl Gossip {
     pub fn poll(&mut self, now: Instant, endpoint: &mut Endpoint) {
         self.follow_time(now, endpoint);
         self.keep_in_touch(now, endpoint);
+        self.poll_catch_up(now, endpoint);
         for (&peer, claim) in &mut self.ahead {
             if claim.ask_at.take_if(|at| *at <= now).is_some() {
                 let _ = endpoint.send(peer, LANE, Message::Want.encode());
@@ -422,6 +435,7 @@ impl Gossip {
         [ask, dial, store, self.reminder_at(), self.admission.deadline(), self.search.deadline(&self.contact)]
             .into_iter()
             .flatten()
+            .chain(self.catch_up_at())
             .min()
     }
 
