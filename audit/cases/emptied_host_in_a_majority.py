@@ -24,7 +24,7 @@ def with_a_new_key(**rest):
     return cluster, changes.other_operator(cluster, "bob"), retire
 
 
-@case("S230", cores=1)
+@case("S230")
 def a_retirement_does_not_drop_the_revocation():
     cluster, bob, retire = with_a_new_key(stations=0)
     confirm_without_host_2(cluster, *REVOKE, file=bob)
@@ -38,7 +38,7 @@ def a_retirement_does_not_drop_the_revocation():
     demand(FINGERPRINT in cluster.file.read_text(), "the confirmed revocation was dropped")
 
 
-@case("S230", cores=1)
+@case("S230")
 def a_rival_does_not_replace_the_layout():
     cluster = Cluster(terminals=0, stations=0)
     cluster.operate(*REVOKE)
@@ -55,7 +55,7 @@ def a_rival_does_not_replace_the_layout():
     demand(not wait(lambda: "north" not in sites(), 3, 0.3), "the confirmed site was dropped")
 
 
-@case("S230", cores=1)
+@case("S230")
 def it_counts_again_once_it_has_heard_from_the_others():
     cluster = Cluster(7, terminals=0, stations=0)
     cluster.operate(*REVOKE)
@@ -68,7 +68,7 @@ def it_counts_again_once_it_has_heard_from_the_others():
     demand(revoked.status == 0, revoked.text)
 
 
-@case("S230", cores=1)
+@case("S230")
 def stations_bring_an_old_disk_up_to_date():
     cluster, bob, retire = with_a_new_key()
     cluster.freeze(1)

@@ -39,7 +39,7 @@ def a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine(
 
 def close_elsewhere(drained):
     cluster = Cluster(3 + len(drained), keys="file_pool_mib = 8", start=False, stations=0)
-    session, client = back_up(cluster)
+    session, client = back_up(cluster, "--name-is-unused")
     cluster.start(*cluster.hosts[3:])
     for host in drained:
         cluster.operate("host", "drain", host)
@@ -56,7 +56,7 @@ def must_not_be_resumed(cluster, session, client):
     wait_for(lambda: cluster.state(session) == "unconfirmed", "the recovery", every=0.3)
     resumed = cluster.attempt("session", "resume", session, "--accept-loss")
     demand(resumed.status and not client.is_served(3), "the closed session was resumed")
-    demand("may have been closed or restored" in resumed.text and "h3" in resumed.text, resumed.text)
+    demand("--copy-will-never-run" in resumed.text and "h3" in resumed.text, resumed.text)
     cluster.thaw(*others)
     resumed = cluster.attempt("session", "resume", session, "--accept-loss")
     demand(not client.is_served(3), f"it was resumed as soon as its tombstones were back: {resumed.text}")

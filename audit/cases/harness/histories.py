@@ -26,10 +26,10 @@ def resume(cluster, session, client, *flags):
     client.must_be_served(b"hello")
 
 
-def back_up(cluster):
+def back_up(cluster, *flags):
     """Starts the first hosts, and returns the session and its client, which is away."""
     cluster.start(*FIRST, "t0")
-    session, client = cluster.serve("notes", apps.notes())
+    session, client = cluster.serve("notes", apps.notes(), *flags)
     client.must_be_answered(apps.note("before the backup"))
     others = [host for host in cluster.hosts if host not in FIRST]
     cluster.start(*others)

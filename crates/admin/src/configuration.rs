@@ -6,7 +6,7 @@ use std::time::Duration;
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp, TooFew};
 use statite_net::{CellId, Certificate, HostAddress, ProcessId};
 
-use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, Survey, done};
+use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, Survey, done};
 
 const CATCHING_UP_TIME: Duration = Duration::from_secs(2);
 
@@ -35,6 +35,24 @@ impl Operator {
                 operator.check_majority(&quorum, &seen).ok()
             });
         }
+    }
+
+    /// Has every station that answers pass the operator's configuration on to hosts that lack it, now or later. One that has
+    /// more gives that to `hosts`, and the operator learns it from them.
+    pub fn spread_through_stations(&mut self, hosts: &[ProcessId]) {
+        let mut stations = Vec::from_iter(self.cluster.file.stations());
+        self.within(CATCHING_UP_TIME, |operator| {
+            let (own, infos) = (
+                operator.cluster.configuration.stamp,
+                operator.info_after(&stations, &StationCall::SpreadConfiguration),
+            );
+            if infos.iter().flatten().any(|it| own.may_lack(&it.stamp)) {
+                operator.collect_from(hosts);
+            }
+            let mut infos = infos.into_iter();
+            stations.retain(|_| infos.next().is_some_and(|it| it.is_ok_and(|it| it.stamp != own)));
+            stations.is_empty().then_some(())
+        });
     }
 
     /// `hosts` must have been asked for their [info](Self::info_of).

@@ -20,6 +20,8 @@ const OUT_OF_RANGE_ASKED: usize = 16;
 pub enum StationCall {
     Info,
     Request(StationRequest),
+    /// From now on the station gives its present version to any host that lacks it. Answered with `Info`.
+    SpreadConfiguration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,8 +77,16 @@ impl Operator {
     }
 
     pub fn info_of_stations(&mut self, stations: &[StationId]) -> Vec<Result<StationInfo, OperatorError>> {
+        self.info_after(stations, &StationCall::Info)
+    }
+
+    pub(super) fn info_after(
+        &mut self,
+        stations: &[StationId],
+        call: &StationCall,
+    ) -> Vec<Result<StationInfo, OperatorError>> {
         let info = |reply| if let StationReply::Info(info) = reply { Some(info) } else { None };
-        self.call_stations(stations, &StationCall::Info, info)
+        self.call_stations(stations, call, info)
     }
 
     fn call_stations<T>(

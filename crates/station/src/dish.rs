@@ -96,6 +96,11 @@ impl Dish {
                 let from = Sender { process: host.in_cell(cell), operator: Some(operator) };
                 match message {
                     StationCall::Request(request) => Some(StationInput::Operator { from, request }),
+                    StationCall::SpreadConfiguration => {
+                        self.uplinks.iter_mut().for_each(Uplink::spread_configuration);
+                        self.reply(from, StationReply::Info(self.info(witness)));
+                        None
+                    }
                     StationCall::Info => {
                         self.reply(from, StationReply::Info(self.info(witness)));
                         None
@@ -161,7 +166,10 @@ impl Dish {
             );
         }
         for cell in CellId::all(cluster.file.book.cells()).skip(uplinks.len()) {
-            uplinks.push(Uplink::bind(cluster.clone(), credential.clone(), id.site, cell, *bind)?);
+            let mut uplink = Uplink::bind(cluster.clone(), credential.clone(), id.site, cell, *bind)?;
+            // Whatever the station starts with may have been confirmed.
+            uplink.spread_configuration();
+            uplinks.push(uplink);
         }
         Ok(())
     }

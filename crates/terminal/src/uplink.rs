@@ -7,10 +7,9 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use statite_client::{Cluster, Updates};
+use statite_cluster::Stamp;
 use statite_cluster::gossip::{self, Message};
-use statite_net::{
-    BindError, CellId, Credential, Endpoint, Event, HostId, Identity, Lane, Peer, Shared, SiteName,
-};
+use statite_net::{BindError, CellId, Credential, Endpoint, Event, HostId, Lane, Peer, Shared, SiteName};
 
 /// Also how soon a host that has risen or restarted is called.
 const REFRESH_EVERY: Duration = Duration::from_millis(250);
@@ -22,7 +21,8 @@ pub struct Uplink {
     cluster: Cluster,
     updates: Updates,
     site: SiteName,
-    is_station: bool,
+    /// A host that lacks this version is offered the configuration.
+    spread: Option<Stamp>,
     net: Shared,
     in_range: Vec<HostId>,
     refresh_at: Instant,
@@ -37,12 +37,11 @@ impl Uplink {
         cell: CellId,
         bind: Option<SocketAddr>,
     ) -> Result<Self, BindError> {
-        let is_station = matches!(credential.identity(), Identity::Station(_));
         let mut config = cluster.caller(bind.or(cluster.file.site_binds.get(&site).copied()), credential);
         (config.queue_bytes, config.cell) = (QUEUE_BYTES, cell);
         let (net, refresh_at) = (config.shared.clone(), Instant::now());
         let (endpoint, updates) = (Endpoint::bind(config)?, Updates::new(refresh_at));
-        Ok(Self { endpoint, net, cluster, updates, site, is_station, in_range: Vec::new(), refresh_at })
+        Ok(Self { endpoint, net, cluster, updates, site, spread: None, in_range: Vec::new(), refresh_at })
     }
 
     pub fn renew(&self, credential: Credential) {
@@ -67,7 +66,7 @@ impl Uplink {
         events.retain(|event| match *event {
             Event::Message { from: Peer::Host(host), lane: gossip::LANE, ref bytes } => {
                 if Message::decode(bytes) == Some(Message::Want) {
-                    let offer = Message::Offer(self.cluster.configuration.offer());
+                    let offer = Message::Offer(self.cluster.newest().configuration.offer());
                     let _ = self.endpoint.send(host, gossip::LANE, offer.encode());
                 } else {
                     self.updates.on_message(host, bytes, &self.cluster, &mut self.endpoint);
@@ -96,20 +95,22 @@ impl Uplink {
         if newest.configuration.stamp != self.cluster.configuration.stamp {
             self.net.set_cluster(newest.file.book.clone(), newest.file.trust());
             self.cluster = newest;
-            Vec::from_iter(self.endpoint.peers()).into_iter().for_each(|host| self.report_version(host));
         }
         self.cluster.check_clock(&self.net);
         self.updates.poll(Instant::now(), self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
     }
 
-    /// A host's configuration goes back with its disk, and a station's does not.
+    /// From now on, hosts that lack the present version are given it. Theirs can go back with their disks.
+    pub fn spread_configuration(&mut self) {
+        let stamp = self.cluster.newest().configuration.stamp;
+        if self.spread.replace(stamp) != Some(stamp) {
+            Vec::from_iter(self.endpoint.peers()).into_iter().for_each(|host| self.report_version(host));
+        }
+    }
+
     fn report_version(&mut self, host: Peer) {
-        if self.is_station {
-            let _ = self.endpoint.send(
-                host,
-                gossip::LANE,
-                Message::Have(self.cluster.configuration.stamp).encode(),
-            );
+        if let Some(stamp) = self.spread {
+            let _ = self.endpoint.send(host, gossip::LANE, Message::Have(stamp).encode());
         }
     }
 

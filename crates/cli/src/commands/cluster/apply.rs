@@ -96,6 +96,7 @@ pub fn apply(
         () if changes.is_empty() && is_signed => change.confirm()?,
         () => change.apply(file)?,
     };
+    change.tell_stations_if_confirmed(&outcome);
     let mut json = outcome.json();
     json["changes"] = json!(changes);
     out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));

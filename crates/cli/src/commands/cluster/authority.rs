@@ -36,7 +36,7 @@ pub enum Step {
         // It shuts the old key out of the hosts that are left. There is no gain to measure. It is off because it drops
         // what only the silent hosts have. Use it after a leak, if they cannot be waited for. See
         // journal/bugs/s2-retired-key-after-empty-disk.md.
-        /// Retire it even if half of the hosts or more are silent. Changes that only those have are lost, so it exits with 1
+        /// Retire it even if half of the hosts or more are silent. Changes that no host or station that answers has are lost, so it exits with 1
         #[arg(long, requires = "force")]
         without_majority: bool,
         /// What to do with changes that the hosts have and the cluster file lacks. Without this they are only listed
@@ -121,6 +121,9 @@ fn retire(
         if let (false, Some(few)) = (without_majority, &too_few) {
             bail!("nothing was changed, because {few} answer. {MAJORITY_ADVICE}");
         }
+        if too_few.is_some() {
+            change.operator.spread_through_stations(&compared);
+        }
         Ok(compared)
     };
     let everybody = change.everybody();
@@ -145,6 +148,8 @@ fn retire(
         rival_authorities: Vec::new(),
         ..file
     })?;
+    // They tell hosts that have missed it.
+    change.operator.spread_through_stations(outcome.some_takers());
     if let Some(few) = too_few {
         outcome.add_problem(format!(
             "{few} were asked, so a change that only the others have no longer counts. Make any such change again"

@@ -320,7 +320,7 @@ impl<'a> Change<'a> {
         let mut outcome = Outcome::new(&new.file, told);
         outcome.problems.extend(doubt);
 
-        self.operator.catch_up_with(&outcome.confirmed[..outcome.confirmed.len().min(ASKED)]);
+        self.operator.catch_up_with(outcome.some_takers());
         let winner = &self.operator.cluster().configuration;
         let has_lost = if carried.is_some() {
             winner.stamp.version == file.version && winner.offer().first() != Some(&signed)
@@ -358,6 +358,13 @@ impl<'a> Change<'a> {
     pub fn repeat(&mut self) -> Outcome {
         let current = self.operator.cluster().clone();
         Outcome::new(&current.file, self.publish(&current.configuration, self.everybody()))
+    }
+
+    /// They keep it for hosts that return without it while the rest of this majority is silent.
+    pub fn tell_stations_if_confirmed(&mut self, outcome: &Outcome) {
+        if outcome.is_success() {
+            self.operator.spread_through_stations(outcome.some_takers());
+        }
     }
 
     /// Every process in the book, and the removed hosts that still count.
@@ -429,6 +436,10 @@ impl Outcome {
                  majority answers"
             )
         }));
+    }
+
+    pub fn some_takers(&self) -> &[ProcessId] {
+        &self.confirmed[..self.confirmed.len().min(ASKED)]
     }
 
     pub fn add_problem(&mut self, problem: String) {

@@ -179,6 +179,10 @@ impl Gossip {
             challenge(&self.contact, peer, endpoint);
             self.name_disk_to(host, endpoint);
         }
+        // This host's disk may be from before the station was added.
+        if matches!(peer, Peer::Station(station) if !self.cluster.file.book.stations.contains(&station)) {
+            let _ = endpoint.send(peer, LANE, Message::Want.encode());
+        }
     }
 
     pub fn on_disconnected(&mut self, peer: Peer, endpoint: &mut Endpoint) {
