@@ -265,6 +265,8 @@ fn status_names_a_host_that_is_behind_and_a_file_that_was_never_signed_still_wor
     load.finish();
 
     (0..HOSTS).for_each(|host| fleet.kill(host));
+    // They would bring it up to date.
+    fleet.stations.clear();
     fleet.wipe(0);
     fleet.hosts[0] = fleet.spawn(0);
     eventually("it is named", || {

@@ -17,8 +17,6 @@ use statite_net::HostId;
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const ASKED_AT_ONCE: usize = 8;
-/// One neighbour alone may have lost its disk too.
-const NEIGHBOURS_NEEDED: usize = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct DiskIds {
@@ -89,8 +87,9 @@ impl CatchUp {
     }
 
     pub fn decide(&mut self, neighbours: &[HostId], quorum: &Quorum) {
-        let heard = neighbours.iter().filter(|it| self.heard.contains(it)).count();
-        let is_first_start = !self.disks.is_replacement && heard >= NEIGHBOURS_NEEDED;
+        // The other neighbours may never have started. Any that has known another disk takes this back when it answers.
+        let is_first_start =
+            !self.disks.is_replacement && neighbours.iter().any(|it| self.heard.contains(it));
         if !self.counts() && (is_first_start || quorum.has_caught_up(self.id, &self.compared)) {
             (self.disks.counts, self.is_stored) = (true, false);
         }
