@@ -1,4 +1,4 @@
-Fixed, where the site has stations. **O122: an original that was resumed from backups, after it was closed and restored, served beside its copy.**
+Fixed. **O122: an original that was resumed from backups, after it was closed and restored, served beside its copy.**
 
 ## How it showed
 Found by a tester of the fix of [R83](r83-given-up-close-ends-clients.md), in builds from before that too. A session was closed with a save, and restored on three other hosts. While those were frozen, the first three were put back and a loss was accepted, with a warning that the session might run twice.
@@ -48,3 +48,6 @@ A restore reads the newest owner from every site's stations, and records the nex
 
 The cases above resumed a closed session, so they now demand that this is refused, and that the backups can be restored as a new session once the copy has stopped.
 `audit/cases/stations_keep_endings.py` has a suspended original with its copy at another site, and one that was vouched for. The story is `accepting_a_loss_does_not_undo_a_change_of_owner`.
+
+## Without stations
+The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:an_original_is_not_resumed_beside_its_silent_copy`.

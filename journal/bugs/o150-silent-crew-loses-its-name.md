@@ -1,4 +1,4 @@
-Fixed, where the site has stations. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
+Fixed. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
 
 ## How it showed
 Found by the review of `bf8c219`, by freezing the three members of a session among eight hosts.
@@ -11,7 +11,7 @@ Names were known only to crews, and commands took silence for absence.
 [Stations record names](../endings-at-stations.md) before a session is founded. The list and `status` show a session that no answering host holds as `silent` or `missing`, `token` opens it, and other commands say what it waits for.
 If the stations have restarted and two hosts that they have not heard from are silent, the commands say so and fail. `--name-is-unused` lets a creation go on.
 
-A site without stations behaves as before. So does one whose stations are both emptied while the crew is silent and every other host restarts too, which looks exactly like a new site.
+A name can still be given away if a site's stations are both emptied while the crew is silent and every other host restarts too, which looks exactly like a new site.
 
 ## Cost
 `create` and `restore` need every station of the site, and a sync at each. A name may have at most 1,024 bytes.
@@ -21,3 +21,6 @@ Both cases in `audit/cases/silent_crew_loses_its_name.py` failed without the fix
 
 ## Attacks
 Only those cases, by the fix's author.
+
+## Without stations
+The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:a_silent_crew_keeps_its_name`.

@@ -1,4 +1,4 @@
-Fixed, where the site has stations. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two.
+Fixed. **O2: the documented way to restore lost inputs.** Save, close and restore dropped all that was acknowledged between the first two.
 
 ## How it showed
 
@@ -78,3 +78,6 @@ One station would not do, since a close needs only one, and that can be the othe
 
 The story that still failed now passes, with the save recorded as the command does it. The one that showed the two histories equal is deleted, since they no longer are.
 `a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine` in `audit/cases/stations_keep_endings.py` runs the commands.
+
+## Without stations
+The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine`.

@@ -9,7 +9,8 @@ A host's configuration is on its disks, and goes back with them. Stations take v
 
 ## Fix
 Both commands refuse while the session's source lacks a station that the operator's configuration lists, and say to run `cluster apply`. Such hosts confirm nothing without one of them.
-An operator whose own cluster file is from before the stations too is not stopped. Stations that gave hosts their configuration would cover that, and were not built.
+That did not stop an operator whose own cluster file is as old. So a host now asks any station that it does not list for its configuration, as soon as that connects.
+If the stations are down too, nothing that runs has heard of them, and the cluster is the same as one that never had any.
 
 ## Tests
 `audit/cases/run O202`.

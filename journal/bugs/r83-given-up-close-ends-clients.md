@@ -1,4 +1,4 @@
-Fixed, where the site has stations. **R83: a host with the tombstone of a history that an operator had given up told the clients of the crew that carried on that the session was `closed`.** They gave up for good, while the session went on.
+Fixed. **R83: a host with the tombstone of a history that an operator had given up told the clients of the crew that carried on that the session was `closed`.** They gave up for good, while the session went on.
 
 ## How it showed
 Found with [R82](r82-given-up-close-deletes-the-crew.md), by a tester of the fix of [R73](r73-voter-returns-with-more.md). It is older than that fix.
@@ -49,6 +49,8 @@ Beside a follower that was cut off from its crew they were told only `unreachabl
 
 ## With stations
 A close can no longer be given up: [stations](../endings-at-stations.md) record it, and no crew carries on after it. So a tombstone is right, and the client's wait is deleted.
-At a site without stations `--accept-loss` can still resume such backups while the tombstones are out of reach, and their clients may then be told `closed`.
 
 The stories and the case above resumed a closed session. `no_operator_can_resume_the_backups_of_a_closed_session`, the two stories after it, and `of_a_close` in `audit/cases/tombstone_of_a_lost_history.py` demand the refusal instead.
+
+## Without stations
+The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:a_closed_session_is_not_resumed_while_its_last_tombstone_is_silent`.

@@ -1,4 +1,4 @@
-Open, and fixed in part. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach only each other, still accept the old key.
+Fixed, but for histories that no host can tell apart. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach only each other, still accept the old key.
 
 ## How it showed
 
@@ -33,15 +33,16 @@ Only the stored configuration knew of the new key. And a version signed by the o
   At first each key was stored at once. A case then failed in which hosts were killed just after their first start, and one no longer answered operators, by all signs because it had stored only a peer that stayed down. So a host stores its first keys only once it has them all, or after 13 s.
 - Every revocation exits with 1 unless a majority has it, whichever key signs it. That replaced two special rules. The announcement of a retirement is now on disk. A change of the hosts hands the former hosts' revocations on before those stop counting.
 - Letting only the added key sign was considered. `retire` would still need a round to make sure that a majority knows of that key, which is the announcement, and commands that work today would fail.
+- **[Stations keep confirmed changes](../majorities-and-lost-disks.md).** `retire --without-majority` asks them, so it keeps a confirmed revocation if any one answers. Hosts that have renewed their credentials, and missed the retirement together, hear of it from a station.
 
-These remain. In each, the host sees the same in two histories, and must serve in one of them.
+These remain. In each, the host sees the same in two histories, and must serve in one of them. The last four cases in `audit/cases/retirement_out_of_reach.py` run both histories of each row, and find the hosts' configuration and health equal.
 
 | What remains | The history in which that is wrong | The history in which it is needed |
 |---|---|---|
 | Two hosts that missed the retirement, and reach only each other, accept the old key. So does one whose peer's own credential was stolen too | The key was retired through the others | The others are dead, the key is good, and these two are a crew that has to reopen within 5 s |
 | A host that knows no keys believes the first peer that answers | It has an empty disk and an old credential, and the holder poses as a peer | The first start of a cluster |
 | A holder who reaches a host while it is in touch can make that last, by having their own keys stored. That includes its first minute alone | The key has leaked, and is about to be retired elsewhere | The operator has issued a host a new credential |
-| An unconfirmed revocation is dropped if no host that has it answers `retire`. With `--without-majority` a confirmed one can be. The command that is at risk exits with 1, and the host logs what it drops | Another operator signed it | The holder signed it, to revoke every host for good (`nothing_that_a_leaked_key_has_signed_outlasts_its_retirement`) |
+| An unconfirmed revocation is dropped if no host that has it answers `retire`. With `--without-majority` a confirmed one can be, if every station that has it is silent too. The command that is at risk exits with 1, and the host logs what it drops | Another operator signed it | The holder signed it, to revoke every host for good (`nothing_that_a_leaked_key_has_signed_outlasts_its_retirement`) |
 
 The first could be narrowed to clients by serving operators only in touch with a majority. But no revocation, save or `status` would then work on the smaller side of a partition, and each of 1,600 hosts would have to hear from 800.
 
