@@ -57,7 +57,7 @@ def cut_the_power(cluster, session, client, crew, how="plain"):
     cluster.start(*crew)
     if how != "plain":
         wait_for_an_operator(cluster, session)
-        resume(cluster, session, client)
+        resume(cluster, session, client, *["--copy-will-never-run"] * any(it not in cluster.processes for it in cluster.hosts))
     client.must_be_served(apps.note("given up"))
 
 
