@@ -9,7 +9,6 @@ use statite_store::{Bases, PendingCalls};
 use statite_sys::{Slices, prefer};
 
 use crate::mail::{Mail, Mailbox};
-use crate::threads::Spawner;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A base is checked once it has waited a second for each MiB, and at least this long. Most are replaced sooner.
@@ -25,9 +24,9 @@ pub(crate) struct BaseDiskWatcher {
 
 impl BaseDiskWatcher {
     /// It looks once before it returns, so a host that starts on a full disk accepts no session.
-    pub fn start(bases: Bases, calls: PendingCalls, mailbox: Mailbox, spawner: &Spawner) -> Self {
+    pub fn start(bases: Bases, calls: PendingCalls, mailbox: Mailbox) -> Self {
         let ((stop, stopped), mut was_unfit) = (bounded(0), false);
-        watch_for_hangs(calls, mailbox.clone(), stopped.clone(), spawner);
+        watch_for_hangs(calls, mailbox.clone(), stopped.clone());
         let mut scrubber =
             Scrubber { bases: bases.clone(), mailbox: mailbox.clone(), next: None, due: Instant::now() };
         let mut look = move || {
@@ -44,7 +43,7 @@ impl BaseDiskWatcher {
             mailbox.post(Mail::BaseDiskUnfit(was_unfit));
         };
         look();
-        spawner.spawn("base-disk", move || {
+        statite_sys::spawn("base-disk", move || {
             prefer(Slices::Long);
             while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 look();
@@ -57,8 +56,8 @@ impl BaseDiskWatcher {
 }
 
 /// This needs a thread that never touches the disk.
-fn watch_for_hangs(calls: PendingCalls, mailbox: Mailbox, stopped: Receiver<()>, spawner: &Spawner) {
-    spawner.spawn("base-disk-hangs", move || {
+fn watch_for_hangs(calls: PendingCalls, mailbox: Mailbox, stopped: Receiver<()>) {
+    statite_sys::spawn("base-disk-hangs", move || {
         let mut oldest = OldestCall::default();
         while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
             let was_hung = oldest.is_hung();

@@ -9,10 +9,10 @@ use crossbeam_channel::{Receiver, bounded};
 use statite_membrane::{Bundle, Program};
 use statite_protocol::{BundleHash, HostId, Input, SessionId};
 use statite_store::Bundles;
+use statite_sys::Worker;
 
 use crate::dependencies::Dependencies;
 use crate::mail::Mail;
-use crate::threads::{Spawner, Worker};
 
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
 /// The bundles are listed this often, and one is read. After a large one, the next waits a second for each MiB.
@@ -63,13 +63,13 @@ pub(crate) struct BundleManager {
 }
 
 impl BundleManager {
-    pub fn new(dependencies: Arc<Dependencies>, kept_for: Duration, spawner: &Spawner) -> Self {
+    pub fn new(dependencies: Arc<Dependencies>, kept_for: Duration) -> Self {
         let mut manager = Self {
             dependencies,
-            worker: Worker::new("bundles", spawner),
+            worker: Worker::new("bundles"),
             kept_for,
             sweep_at: Instant::now(),
-            scrubber: Scrubber::new(spawner),
+            scrubber: Scrubber::new(),
         };
         manager.sweep_at += manager.interval();
         manager
@@ -128,10 +128,10 @@ struct Scrubber {
 }
 
 impl Scrubber {
-    fn new(spawner: &Spawner) -> Self {
+    fn new() -> Self {
         let ((give, progress), due) = (bounded(1), Instant::now() + CHECK_INTERVAL);
         give.send(Progress { last: None, read_at: Instant::now(), missing: BTreeSet::new() }).ok();
-        Self { worker: Worker::new("bundle-scrubber", spawner), due, progress }
+        Self { worker: Worker::new("bundle-scrubber"), due, progress }
     }
 
     fn step(&mut self, now: Instant, dependencies: &Arc<Dependencies>, stored: Stored) {

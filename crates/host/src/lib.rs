@@ -41,7 +41,6 @@ mod renamed_keys;
 mod service;
 mod siblings;
 mod telemetry;
-mod threads;
 mod transfers;
 
 pub use config::HostConfig;

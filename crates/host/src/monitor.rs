@@ -12,7 +12,6 @@ use statite_store::Log;
 
 use crate::mail::{Mail, Mailbox};
 use crate::telemetry::{LiveStats, Telemetry, health_problem};
-use crate::threads::Spawner;
 
 /// How long a request waits for earlier requests, and then for the live thread.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,12 +34,12 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub fn start(address: SocketAddr, sources: Sources, spawner: &Spawner) -> io::Result<Self> {
+    pub fn start(address: SocketAddr, sources: Sources) -> io::Result<Self> {
         let server = Server::new(TcpListener::bind(address)?, MAX_CONNECTIONS)?;
         let monitor = Self { address: server.address(), stopper: server.stopper() };
         // With the lock, the live thread gets one request at a time, however many callers there are.
         let served = Mutex::new(sources);
-        spawner.spawn("monitor", move || server.serve(move |request| answer(request, &served)));
+        statite_sys::spawn("monitor", move || server.serve(move |request| answer(request, &served)));
         Ok(monitor)
     }
 }

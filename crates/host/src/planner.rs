@@ -8,10 +8,10 @@ use statite_admin::{Candidate, FeedEvent};
 use statite_cluster::Cluster;
 use statite_protocol::{Input, SessionId};
 use statite_sky::{CellId, HostId, SiteName, Situation, Sky, SkyTime};
+use statite_sys::Worker;
 
 use crate::mail::Mailbox;
 use crate::telemetry::{Telemetry, unknown_site};
-use crate::threads::{Spawner, Worker};
 
 pub(crate) struct Planner {
     cluster: Cluster,
@@ -26,13 +26,7 @@ pub(crate) struct Planner {
 }
 
 impl Planner {
-    pub fn new(
-        cluster: &Cluster,
-        cell: CellId,
-        telemetry: Arc<Telemetry>,
-        mailbox: Mailbox,
-        spawner: &Spawner,
-    ) -> Self {
+    pub fn new(cluster: &Cluster, cell: CellId, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
         Self {
             cluster: cluster.clone(),
             cell,
@@ -40,7 +34,7 @@ impl Planner {
             telemetry,
             mailbox,
             constraints: HashMap::new(),
-            worker: Worker::new("planner", spawner),
+            worker: Worker::new("planner"),
         }
     }
 

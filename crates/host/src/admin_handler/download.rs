@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 use statite_protocol::{Position, SessionId};
 use statite_store::{Bases, HeldBase};
 
-use crate::threads::Spawner;
-
 /// A base is let go after this long without a read. One that has been deleted takes up room until then.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const MOST_AT_ONCE: usize = 8;
@@ -20,7 +18,6 @@ type Running = HashMap<(SessionId, Position), Download>;
 
 pub(super) struct Downloads {
     bases: Bases,
-    spawner: Spawner,
     running: Arc<Mutex<Running>>,
 }
 
@@ -31,8 +28,8 @@ struct Download {
 }
 
 impl Downloads {
-    pub fn new(bases: Bases, spawner: Spawner) -> Self {
-        Self { bases, spawner, running: Arc::default() }
+    pub fn new(bases: Bases) -> Self {
+        Self { bases, running: Arc::default() }
     }
 
     /// Empty at the file's end. A base that cannot be held is read for as long as it exists.
@@ -63,7 +60,7 @@ impl Downloads {
 
     fn time_out(&self, key: (SessionId, Position)) -> Sender<()> {
         let ((reads, has_read), running) = (bounded(1), Arc::downgrade(&self.running));
-        self.spawner.spawn("download", move || {
+        statite_sys::spawn("download", move || {
             let end = std::iter::repeat_with(|| has_read.recv_timeout(TIMEOUT)).find_map(Result::err);
             if let Some(running) = running.upgrade().filter(|_| end.is_some_and(|it| it.is_timeout())) {
                 running.lock().remove(&key);

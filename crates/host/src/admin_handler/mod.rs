@@ -15,13 +15,13 @@ use statite_net::{Endpoint, Peer};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::{self, Request, Response};
 use statite_store::{Bases, Bundles, Log};
+use statite_sys::Worker;
 
 use self::download::Downloads;
 use self::upload::Uploads;
 use crate::configuration::Configurator;
 use crate::mail::{Mail, Mailbox};
 use crate::telemetry::Telemetry;
-use crate::threads::{Spawner, Worker};
 use crate::{HostError, bundles};
 
 const MOST_WAITING: usize = 64;
@@ -53,13 +53,12 @@ impl AdminHandler {
         bundles: Bundles,
         telemetry: Arc<Telemetry>,
         mailbox: Mailbox,
-        spawner: &Spawner,
     ) -> Self {
-        let uploads = Uploads::new(bases.clone(), spawner.clone());
-        let downloads = Downloads::new(bases, spawner.clone());
+        let uploads = Uploads::new(bases.clone());
+        let downloads = Downloads::new(bases);
         let admin_worker =
             Arc::new(AdminWorker { configurator, log, downloads, bundles, uploads, telemetry, mailbox });
-        Self { admin_worker, worker: Worker::new("admin-worker", spawner) }
+        Self { admin_worker, worker: Worker::new("admin-worker") }
     }
 
     /// Returns `None` if the call went to the worker, which posts the reply later.

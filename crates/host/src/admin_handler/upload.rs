@@ -13,15 +13,12 @@ use parking_lot::Mutex;
 use statite_protocol::{Position, SessionId};
 use statite_store::{Bases, Urgency};
 
-use crate::threads::Spawner;
-
 /// An upload is abandoned after this long without a part.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const MOST_AT_ONCE: usize = 8;
 
 pub(super) struct Uploads {
     bases: Bases,
-    spawner: Spawner,
     running: Mutex<HashMap<SessionId, Upload>>,
 }
 
@@ -33,8 +30,8 @@ struct Upload {
 }
 
 impl Uploads {
-    pub fn new(bases: Bases, spawner: Spawner) -> Self {
-        Self { bases, spawner, running: Mutex::default() }
+    pub fn new(bases: Bases) -> Self {
+        Self { bases, running: Mutex::default() }
     }
 
     /// Blocks until the previous part has been written. A repeated part is ignored.
@@ -45,7 +42,7 @@ impl Uploads {
             if uploads.len() >= MOST_AT_ONCE {
                 return Err(format!("it is restoring {MOST_AT_ONCE} sessions already; try again"));
             }
-            uploads.insert(session, Upload::start(self.bases.clone(), &self.spawner, session));
+            uploads.insert(session, Upload::start(self.bases.clone(), session));
         }
         let upload = uploads.get_mut(&session).filter(|upload| offset <= upload.received);
         let upload = upload.ok_or("it lacks the earlier parts of the base; it may have restarted")?;
@@ -70,9 +67,9 @@ impl Uploads {
 }
 
 impl Upload {
-    fn start(bases: Bases, spawner: &Spawner, session: SessionId) -> Self {
+    fn start(bases: Bases, session: SessionId) -> Self {
         let ((parts, incoming), (report, outcome)) = (bounded(1), bounded(1));
-        spawner.spawn("upload", move || _ = report.send(store(&bases, session, incoming)));
+        statite_sys::spawn("upload", move || _ = report.send(store(&bases, session, incoming)));
         Self { received: 0, parts, outcome }
     }
 

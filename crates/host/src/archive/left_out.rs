@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use statite_protocol::{Index, Input, LeftOut, Position, SessionSpec};
 use statite_store::{Bases, Log};
+use statite_sys::Worker;
 
 use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, upgrade_file};
 use crate::dependencies::Dependencies;
-use crate::threads::{Spawner, Worker};
 
 /// Within the base directory.
 const DIRECTORY: &str = "left-out";
@@ -24,10 +24,10 @@ pub(crate) struct LeftOutSaves {
 }
 
 impl LeftOutSaves {
-    pub fn new(base_directory: &Path, log: Arc<Log>, host: Arc<Dependencies>, spawner: &Spawner) -> Self {
+    pub fn new(base_directory: &Path, log: Arc<Log>, host: Arc<Dependencies>) -> Self {
         let directory = base_directory.join(DIRECTORY);
         report(&directory, &host);
-        Self { directory, log, host, worker: Worker::new("left-out", spawner) }
+        Self { directory, log, host, worker: Worker::new("left-out") }
     }
 
     pub fn make(&mut self, left_out: LeftOut) {

@@ -13,8 +13,6 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use statite_sys::{Slices, prefer};
 
-use crate::threads::Spawner;
-
 /// A thread that has had nothing to do for this long ends.
 const RETIRE_AFTER: Duration = Duration::from_secs(10);
 
@@ -32,7 +30,6 @@ pub(crate) struct PoolSettings {
 
 pub(crate) struct Pool {
     settings: PoolSettings,
-    spawner: Spawner,
     state: Mutex<State>,
     /// Lets the live thread skip the lock when nothing is queued.
     has_work: AtomicBool,
@@ -51,8 +48,8 @@ struct State {
 }
 
 impl Pool {
-    pub fn new(settings: PoolSettings, spawner: &Spawner) -> Arc<Self> {
-        Arc::new(Self { settings, spawner: spawner.clone(), state: Mutex::default(), has_work: false.into() })
+    pub fn new(settings: PoolSettings) -> Arc<Self> {
+        Arc::new(Self { settings, state: Mutex::default(), has_work: false.into() })
     }
 
     /// Queues a task that should take about `expected`. Follow one or more with [`Self::wake`].
@@ -86,7 +83,7 @@ impl Pool {
             Some(thread) => thread.unpark(),
             None => {
                 let pool = self.clone();
-                self.spawner.spawn(self.settings.name, move || pool.serve());
+                statite_sys::spawn(self.settings.name, move || pool.serve());
             }
         }
     }

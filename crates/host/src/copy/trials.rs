@@ -11,7 +11,6 @@ use super::speed::{Governor, Stopwatch};
 use crate::dependencies::Dependencies;
 use crate::environment::Environment;
 use crate::machine::CoreCounter;
-use crate::threads::Spawner;
 
 const EMPTY_TURNS: u32 = 16;
 const LONG_TURNS: u32 = 4;
@@ -22,28 +21,22 @@ const KEEP_INSTANCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Trials {
     dependencies: Arc<Dependencies>,
-    spawner: Spawner,
     requests: Sender<()>,
     /// For the thread, which starts with the first request.
     unstarted: Option<(Receiver<()>, CoreCounter)>,
 }
 
 impl Trials {
-    pub fn new(dependencies: Arc<Dependencies>, spawner: &Spawner) -> Self {
+    pub fn new(dependencies: Arc<Dependencies>) -> Self {
         let (requests, asked) = crossbeam_channel::unbounded();
-        Self {
-            dependencies,
-            spawner: spawner.clone(),
-            requests,
-            unstarted: Some((asked, CoreCounter::new())),
-        }
+        Self { dependencies, requests, unstarted: Some((asked, CoreCounter::new())) }
     }
 
     /// The driver waits for each answer before it asks again.
     pub fn start(&mut self) {
         if let Some((asked, counter)) = self.unstarted.take() {
             let dependencies = self.dependencies.clone();
-            self.spawner.spawn("trials", move || serve(&dependencies, &asked, counter));
+            statite_sys::spawn("trials", move || serve(&dependencies, &asked, counter));
         }
         self.requests.send(()).expect("the thread outlives its handle");
     }

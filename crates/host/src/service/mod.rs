@@ -16,6 +16,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use statite_protocol::{BundleHash, Call, Input, ServiceAnswer, SessionId, SessionSpec, Term};
 use statite_store::Bundles;
+use statite_sys::Worker;
 
 use self::gate::LeaseEnd;
 use self::http::ServiceClient;
@@ -23,7 +24,6 @@ use self::requests::Requests;
 use crate::bundles;
 use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
-use crate::threads::{Spawner, Worker};
 
 pub(crate) struct ServiceCallers {
     sessions: HashMap<SessionId, (Arc<SessionCaller>, Worker)>,
@@ -32,7 +32,6 @@ pub(crate) struct ServiceCallers {
     bundles: Bundles,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
-    spawner: Spawner,
 }
 
 struct SessionCaller {
@@ -47,9 +46,9 @@ struct SessionCaller {
 }
 
 impl ServiceCallers {
-    pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox, spawner: &Spawner) -> Self {
+    pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
         let (sessions, leases) = Default::default();
-        Self { sessions, leases, bundles, telemetry, mailbox, spawner: spawner.clone() }
+        Self { sessions, leases, bundles, telemetry, mailbox }
     }
 
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
@@ -62,7 +61,7 @@ impl ServiceCallers {
                 requests: None.into(),
                 failing: false.into(),
             };
-            (caller.into(), Worker::new("service", &self.spawner))
+            (caller.into(), Worker::new("service"))
         });
     }
 
@@ -76,11 +75,11 @@ impl ServiceCallers {
     pub fn end_lease(&mut self, session: SessionId) {
         let lease = self.leases.remove(&session).inspect(LeaseEnd::make_now);
         let Some((caller, worker)) = lease.and(self.sessions.get_mut(&session)) else { return };
-        let (caller, mailbox, spawner) = (caller.clone(), self.mailbox.clone(), self.spawner.clone());
+        let (caller, mailbox) = (caller.clone(), self.mailbox.clone());
         let report = move |term, answer| mailbox.input(Input::Service { session, term, answer });
         worker.run(move || {
             if let Some(requests) = caller.requests.lock().take().filter(Requests::needs_report) {
-                spawner.spawn("requests", move || requests.outlast(report));
+                statite_sys::spawn("requests", move || requests.outlast(report));
             }
         });
     }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use statite_cluster::gossip::{LANE, Message};
 use statite_cluster::{Cluster, ClusterFile, Signed, Stamp};
 use statite_net::{CellId, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection};
+use statite_sys::Worker;
 
 use super::Configurator;
 use super::admission::{Admission, Admits};
@@ -19,7 +20,6 @@ use super::catch_up::CatchUp;
 use super::challenges::{Search, challenge, challenge_everybody};
 use super::contact::Contact;
 use crate::mail::{Mail, Mailbox};
-use crate::threads::{Spawner, Worker};
 
 /// A second peer with the same stamp is asked after this long. Every peer reports a change at once, and one copy of the
 /// file is enough.
@@ -85,7 +85,7 @@ struct Claim {
 }
 
 impl Gossip {
-    pub fn new(own: ProcessId, configurator: Arc<Configurator>, mailbox: Mailbox, spawner: &Spawner) -> Self {
+    pub fn new(own: ProcessId, configurator: Arc<Configurator>, mailbox: Mailbox) -> Self {
         let (cluster, now) = (configurator.cluster(), Instant::now());
         let neighbours = cluster.configuration.stamp.is_versioned().then(|| neighbours(&cluster.file, own));
         let mut catch_up = CatchUp::new(own.host, configurator.disk_ids(), now);
@@ -110,7 +110,7 @@ impl Gossip {
             own,
             configurator,
             mailbox,
-            worker: Worker::new("configuration", spawner),
+            worker: Worker::new("configuration"),
             ahead: BTreeMap::new(),
             checking: BTreeMap::new(),
             offered: BTreeSet::new(),
