@@ -7,6 +7,7 @@ mod exit;
 mod interrupts;
 mod lifetime;
 mod local_cluster;
+mod log_buffer;
 mod new_stations;
 mod operator_args;
 mod output;
@@ -37,7 +38,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     statite_sys::prefer(Slices::Short);
-    statite_sys::sweep_heap_in_background().expect("a new process can start a thread");
+    statite_sys::sweep_heap_in_background();
     end_quietly_when_unread();
     Cli::parse().command.run().unwrap_or_else(|error| {
         // Standard error may be a file on the very disk that has failed.

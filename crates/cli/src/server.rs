@@ -1,18 +1,16 @@
 //! What hosts, terminals and forwarders do so that no reader of their log can keep them from serving, or from ending.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::process::{self, ExitCode};
 
 use miette::Result;
 use statite_sys::exit_after;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::exit::COULD_NOT_RUN;
+use crate::log_buffer::LogBuffer;
 
-/// Lines beyond these are dropped, so that a stuck terminal or journal cannot block the thread that logs.
-const BUFFERED_LINES: usize = 4096;
 /// How long a process that is ending may take to say why.
 const LAST_WORDS_S: u32 = 3;
 /// As for any Rust program.
@@ -28,10 +26,11 @@ pub enum LogFormat {
 
 pub fn run(format: LogFormat, filter: Targets, serve: impl FnOnce() -> Result<()>) -> Result<ExitCode> {
     end_on_panic();
-    let _flushed_on_drop = start_logging(format, filter);
+    start_logging(format, filter);
     let outcome = serve();
     // Both flushing the log and printing an error can block.
     exit_after(LAST_WORDS_S, if outcome.is_ok() { 0 } else { COULD_NOT_RUN });
+    let _ = LogBuffer.flush();
     outcome.map(|()| ExitCode::SUCCESS)
 }
 
@@ -50,14 +49,11 @@ fn end_on_panic() {
     }));
 }
 
-fn start_logging(format: LogFormat, filter: Targets) -> WorkerGuard {
-    let buffer = NonBlockingBuilder::default().buffered_lines_limit(BUFFERED_LINES).thread_name("logger");
-    let (writer, guard) = buffer.finish(io::stderr());
-    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
+fn start_logging(format: LogFormat, filter: Targets) {
+    let lines = tracing_subscriber::fmt::layer().with_writer(|| LogBuffer);
     let lines = match format {
         LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
     };
     tracing_subscriber::registry().with(lines).with(filter).init();
-    guard
 }

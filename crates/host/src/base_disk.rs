@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
+use crossbeam_channel::{Receiver, Sender, TryRecvError, bounded};
 use statite_protocol::{Position, SessionId};
 use statite_store::{Bases, PendingCalls};
 use statite_sys::{Slices, prefer};
@@ -25,51 +25,30 @@ pub(crate) struct BaseDiskWatcher {
 impl BaseDiskWatcher {
     /// It looks once before it returns, so a host that starts on a full disk accepts no session.
     pub fn start(bases: Bases, calls: PendingCalls, mailbox: Mailbox) -> Self {
-        let ((stop, stopped), mut was_unfit) = (bounded(0), false);
-        watch_for_hangs(calls, mailbox.clone(), stopped.clone());
-        let mut scrubber =
-            Scrubber { bases: bases.clone(), mailbox: mailbox.clone(), next: None, due: Instant::now() };
-        let mut look = move || {
-            let problem = bases.unfitness(was_unfit);
-            if std::mem::replace(&mut was_unfit, problem.is_some()) == problem.is_some() {
-                return;
-            }
-            match problem {
-                Some(error) => {
-                    tracing::error!(%error, "the bases' disk is full or failing; sessions will leave this host")
-                }
-                None => tracing::info!("bases can be stored again"),
-            }
-            mailbox.post(Mail::BaseDiskUnfit(was_unfit));
-        };
-        look();
-        statite_sys::spawn("base-disk", move || {
-            prefer(Slices::Long);
-            while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                look();
-                scrubber.report_missing();
-                scrubber.step();
-            }
-        });
+        let (stop, stopped) = bounded(0);
+        watch_for_hangs(calls, OldestCall::default(), mailbox.clone(), stopped.clone());
+        let mut scrubber = Scrubber { bases, mailbox, is_unfit: false, next: None, due: Instant::now() };
+        scrubber.check_fitness();
+        scrubber.repeat(stopped);
         Self { _stop: stop }
     }
 }
 
-/// This needs a thread that never touches the disk.
-fn watch_for_hangs(calls: PendingCalls, mailbox: Mailbox, stopped: Receiver<()>) {
-    statite_sys::spawn("base-disk-hangs", move || {
-        let mut oldest = OldestCall::default();
-        while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let was_hung = oldest.is_hung();
-            oldest.observe(calls.oldest());
-            match (was_hung, oldest.is_hung()) {
-                (false, true) => tracing::error!("the bases' disk hangs; sessions will leave this host"),
-                (true, false) => tracing::info!("the bases' disk answers again"),
-                _ => continue,
-            }
-            mailbox.post(Mail::BaseDiskHung(oldest.is_hung()));
+/// This runs on a thread that never touches the disk.
+fn watch_for_hangs(calls: PendingCalls, mut oldest: OldestCall, mailbox: Mailbox, stopped: Receiver<()>) {
+    let was_hung = oldest.is_hung();
+    oldest.observe(calls.oldest());
+    if oldest.is_hung() != was_hung {
+        if was_hung {
+            tracing::info!("the bases' disk answers again");
+        } else {
+            tracing::error!("the bases' disk hangs; sessions will leave this host");
         }
-    });
+        mailbox.post(Mail::BaseDiskHung(oldest.is_hung()));
+    }
+    if stopped.try_recv() == Err(TryRecvError::Empty) {
+        statite_sys::after(INTERVAL, move || watch_for_hangs(calls, oldest, mailbox, stopped));
+    }
 }
 
 #[derive(Default)]
@@ -93,11 +72,38 @@ impl OldestCall {
 struct Scrubber {
     bases: Bases,
     mailbox: Mailbox,
+    is_unfit: bool,
     next: Option<(SessionId, Position)>,
     due: Instant,
 }
 
 impl Scrubber {
+    fn repeat(mut self, stopped: Receiver<()>) {
+        statite_sys::spawn_after(INTERVAL, "base-disk", move || {
+            if stopped.try_recv() == Err(TryRecvError::Empty) {
+                prefer(Slices::Long);
+                self.check_fitness();
+                self.report_missing();
+                self.step();
+                self.repeat(stopped);
+            }
+        });
+    }
+
+    fn check_fitness(&mut self) {
+        let problem = self.bases.unfitness(self.is_unfit);
+        if std::mem::replace(&mut self.is_unfit, problem.is_some()) == problem.is_some() {
+            return;
+        }
+        match problem {
+            Some(error) => {
+                tracing::error!(%error, "the bases' disk is full or failing; sessions will leave this host")
+            }
+            None => tracing::info!("bases can be stored again"),
+        }
+        self.mailbox.post(Mail::BaseDiskUnfit(self.is_unfit));
+    }
+
     /// A member lets go of a base before it deletes it. So one that it held before a listing and after it should be there.
     fn report_missing(&self) -> Option<()> {
         let mut missing = self.held()?;

@@ -120,8 +120,6 @@ type Stored = BTreeMap<BundleHash, BTreeSet<HostId>>;
 
 /// A running copy never reads its bundle again, so nothing else would find damage while it can still be made up for.
 struct Scrubber {
-    /// A fetch from a silent host must not hold up an upgrade, so this is not the manager's.
-    worker: Worker,
     due: Instant,
     /// The worker has it until a check has ended.
     progress: Receiver<Progress>,
@@ -131,7 +129,7 @@ impl Scrubber {
     fn new() -> Self {
         let ((give, progress), due) = (bounded(1), Instant::now() + CHECK_INTERVAL);
         give.send(Progress { last: None, read_at: Instant::now(), missing: BTreeSet::new() }).ok();
-        Self { worker: Worker::new("bundle-scrubber"), due, progress }
+        Self { due, progress }
     }
 
     fn step(&mut self, now: Instant, dependencies: &Arc<Dependencies>, stored: Stored) {
@@ -139,7 +137,8 @@ impl Scrubber {
         let Ok(mut progress) = self.progress.try_recv() else { return };
         let (dependencies, (give_back, given_back)) = (dependencies.clone(), bounded(1));
         self.progress = given_back;
-        self.worker.run(move || {
+        // A fetch from a silent host must not hold up an upgrade, so the manager's worker is not used.
+        statite_sys::spawn("bundle-scrubber", move || {
             progress.check(now, &dependencies, &stored);
             give_back.send(progress).ok();
         });

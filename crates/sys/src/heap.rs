@@ -3,23 +3,22 @@
 #![allow(unsafe_code)]
 
 use std::time::Duration;
-use std::{io, thread};
 
-use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t, mi_thread_init};
 /// Buffers are made on one thread and freed on another for every batch. The C library's allocator
 /// spent a quarter of the live thread's time on that.
 pub use mimalloc::MiMalloc as Heap;
 
-use crate::{Slices, prefer};
+use crate::{Slices, prefer, spawn_after};
 
 /// The bindings have no name for this option, so it is changed only if it has its usual value.
 const PURGE_DELAY: (mi_option_t, libc::c_long) = (15, 1000);
 const NEVER_MS: libc::c_long = 24 * 60 * 60 * 1000;
 const SWEEP_EVERY: Duration = Duration::from_secs(3);
 
-/// Starts a thread that returns free memory to the system. Otherwise the allocator does that on whichever
+/// Has free memory returned to the system now and then. Otherwise the allocator does that on whichever
 /// thread next allocates, which can take 20 ms. Call this before starting any other thread.
-pub fn sweep_heap_in_background() -> io::Result<()> {
+pub fn sweep_heap_in_background() {
     let (option, usual) = PURGE_DELAY;
     // SAFETY: options may be read and set at any time, so long as only one thread does it.
     unsafe {
@@ -27,15 +26,17 @@ pub fn sweep_heap_in_background() -> io::Result<()> {
             mi_option_set(option, NEVER_MS);
         }
     }
-    let sweep = || {
-        prefer(Slices::Long);
-        loop {
-            thread::sleep(SWEEP_EVERY);
-            // SAFETY: it touches only memory that is free.
-            unsafe { mi_collect(true) };
-        }
-    };
-    thread::Builder::new().name("sweeper".into()).spawn(sweep).map(drop)
+    spawn_after(SWEEP_EVERY, "sweeper", sweep);
+}
+
+fn sweep() {
+    prefer(Slices::Long);
+    // SAFETY: it touches only memory that is free. It would do nothing on a thread that the allocator does not know.
+    unsafe {
+        mi_thread_init();
+        mi_collect(true);
+    }
+    spawn_after(SWEEP_EVERY, "sweeper", sweep);
 }
 
 #[cfg(test)]

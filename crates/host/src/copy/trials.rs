@@ -1,11 +1,12 @@
 //! Measures this host's speed with a short benchmark, which is timed and slowed down exactly as copies are.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
 use statite_membrane::{Engine, Trial};
 use statite_protocol::{Cores, Input, Speed};
+use statite_sys::Worker;
 
 use super::speed::{Governor, Stopwatch};
 use crate::dependencies::Dependencies;
@@ -21,45 +22,40 @@ const KEEP_INSTANCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Trials {
     dependencies: Arc<Dependencies>,
-    requests: Sender<()>,
-    /// For the thread, which starts with the first request.
-    unstarted: Option<(Receiver<()>, CoreCounter)>,
+    worker: Worker,
+    counter: Arc<Mutex<CoreCounter>>,
+    /// Each trial keeps it alive for [`KEEP_INSTANCE`].
+    instance: Arc<Mutex<Weak<Mutex<Trial>>>>,
 }
 
 impl Trials {
     pub fn new(dependencies: Arc<Dependencies>) -> Self {
-        let (requests, asked) = crossbeam_channel::unbounded();
-        Self { dependencies, requests, unstarted: Some((asked, CoreCounter::new())) }
+        let counter = Arc::new(CoreCounter::new().into());
+        Self { dependencies, worker: Worker::new("trials"), counter, instance: Arc::default() }
     }
 
     /// The driver waits for each answer before it asks again.
     pub fn start(&mut self) {
-        if let Some((asked, counter)) = self.unstarted.take() {
-            let dependencies = self.dependencies.clone();
-            statite_sys::spawn("trials", move || serve(&dependencies, &asked, counter));
-        }
-        self.requests.send(()).expect("the thread outlives its handle");
+        let (dependencies, counter, kept) =
+            (self.dependencies.clone(), self.counter.clone(), self.instance.clone());
+        self.worker.run(move || {
+            let mut kept = kept.lock();
+            let trial = kept.upgrade().unwrap_or_else(|| Arc::new(new_trial(dependencies.engine).into()));
+            *kept = Arc::downgrade(&trial);
+            let cores = count_cores(&*dependencies.environment, &mut counter.lock());
+            dependencies.mailbox.input(Input::Trial(measure(&dependencies, &mut trial.lock()), cores));
+            statite_sys::spawn_after(KEEP_INSTANCE, "trials", move || drop(trial));
+        });
     }
 }
 
-fn serve(dependencies: &Dependencies, requests: &Receiver<()>, mut counter: CoreCounter) {
-    while requests.recv().is_ok() {
-        let mut trial = loop {
-            match Trial::new(dependencies.engine) {
-                Ok(trial) => break trial,
-                Err(error) => {
-                    tracing::error!(%error, "cannot measure this host's speed; is it out of memory?")
-                }
-            }
-            std::thread::sleep(KEEP_INSTANCE);
-        };
-        loop {
-            let cores = count_cores(&*dependencies.environment, &mut counter);
-            dependencies.mailbox.input(Input::Trial(measure(dependencies, &mut trial), cores));
-            if requests.recv_timeout(KEEP_INSTANCE).is_err() {
-                break;
-            }
+fn new_trial(engine: Engine) -> Trial {
+    loop {
+        match Trial::new(engine) {
+            Ok(trial) => return trial,
+            Err(error) => tracing::error!(%error, "cannot measure this host's speed; is it out of memory?"),
         }
+        std::thread::sleep(KEEP_INSTANCE);
     }
 }
 
