@@ -5,6 +5,7 @@
 
 mod base;
 mod bundles;
+mod chore;
 mod disk;
 mod error;
 mod log;

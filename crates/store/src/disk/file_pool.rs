@@ -11,13 +11,14 @@ use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
+use crossbeam_channel::{Receiver, Sender, bounded};
 
 use super::stream::{lock_draft, shorten};
 use super::{Disk, Draft, File, has_random_name};
 use crate::Settings;
+use crate::chore::Chore;
 
 const EXTENSION: &str = "scrap";
 /// The name of a shared pool, which lies beside its hosts' directories.
@@ -43,6 +44,7 @@ const LEAST_RANDOM: u64 = 1 << 32;
 pub struct FilePool {
     pool: Arc<Pool>,
     arrivals: Sender<PathBuf>,
+    maintenance: Chore,
 }
 
 struct Pool {
@@ -73,8 +75,9 @@ impl FilePool {
         let pool =
             Arc::new(Pool { disk, home: home.to_owned(), directory, capacity: settings.file_pool_bytes });
         let maintained = pool.clone();
-        std::thread::Builder::new().name("file-pool".into()).spawn(move || maintained.maintain(&arrived))?;
-        Ok(Self { pool, arrivals })
+        let maintenance = Chore::new("file-pool", move || Some(maintained.maintain(&arrived)));
+        maintenance.wake();
+        Ok(Self { pool, arrivals, maintenance })
     }
 
     /// Where the pool is that `home` would share with its neighbours.
@@ -86,7 +89,10 @@ impl FilePool {
     pub fn put(&self, path: &Path) -> io::Result<()> {
         let (disk, draft) = (&self.pool.disk, self.pool.home.join(Draft::fresh_name()));
         match disk.rename(path, &draft) {
-            Ok(()) if self.arrivals.try_send(draft.clone()).is_ok() => Ok(()),
+            Ok(()) if self.arrivals.try_send(draft.clone()).is_ok() => {
+                self.maintenance.wake();
+                Ok(())
+            }
             Ok(()) => disk.remove(&draft),
             // A full disk can refuse a rename.
             Err(_) => disk.remove(path),
@@ -104,28 +110,23 @@ impl FilePool {
 
 impl Pool {
     /// Adds incoming files to the pool. Deletes the oldest file if it has waited too long, or the pool or the
-    /// disk is too full.
-    fn maintain(&self, arrived: &Receiver<PathBuf>) {
-        loop {
-            let room = self.disk.room(&self.directory).unwrap_or(0);
-            let all: Vec<_> = self.list().collect();
-            let is_full =
-                room < KEEP_ABOVE_ROOM || all.iter().map(|pooled| pooled.bytes).sum::<u64>() > self.capacity;
-            let oldest = all.into_iter().min_by_key(|pooled| pooled.since);
-            let should_delete =
-                |pooled: &&PooledFile| is_full || pooled.since.elapsed().is_ok_and(|age| age > KEEP_FOR);
-            let freed = oldest.as_ref().filter(should_delete).is_some_and(|pooled| self.free(pooled, room));
-            let pause = if oldest.is_some() { CHECK_EVERY } else { IDLE_INTERVAL };
-            let first = arrived.recv_timeout(if freed { Duration::ZERO } else { pause });
-            if first == Err(RecvTimeoutError::Disconnected) {
-                return;
-            }
-            for draft in first.into_iter().chain(arrived.try_iter()) {
-                if let Err(error) = self.admit(&draft).or_else(|_| self.disk.remove(&draft)) {
-                    tracing::warn!(path = %draft.display(), %error, "cannot delete until the next start");
-                }
+    /// disk is too full. Returns when to look again.
+    fn maintain(&self, arrived: &Receiver<PathBuf>) -> Instant {
+        for draft in arrived.try_iter() {
+            if let Err(error) = self.admit(&draft).or_else(|_| self.disk.remove(&draft)) {
+                tracing::warn!(path = %draft.display(), %error, "cannot delete until the next start");
             }
         }
+        let room = self.disk.room(&self.directory).unwrap_or(0);
+        let all: Vec<_> = self.list().collect();
+        let is_full =
+            room < KEEP_ABOVE_ROOM || all.iter().map(|pooled| pooled.bytes).sum::<u64>() > self.capacity;
+        let oldest = all.into_iter().min_by_key(|pooled| pooled.since);
+        let should_delete =
+            |pooled: &&PooledFile| is_full || pooled.since.elapsed().is_ok_and(|age| age > KEEP_FOR);
+        let freed = oldest.as_ref().filter(should_delete).is_some_and(|pooled| self.free(pooled, room));
+        let pause = if oldest.is_some() { CHECK_EVERY } else { IDLE_INTERVAL };
+        Instant::now() + if freed { Duration::ZERO } else { pause }
     }
 
     fn list(&self) -> impl Iterator<Item = PooledFile> {

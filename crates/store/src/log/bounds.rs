@@ -118,6 +118,16 @@ impl BoundsFile {
         self.raise(shared, Bounds { oldest, end, newest }).ok();
     }
 
+    /// Whether the file has yet to be told of the log's end.
+    pub fn is_behind(&self, shared: &Shared) -> bool {
+        shared
+            .catalog
+            .lock()
+            .segments
+            .back()
+            .is_some_and(|last| self.written.end < (last.header.number, last.end))
+    }
+
     /// Must succeed before any segment below `oldest` is reclaimed.
     pub fn give_up_below(&mut self, shared: &Shared, oldest: SegmentNumber) -> io::Result<()> {
         // A file that cannot be written must not stop reclaiming, nor stay to call that a loss.

@@ -30,10 +30,6 @@ struct Sorted {
 }
 
 impl Cache {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// The session's entries in the frames of `extent`, or `None` if the segment is damaged before their
     /// end. It must be a segment that has stopped growing.
     pub fn entries(

@@ -1,11 +1,11 @@
-//! The cleaner's thread. It reclaims old segments, keeps the reserve and a spare segment ready, and between
+//! The cleaner reclaims old segments, keeps the reserve and a spare segment ready, and between
 //! those passes notes the log's bounds and checks its segments.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Receiver;
 use statite_protocol::{Entry, SessionId};
 
 use super::bounds::{self, BoundsFile};
@@ -23,33 +23,52 @@ const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' metadata and tombstones go into one frame.
 const FACTS_AT_ONCE: usize = 64;
 
-pub(super) fn run(shared: &Shared, wake_ups: &Receiver<()>, mut bounds: BoundsFile) {
-    let (mut failing, mut follow_at, mut scrubber) = (false, Instant::now(), Scrubber::new());
-    while !shared.queue.is_closed() {
+pub(super) struct Cleaner {
+    bounds: BoundsFile,
+    scrubber: Scrubber,
+    is_failing: bool,
+    next_pass: Instant,
+    follow_at: Instant,
+}
+
+impl Cleaner {
+    pub fn new(bounds: BoundsFile) -> Self {
+        let now = Instant::now();
+        Self { bounds, scrubber: Scrubber::new(), is_failing: false, next_pass: now, follow_at: now }
+    }
+
+    /// Does what is due, and returns when more will be.
+    pub fn step(&mut self, shared: &Shared) -> Option<Instant> {
+        if shared.wants_pass.swap(false, SeqCst) || Instant::now() >= self.next_pass {
+            self.pass(shared);
+        }
+        if shared.catalog.lock().segments.is_empty() {
+            return Some(self.next_pass);
+        }
+        if Instant::now() >= self.follow_at {
+            self.bounds.follow(shared);
+            self.scrubber.step_if_due(shared);
+            self.follow_at = Instant::now() + bounds::INTERVAL;
+        }
+        let may_grow = shared.has_sessions() || self.bounds.is_behind(shared);
+        Some(self.next_pass.min(if may_grow {
+            self.follow_at
+        } else {
+            self.follow_at.max(self.scrubber.due(shared))
+        }))
+    }
+
+    fn pass(&mut self, shared: &Shared) {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::KEEP_FOR);
-        bounds.create_if_missing(shared);
-        let outcome = run_pass(shared, in_use, &mut bounds);
-        if let (Err(error), false) = (&outcome, failing) {
+        self.bounds.create_if_missing(shared);
+        let outcome = run_pass(shared, in_use, &mut self.bounds);
+        if let (Err(error), false) = (&outcome, self.is_failing) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
-        failing = outcome.is_err();
+        self.is_failing = outcome.is_err();
         let nearly_full = room::review(shared);
-        let next_pass = Instant::now() + if failing || nearly_full { RETRY } else { spares::KEEP_FOR };
-        let has_no_files = shared.spares.is_empty() && shared.reserve.len() == 0;
-        if has_no_files && !(failing || nearly_full) && shared.catalog.lock().segments.is_empty() {
-            wake_ups.recv().ok();
-            continue;
-        }
-        loop {
-            if Instant::now() >= follow_at {
-                bounds.follow(shared);
-                scrubber.step_if_due(shared);
-                follow_at = Instant::now() + bounds::INTERVAL;
-            }
-            if wake_ups.recv_deadline(next_pass.min(follow_at)).is_ok() || Instant::now() >= next_pass {
-                break;
-            }
-        }
+        self.next_pass =
+            Instant::now() + if self.is_failing || nearly_full { RETRY } else { spares::KEEP_FOR };
     }
 }
 
@@ -220,6 +239,7 @@ fn split(entries: Vec<Entry>, most_bytes: usize) -> Vec<Vec<Entry>> {
 fn carry(shared: &Shared, from: SegmentNumber, payload: Payload) -> io::Result<()> {
     let (written, outcome) = crossbeam_channel::bounded(1);
     shared.queue.push_carry(Carry { from, payload, written });
+    shared.writer.wake();
     with_backoff(|| outcome.recv()).map_err(|_| ErrorKind::StorageFull.into())
 }
 

@@ -46,22 +46,26 @@ mod writer;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::thread::JoinHandle;
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, bounded};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use statite_protocol::{Entry, Index, Position, SessionId, Ticket, Write};
 
+use crate::chore::Chore;
 use crate::disk::{ALIGNMENT, Aligned, Disk, FilePool, PIECE};
-use crate::error::{At, with_retries};
+use crate::error::with_retries;
 use crate::{Settings, StoreError};
 use bounds::BoundsFile;
 pub use builder::{LogBuilder, SessionFacts};
 use catalog::Catalog;
+use cleaner::Cleaner;
 pub use damage::Damage;
 use queue::Queue;
+use reader::Reader;
 use record::Record;
 pub(crate) use recovery::Recovered;
 use reserve::Reserve;
@@ -115,8 +119,8 @@ pub enum Refused {
 /// Dropping the log abandons the batches that are not yet synced, as a crash would.
 pub struct Log {
     shared: Arc<Shared>,
-    reads: Option<Sender<(SessionId, Index, usize)>>,
-    threads: Vec<JoinHandle<()>>,
+    reads: Sender<(SessionId, Index, usize)>,
+    reader: Chore,
 }
 
 struct Shared {
@@ -133,7 +137,12 @@ struct Shared {
     warning: room::Warning,
     damage: damage::Tracker,
     file_pool: FilePool,
-    cleaner: Sender<()>,
+    writer: Chore,
+    cleaner: Chore,
+    /// The cleaner has been woken for a pass, and not only by its timer.
+    wants_pass: AtomicBool,
+    /// Each step of a chore holds it for reading, so that closing can wait for them all.
+    steps: RwLock<()>,
     report: Box<dyn Fn(LogEvent) + Send + Sync>,
 }
 
@@ -149,7 +158,26 @@ impl Shared {
     }
 
     fn wake_cleaner(&self) {
-        self.cleaner.try_send(()).ok();
+        self.wants_pass.store(true, SeqCst);
+        self.cleaner.wake();
+    }
+
+    fn has_sessions(&self) -> bool {
+        !self.catalog.lock().sessions.values().all(|state| state.is_retired())
+    }
+
+    /// A chore that runs only while the log is open.
+    fn chore(
+        shared: &Weak<Self>,
+        name: &'static str,
+        mut step: impl FnMut(&Self) -> Option<Instant> + Send + 'static,
+    ) -> Chore {
+        let shared = shared.clone();
+        Chore::new(name, move || {
+            let shared = shared.upgrade()?;
+            let _running = shared.steps.read();
+            if shared.queue.is_closed() { None } else { step(&shared) }
+        })
     }
 }
 
@@ -170,9 +198,9 @@ impl Log {
         let newest = catalog.segments.back().map_or(0, |newest| newest.header.number);
         let sessions: Vec<_> = catalog.sessions.keys().copied().collect();
 
-        let (cleaner, wake_ups) = bounded(1);
         let (reads, requests) = bounded(MAX_WAITING_READS);
-        let shared = Arc::new(Shared {
+        let (mut cleaner, mut reader) = (Cleaner::new(BoundsFile::new(bounds)), Reader::new(requests));
+        let shared = Arc::new_cyclic(|own| Shared {
             disk,
             directory: directory.to_owned(),
             settings,
@@ -184,15 +212,16 @@ impl Log {
             warning: room::Warning::default(),
             damage: damage::Tracker::new(damaged.then_some(newest)),
             file_pool,
-            cleaner,
+            writer: Shared::chore(own, "log-writer", |shared| Writer::new(shared).run().and(None)),
+            cleaner: Shared::chore(own, "log-cleaner", move |shared| cleaner.step(shared)),
+            wants_pass: AtomicBool::default(),
+            steps: RwLock::default(),
             report,
         });
         sessions.into_iter().for_each(|session| damage::report(&shared, session));
-        let mut log = Self { shared, reads: Some(reads), threads: Vec::new() };
-        log.spawn("log-writer", move |shared| _ = Writer::new(&shared).run())?;
-        log.spawn("log-cleaner", move |shared| cleaner::run(&shared, &wake_ups, BoundsFile::new(bounds)))?;
-        log.spawn("log-reader", move |shared| reader::serve(&shared, &requests))?;
-        Ok(log)
+        shared.wake_cleaner();
+        let reader = Shared::chore(&Arc::downgrade(&shared), "log-reader", move |shared| reader.step(shared));
+        Ok(Self { shared, reads, reader })
     }
 
     /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk. The exception
@@ -207,7 +236,7 @@ impl Log {
         writes: Vec<(SessionId, Write)>,
         longest_delay: Duration,
     ) -> Result<(), Refused> {
-        self.shared.queue.push(ticket, writes, longest_delay)
+        self.shared.queue.push(ticket, writes, longest_delay).inspect(|()| self.shared.writer.wake())
     }
 
     /// Reads synced entries from `from` on, up to about `max_bytes`, and waits for them.
@@ -217,8 +246,9 @@ impl Log {
 
     /// Like [`read`](Self::read), but returns at once. The answer is a [`LogEvent::Read`].
     pub fn request(&self, session: SessionId, from: Index, max_bytes: usize) {
-        let request = (session, from, max_bytes);
-        if self.reads.as_ref().is_none_or(|reads| reads.try_send(request).is_err()) {
+        if self.reads.try_send((session, from, max_bytes)).is_ok() {
+            self.reader.wake();
+        } else {
             (self.shared.report)(LogEvent::Read { session, from, entries: Vec::new() });
         }
     }
@@ -236,26 +266,11 @@ impl Log {
     pub fn has_met_a_refusal(&self) -> bool {
         self.shared.damage.has_met_a_refusal()
     }
-
-    fn spawn(
-        &mut self,
-        name: &str,
-        body: impl FnOnce(Arc<Shared>) + Send + 'static,
-    ) -> Result<(), StoreError> {
-        let shared = self.shared.clone();
-        let thread = std::thread::Builder::new().name(name.into()).spawn(|| body(shared));
-        self.threads.push(thread.at(&self.shared.directory)?);
-        Ok(())
-    }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
         self.shared.queue.close();
-        self.shared.wake_cleaner();
-        self.reads = None;
-        for thread in self.threads.drain(..) {
-            thread.join().ok();
-        }
+        drop(self.shared.steps.write());
     }
 }

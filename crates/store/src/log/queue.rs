@@ -99,8 +99,8 @@ impl Queue {
         self.changed.notify_one();
     }
 
-    /// Waits until the writer has something to do. `None` once closed.
-    pub fn take(&self, most_bytes: usize) -> Option<(Option<Carry>, Vec<Batch>)> {
+    /// Waits until the writer has something to do. `None` once closed, or if nothing has come for `patience`.
+    pub fn take(&self, most_bytes: usize, patience: Duration) -> Option<(Option<Carry>, Vec<Batch>)> {
         let mut state = self.state.lock();
         while !state.closed {
             let now = Instant::now();
@@ -108,8 +108,8 @@ impl Queue {
                 return Some((state.carry.take(), state.pop_frame(now, most_bytes)));
             } else if let Some(due) = state.due {
                 self.changed.wait_until(&mut state, due);
-            } else {
-                self.changed.wait(&mut state);
+            } else if self.changed.wait_for(&mut state, patience).timed_out() {
+                break;
             }
         }
         None

@@ -1,9 +1,9 @@
 //! Reads old entries back, verifying them again on the way.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError};
+use crossbeam_channel::Receiver;
 use statite_protocol::{Entry, Index, SessionId};
 
 use super::cache::Cache;
@@ -16,25 +16,32 @@ use crate::disk::Aligned;
 
 const CACHE_LIFE: Duration = Duration::from_secs(1);
 
-/// Answers requests until there can be no more. Its cache lasts only while they keep coming.
-pub(super) fn serve(shared: &Shared, requests: &Receiver<(SessionId, Index, usize)>) {
-    let mut cache = Cache::default();
-    loop {
-        let request = if cache.is_empty() {
-            requests.recv().map_err(Into::into)
-        } else {
-            requests.recv_timeout(CACHE_LIFE)
-        };
-        match request {
-            Ok((session, from, max_bytes)) => {
-                let entries = read(shared, Some(&mut cache), session, from, max_bytes)
-                    .inspect_err(|error| tracing::warn!(%session, %from, %error, "cannot read the log"))
-                    .unwrap_or_default();
-                (shared.report)(LogEvent::Read { session, from, entries });
+/// Answers requests. Its cache lasts only while they keep coming.
+pub(super) struct Reader {
+    requests: Receiver<(SessionId, Index, usize)>,
+    cache: Cache,
+    cache_expires: Instant,
+}
+
+impl Reader {
+    pub fn new(requests: Receiver<(SessionId, Index, usize)>) -> Self {
+        Self { requests, cache: Cache::default(), cache_expires: Instant::now() }
+    }
+
+    pub fn step(&mut self, shared: &Shared) -> Option<Instant> {
+        let Ok((session, from, max_bytes)) = self.requests.try_recv() else {
+            if Instant::now() < self.cache_expires {
+                return Some(self.cache_expires);
             }
-            Err(RecvTimeoutError::Timeout) => cache = Cache::default(),
-            Err(RecvTimeoutError::Disconnected) => return,
-        }
+            self.cache = Cache::default();
+            return None;
+        };
+        let entries = read(shared, Some(&mut self.cache), session, from, max_bytes)
+            .inspect_err(|error| tracing::warn!(%session, %from, %error, "cannot read the log"))
+            .unwrap_or_default();
+        (shared.report)(LogEvent::Read { session, from, entries });
+        self.cache_expires = Instant::now() + CACHE_LIFE;
+        Some(Instant::now())
     }
 }
 

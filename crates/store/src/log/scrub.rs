@@ -22,8 +22,12 @@ impl Scrubber {
         Self { last: 0, since: Instant::now(), listed: Instant::now() }
     }
 
+    pub fn due(&self, shared: &Shared) -> Instant {
+        self.listed + shared.settings.scrub_interval / LISTINGS
+    }
+
     pub fn step_if_due(&mut self, shared: &Shared) {
-        if self.listed.elapsed() >= shared.settings.scrub_interval / LISTINGS {
+        if Instant::now() >= self.due(shared) {
             self.listed = Instant::now();
             condemn_missing(shared);
         }
