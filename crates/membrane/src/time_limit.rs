@@ -18,6 +18,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use statite_sys::LongTurn;
 
 use crate::failure::Failure;
 
@@ -37,6 +38,7 @@ pub(crate) struct TimeLimit {
     used: Duration,
     /// The thread's processor time and the count of ticks, when this turn was last charged.
     last_tick: Option<(Duration, u32)>,
+    long_turn: LongTurn,
 }
 
 impl TimeLimit {
@@ -49,8 +51,9 @@ impl TimeLimit {
         Self { limit: factor.map(|factor| (limit + MOST_PER_TICK).saturating_mul(factor)), ..Self::default() }
     }
 
-    /// Charges the time since the last tick, given the processor time of the turn's thread.
+    /// Charges the time since the last tick, given the processor time of the turn's thread. A long turn may sleep here.
     pub fn tick(&mut self, thread_time: Duration) -> Result<(), Failure> {
+        self.long_turn.make_room();
         self.charge(thread_time, TICKS.load(Ordering::Relaxed))
     }
 
