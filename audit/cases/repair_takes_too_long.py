@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import Cluster, advisory, apps, case, demand, need, say, wait
+from harness import Cluster, apps, case, demand, need, say, wait
 
 LIMIT_S = 13
 
@@ -16,8 +16,7 @@ def time_to_repair(cluster, sessions, host):
     return time.time() - began
 
 
-@case("R4", seconds=80, cores=6, memory_gib=12)
-@advisory("the times depend on how busy the machine is")
+@case("R4", seconds=50, cores=6, memory_gib=12)
 def overload():
     """Four sessions take turns of 0.5 s, on four hosts of one core each."""
     cluster, cores = Cluster(4, keys="file_pool_mib = 64", start=False), sorted(os.sched_getaffinity(0))
