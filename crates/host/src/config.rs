@@ -11,7 +11,6 @@ pub use statite_membrane::Engine;
 use statite_protocol::{self as protocol, Settings};
 use statite_sky::{CellId, HostId, ProcessId};
 
-use crate::warn_of_renamed_keys;
 
 /// What one host needs besides the cluster file. Relative paths start at this file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -38,12 +37,10 @@ pub struct HostConfig {
     /// pool is a directory there, named `scrapyard`. Its files hold old sessions' bytes, so those hosts must
     /// all be of this cluster.
     #[serde(default)]
-    #[serde(alias = "share_scrap")]
     pub share_file_pool: bool,
     /// The size limit of the file pool. Overwriting a pooled file stalls a disk less than freeing it. Hosts
     /// that share a pool share this too. Zero keeps none.
     #[serde(default = "default_file_pool_mib")]
-    #[serde(alias = "scrap_mib")]
     pub file_pool_mib: u64,
     // In one pair of runs, a limit of 8 took the control's p95 from 33.7 to 24.3 ms. It is off because it holds
     // more memory (73.5 GiB in place of 70.1), and helps only where freeing stalls the machine. Set it on a
@@ -139,7 +136,6 @@ pub struct Tuning {
     /// How long a sync that no client is waiting for may be delayed, so that it can be combined with others.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
-    #[serde(alias = "sync_patience")]
     pub longest_sync_delay: Duration,
     pub catch_up: CatchUp,
     /// How much of each log's end is kept in memory.
@@ -214,7 +210,6 @@ impl HostConfig {
             fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Syntax { path: path.into(), cause: Box::new(cause) })?;
-        warn_of_renamed_keys(path.display(), &toml::from_str(&text).unwrap_or_default());
         let Self { cluster, credentials, log_directory, base_directory, .. } = &mut config;
         for relative in [cluster, credentials, log_directory, base_directory] {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);

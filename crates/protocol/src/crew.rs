@@ -51,7 +51,6 @@ pub struct Crew {
     pub outgoing: Vec<MemberId>,
     pub learners: Vec<MemberId>,
     /// The term in which the session was last recovered from disks; zero if it never was.
-    #[serde(alias = "refounded")]
     pub reformed: Term,
     /// For each recovery, oldest first, where the recovered log ended and the term in which it carried on.
     /// Nothing between the two is in this crew's log. Entries whose term is zero come first, and are no gaps: they

@@ -58,7 +58,6 @@ impl Source {
                 ScenarioError::plain(format!("cannot set `{key}`: the scenario has no such table or item"))
             })?;
         }
-        root.as_table().inspect(|table| statite_host::warn_of_renamed_keys(&self.name, table));
         inherit_load(&mut root);
         let chooses_far_handovers = root.get("sky").and_then(|sky| sky.get("far_handovers")).is_some();
 
