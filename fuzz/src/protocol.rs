@@ -91,6 +91,7 @@ pub fn spec() -> SessionSpec {
         args: "b".into(),
         founders,
         ancestors: Vec::new(),
+        kept_id: None,
     }
 }
 

@@ -60,7 +60,7 @@ impl NewSession {
 
     fn spec(&self, site: SiteName, founders: [MemberId; 3]) -> SessionSpec {
         let (name, args, bundle) = (self.name.clone(), self.args.clone(), blake3::hash(&self.bundle).into());
-        SessionSpec { name, site, bundle, args, founders, ancestors: Vec::new() }
+        SessionSpec { name, site, bundle, args, founders, ancestors: Vec::new(), kept_id: None }
     }
 }
 

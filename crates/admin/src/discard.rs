@@ -82,9 +82,7 @@ impl Operator {
     /// Those of `hosts` that do not confirm that every tombstone which they have shown is on disk.
     pub(super) fn with_unstored_tombstones(&mut self, hosts: &[ProcessId]) -> Vec<ProcessId> {
         let replies = self.call_each(hosts, &Call::Node(Request::AwaitTombstones));
-        // An earlier build refuses the request, and cannot be asked in any other way.
-        let is_stored =
-            |reply: &_| matches!(reply, Ok(Reply::Node(Response::Done)) | Err(OperatorError::Refused { .. }));
+        let is_stored = |reply: &_| matches!(reply, Ok(Reply::Node(Response::Done)));
         hosts.iter().zip(replies).filter(|(_, reply)| !is_stored(reply)).map(|(&host, _)| host).collect()
     }
 }

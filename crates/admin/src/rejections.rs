@@ -276,9 +276,9 @@ mod tests {
     /// The original has had effects 3 and 4 rejected, and has forgotten its rejections up to effect 2.
     #[test]
     fn only_the_effects_that_a_save_awaits_are_given_rejections_or_leave_it_in_doubt() {
-        let kept = BTreeMap::from([3, 4].map(|effect| (Seq(effect), (500u16, 500u16, Some(vec![0u8; 0])))));
+        let rejected = Rejected::whole(500, Default::default());
+        let kept = BTreeMap::from([3, 4].map(|effect| (Seq(effect), (&rejected, None::<SessionId>))));
         let rejections = wire::decode(&wire::encode(&(kept, Seq(2)))).unwrap();
-        let rejected = Rejected { status: 500, body: Default::default(), original: 500 };
         let original = Caller { session: ORIGINAL, owner: None, is_confirmed: true, rejections, open: None };
         let callers = Callers { all: vec![original], have_all_answered: true };
         let awaiting = |numbers: &[Seq]| Awaited::in_save_of(ORIGINAL, &[], numbers);

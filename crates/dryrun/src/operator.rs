@@ -107,6 +107,7 @@ impl World<'_> {
                         args: Bytes::new(),
                         founders: [first, second, third],
                         ancestors: Vec::new(),
+                        kept_id: None,
                     });
                 }
                 answers => {

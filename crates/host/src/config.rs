@@ -11,7 +11,6 @@ pub use statite_membrane::Engine;
 use statite_protocol::{self as protocol, Settings};
 use statite_sky::{CellId, HostId, ProcessId};
 
-
 /// What one host needs besides the cluster file. Relative paths start at this file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

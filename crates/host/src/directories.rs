@@ -1,10 +1,11 @@
 //! Locks a process's data directories, and ties them permanently to it and to each other.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use std::{fmt, fs, io, thread};
 
 use statite_cluster::ClusterFile;
+use statite_migrate::current_mark_name;
 use statite_net::Fingerprint;
 use statite_protocol::{Position, Stored};
 use statite_sky::{CellId, HostId, ProcessId};
@@ -15,6 +16,8 @@ use crate::{HostConfig, HostError};
 /// What the two directories hold, in the order in which they are listed here.
 const USES: [&str; 2] = ["log", "bases"];
 
+/// Of all the formats in a directory together.
+const VERSION: u32 = 4;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The name of an empty file, which says whose a directory is. Unlike contents, a name cannot be half written.
@@ -26,8 +29,7 @@ struct Mark {
     authority: Fingerprint,
     /// Drawn at random, and the same in a log directory and the base directory that goes with it.
     pair: u64,
-    /// When the directory was first used, in seconds of Unix time. Nothing depends on it.
-    since: u64,
+    version: u32,
 }
 
 pub(crate) struct Directories {
@@ -59,11 +61,11 @@ impl Directories {
             return Err(HostError::UnpairedDirectories { log, bases });
         }
         // It may be a bare mount point. If the host voted from there, the real log would later pass for a whole one.
-        if let [None, Some(mark)] = marks
+        if let [None, Some(_)] = marks
             && holds_more_than_a_mark(&paths[1])?
         {
             let [path, bases] = paths;
-            return Err(HostError::MissingLog { path, mark: bases.join(mark.to_string()) });
+            return Err(HostError::MissingLog { path, mark: marks_in(&bases)?.1.pop().unwrap_or(bases) });
         }
         Ok(Self { paths, process, marks, _locks: locks })
     }
@@ -79,6 +81,18 @@ impl Directories {
             Some((path, mark)) => Err(HostError::OtherCluster { path: path.clone(), mark: mark.to_string() }),
             None => Ok(()),
         }
+    }
+
+    /// Converts whatever an earlier release has left in them.
+    pub fn migrate(&self, disk: &dyn Disk) -> Result<(), HostError> {
+        let [log, bases] = &self.paths;
+        let outcome = with_retries(|| match statite_migrate::migrate(disk, self.process.host, log, bases) {
+            Err(error) if !error.is_damage() && !error.is_lack_of_room() => {
+                Err(StoreError::Disk { path: error.path, source: error.cause })
+            }
+            outcome => Ok(outcome),
+        });
+        Ok(outcome??)
     }
 
     /// The file of the log's mark, if the base directory has none.
@@ -113,11 +127,10 @@ impl Directories {
     /// directory, any earlier log would be accepted.
     pub fn mark(&mut self, file: &ClusterFile) -> Result<(), HostError> {
         let (authority, process) = (file.authority.fingerprint(), self.process);
-        let since = unix_seconds();
-        let new = Mark { used_for: USES[0], process, authority, pair: rand::random(), since };
+        let new = Mark { used_for: USES[0], process, authority, pair: rand::random(), version: VERSION };
         let model = self.marks[0].or(self.marks[1]).unwrap_or(new);
         for (n, path) in self.paths.iter().enumerate().rev().filter(|&(n, _)| self.marks[n].is_none()) {
-            let name = Mark { used_for: USES[n], since, ..model }.to_string();
+            let name = Mark { used_for: USES[n], ..model }.to_string();
             on_disk(path, || RealDisk.create(&path.join(&name)).and_then(|_| RealDisk.sync_directory(path)))?;
         }
         Ok(())
@@ -126,7 +139,10 @@ impl Directories {
 
 /// The mark of the `n`th directory, unless it has not been used for that purpose yet.
 fn own_mark(paths: &[PathBuf; 2], n: usize, process: ProcessId) -> Result<Option<Mark>, HostError> {
-    let (path, marks) = (paths[n].clone(), marks_in(&paths[n])?);
+    let (path, (marks, _)) = (paths[n].clone(), marks_in(&paths[n])?);
+    if marks.iter().any(|mark| mark.version > VERSION) {
+        return Err(HostError::LaterVersion(path));
+    }
     if let Some(Mark { process: found, .. }) = marks.iter().find(|mark| mark.process != process) {
         return Err(if found.host == process.host {
             HostError::OtherCell { path, found: found.cell, cell: process.cell }
@@ -143,13 +159,10 @@ fn own_mark(paths: &[PathBuf; 2], n: usize, process: ProcessId) -> Result<Option
     }
 }
 
-fn unix_seconds() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
-}
-
-fn marks_in(directory: &Path) -> Result<Vec<Mark>, StoreError> {
+/// The marks in a directory, and their files.
+fn marks_in(directory: &Path) -> Result<(Vec<Mark>, Vec<PathBuf>), StoreError> {
     let paths = on_disk(directory, || RealDisk.list(directory))?;
-    Ok(paths.iter().filter_map(|path| Mark::parse(path.file_name()?.to_str()?)).collect())
+    Ok(paths.into_iter().filter_map(|path| Some((Mark::parse(path.file_name()?.to_str()?)?, path))).collect())
 }
 
 fn holds_more_than_a_mark(directory: &Path) -> Result<bool, StoreError> {
@@ -176,21 +189,22 @@ fn on_disk<T>(path: &Path, step: impl Fn() -> io::Result<T>) -> Result<T, StoreE
 
 impl Mark {
     fn parse(name: &str) -> Option<Self> {
+        let name = current_mark_name(name).unwrap_or_else(|| name.to_owned());
         let fields: Vec<_> = name.strip_suffix(".owner")?.split('-').collect();
-        let [used_for, host, cell, authority, pair, since] = fields[..] else { return None };
+        let [used_for, host, cell, authority, pair, version] = fields[..] else { return None };
         Some(Self {
             used_for: USES.into_iter().find(|&it| it == used_for)?,
             process: HostId(host.parse().ok()?).in_cell(CellId(cell.parse().ok()?)),
             authority: authority.parse().ok()?,
             pair: u64::from_str_radix(pair, 16).ok()?,
-            since: since.parse().ok()?,
+            version: version.strip_prefix('v')?.parse().ok()?,
         })
     }
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { used_for, process, authority, pair, since } = self;
-        write!(f, "{used_for}-{}-{}-{authority}-{pair:016x}-{since}.owner", process.host.0, process.cell.0)
+        let Self { used_for, process, authority, pair, version } = self;
+        write!(f, "{used_for}-{}-{}-{authority}-{pair:016x}-v{version}.owner", process.host.0, process.cell.0)
     }
 }

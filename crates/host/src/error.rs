@@ -13,6 +13,10 @@ use statite_store::StoreError;
 #[derive(Debug, thiserror::Error)]
 pub enum HostError {
     #[error(transparent)]
+    Migration(#[from] statite_migrate::MigrationError),
+    #[error("{} was written by a later release; run that release", .0.display())]
+    LaterVersion(PathBuf),
+    #[error(transparent)]
     File(#[from] FileError),
     #[error("the cluster file is wrong: {0}")]
     Sky(#[from] statite_sky::ConfigError),

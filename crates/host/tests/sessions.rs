@@ -29,8 +29,7 @@ fn a_session_follows_the_sky_and_leaves_nothing_behind() {
             let mut files =
                 std::fs::read_dir(&fleet.configs[host.0 as usize].base_directory).unwrap().flatten();
             files.all(|file| {
-                file.file_name() == "disks"
-                    || file.file_name() == "known-peers"
+                file.file_name() == "known-peers"
                     || file.file_name() == "disk-ids"
                     || file
                         .path()

@@ -25,6 +25,8 @@ impl Roles {
             learners: Vec::new(),
             reformed: Term(0),
             gaps: Vec::new(),
+            exact_from: Default::default(),
+            hosts_ahead: Default::default(),
             confirmed: Term(0),
             loss_accepted: Term(0),
             stopped_at: Default::default(),

@@ -27,10 +27,8 @@ pub(crate) struct State {
     /// Assets open through WASI, by descriptor.
     pub files: BTreeMap<u32, OpenFile>,
     /// A bit for each descriptor that was open from the start, and has been closed.
-    #[serde(skip)]
     pub closed: u8,
-    /// The state of a WASI command, if the app is one. It follows the rest of the header.
-    #[serde(skip)]
+    /// The state of a WASI command, if the app is one.
     pub process: Option<Process>,
 }
 

@@ -29,9 +29,15 @@ pub(crate) enum Revision {
     RoomToWake = 7,
     /// A poll's timeout does not put off the turn in which a command can write again.
     EarliestWake = 8,
+    /// The one that goes the other way: a turn whose tape begins with it was recorded before inputs could be held or
+    /// left unfinished, and the header's digest leaves that state out.
+    First = 9,
     /// Any descriptor can be closed, a poll checks its descriptors, and a path leads only through directories.
     Descriptors = 17,
 }
+
+/// The byte that a migration puts before the tape of each turn of stored version 1.
+pub const FIRST_REVISION: u8 = Revision::First as u8;
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +117,11 @@ impl Tape {
         self.bytes.clear();
         self.bytes.extend_from_slice(recorded);
         self.revisions.clear();
-        self.played = Some(0);
+        self.played = Some(usize::from(self.is_of_first_revision()));
+    }
+
+    pub fn is_of_first_revision(&self) -> bool {
+        self.bytes.first() == Some(&FIRST_REVISION)
     }
 
     pub fn is_replaying(&self) -> bool {

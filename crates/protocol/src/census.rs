@@ -3,8 +3,6 @@
 //! A crew's own disks cannot tell a power cut from a crew that the session left long ago. The hosts that it moved
 //! to can, since each keeps its log or a tombstone.
 
-mod findings;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

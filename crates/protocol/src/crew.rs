@@ -1,5 +1,7 @@
 //! What a session is, and who votes on its log.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName, SkyTime};
@@ -19,6 +21,8 @@ pub struct SessionSpec {
     pub founders: [MemberId; 3],
     /// The sessions through which its state was saved and restored, oldest first. Empty if it began afresh.
     pub ancestors: Vec<Ancestor>,
+    /// The session's id, if a migration has changed the bytes that it was made from.
+    pub kept_id: Option<SessionId>,
 }
 
 /// A session whose state another has taken over.
@@ -35,9 +39,10 @@ impl SessionSpec {
     /// The identity covers the founders, so a creation that is retried with others makes another
     /// session, never a second crew for this one.
     pub fn id(&self) -> SessionId {
-        let mut id = [0; 16];
-        id.copy_from_slice(&blake3::hash(&wire::encode(self)).as_bytes()[..16]);
-        SessionId(id)
+        let Self { name, site, bundle, args, founders, ancestors, kept_id } = self;
+        kept_id.unwrap_or_else(|| {
+            SessionId::hash_of(&wire::encode_for_hash(&(name, site, bundle, args, founders, ancestors)))
+        })
     }
 }
 
@@ -53,19 +58,19 @@ pub struct Crew {
     /// The term in which the session was last recovered from disks; zero if it never was.
     pub reformed: Term,
     /// For each recovery, oldest first, where the recovered log ended and the term in which it carried on.
-    /// Nothing between the two is in this crew's log. Entries whose term is zero come first, and are no gaps: they
-    /// say how much of the list is exact, and list the [hosts that are ahead](Self::hosts_ahead). Earlier builds wrote
-    /// other kinds, which mean nothing now.
+    /// Nothing between the two is in this crew's log.
     pub gaps: Vec<(Position, Term)>,
+    /// A gap before this term may stand for several recoveries, and then covers work that is in the log.
+    pub exact_from: Term,
+    /// The hosts that have proved that the session went on beyond its recovered log. A source would forget, and the
+    /// disk that showed it may not be there to ask again.
+    pub hosts_ahead: BTreeSet<HostId>,
     /// The latest recovery that has been confirmed. It is logged before any turn, so that every disk which holds
     /// acknowledged work says so, without the log being replayed.
-    #[serde(default)]
     pub confirmed: Term,
     /// The latest recovery for which an operator has accepted that something may have been lost.
-    #[serde(default)]
     pub loss_accepted: Term,
     /// When the session was last known to be served before its latest recovery. It may have moved on from then.
-    #[serde(default)]
     pub stopped_at: SkyTime,
 }
 
@@ -78,6 +83,8 @@ impl Crew {
             learners: Vec::new(),
             reformed: Term(0),
             gaps: Vec::new(),
+            exact_from: Term(0),
+            hosts_ahead: BTreeSet::new(),
             confirmed: Term(0),
             loss_accepted: Term(0),
             stopped_at: SkyTime::ZERO,

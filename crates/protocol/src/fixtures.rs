@@ -43,6 +43,7 @@ pub fn spec() -> SessionSpec {
         args: Bytes::new(),
         founders: [0, 1, 2].map(member),
         ancestors: Vec::new(),
+        kept_id: None,
     }
 }
 

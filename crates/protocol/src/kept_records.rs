@@ -101,7 +101,8 @@ mod tests {
     use super::*;
     use crate::fixtures::{at, crew, member, outline, recovered_crew, spec};
     use crate::member::Versions;
-    use crate::{Ending, Owner, Term};
+    use crate::wire::CloseRecord;
+    use crate::{Owner, Term};
 
     fn log(newest_crew: Crew, end: Position) -> Stored {
         let metadata = ReplicaMetadata {
@@ -122,10 +123,17 @@ mod tests {
         Stored::Member { session: spec().id(), metadata, log, bases: Vec::new(), incomplete: false }
     }
 
-    fn tombstone(crew: Crew, ending: Option<Ending>, epoch: Option<u64>) -> Stored {
+    fn tombstone(crew: Crew, ending: Option<CloseRecord>, epoch: Option<u64>) -> Stored {
         let owner = epoch.map(|epoch| Owner { epoch, session: spec().id() });
-        let tombstone =
-            Tombstone { crew, ending, progress: None, owner, undelivered: Default::default(), origin: None };
+        let tombstone = Tombstone {
+            crew,
+            ending,
+            progress: None,
+            owner,
+            undelivered: Default::default(),
+            origin: None,
+            site: None,
+        };
         Stored::Retired { session: spec().id(), tombstone: wire::encode(&tombstone) }
     }
 
@@ -140,7 +148,7 @@ mod tests {
 
     #[test]
     fn a_tombstone_replaces_what_came_before_it_and_nothing_later() {
-        let closed = |epoch| tombstone(since(5), Some(Ending::Closed), epoch);
+        let closed = |epoch| tombstone(since(5), Some(CloseRecord::Original), epoch);
         let (released, before, rejoined) =
             (tombstone(since(5), None, None), log(since(1), at(1, 4)), log(since(9), at(1, 4)));
         for (earlier, later) in
@@ -208,6 +216,8 @@ mod tests {
     #[test]
     fn a_close_makes_even_a_log_that_its_crew_lacks_needless() {
         let confirmed = Crew { confirmed: Term(9), ..recovered_crew(at(1, 5), 9) };
-        assert!(tombstone(confirmed, Some(Ending::Closed), None).holds_all_of(&log(since(1), at(1, 6))));
+        assert!(
+            tombstone(confirmed, Some(CloseRecord::Original), None).holds_all_of(&log(since(1), at(1, 6)))
+        );
     }
 }

@@ -6,12 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, Index, MemberId, Position, Rank, Term};
-
-/// An earlier build merged the oldest of a crew's gaps, and its list was then longer than this.
-const SURELY_EXACT: usize = 8;
-/// An entry of the list with a zero term and this index is no gap, and says from which term on the list is exact.
-const EXACT_FROM: Index = Index(1);
+use crate::{Crew, MemberId, Position, Rank, Term};
 
 /// What one host can show of a session, from its log or its tombstone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,24 +47,13 @@ impl Crew {
         self.gaps.last().is_some_and(|&(end, term)| self.since == Position { term, index: end.index.next() })
     }
 
-    /// Earlier gaps may have been merged, and then cover work that is in the log.
-    fn exact_from(&self) -> Term {
-        let second = self.recoveries().nth(1).filter(|_| self.recoveries().count() > SURELY_EXACT);
-        self.listed_exact_from().or(second.map(|(_, term)| term)).unwrap_or_default()
-    }
-
-    fn listed_exact_from(&self) -> Option<Term> {
-        self.gaps.iter().find(|&&(it, term)| term == Term(0) && it.index == EXACT_FROM).map(|(it, _)| it.term)
-    }
-
     /// The crew once an operator has accepted that its latest recovery may have lost something.
     pub(crate) fn accepting_loss(&self) -> Self {
         Self { loss_accepted: self.reformed, ..self.clone() }
     }
 
-    /// Its gaps, without the other entries of that list.
     pub(crate) fn recoveries(&self) -> impl Iterator<Item = (Position, Term)> {
-        self.gaps.iter().copied().filter(|&(_, term)| term > Term(0))
+        self.gaps.iter().copied()
     }
 
     /// Whether this crew's log lacks something that `other` may have acknowledged, up to `position` in its own.
@@ -110,7 +94,7 @@ impl Crew {
     /// Whether the evidence is of a commit that this crew's log lacks, and that no operator has given up.
     pub(crate) fn has_lost(&self, evidence: &Evidence) -> bool {
         let Evidence { crew: other, least_end, .. } = evidence;
-        (least_end.term >= self.exact_from() && self.lacks_work_of(other, *least_end))
+        (least_end.term >= self.exact_from && self.lacks_work_of(other, *least_end))
             || self.has_lost_close(evidence)
     }
 
@@ -216,9 +200,6 @@ impl Crew {
         // An earlier recovery whose term the log has not reached has left nothing in it, and has cut nothing off.
         gaps.retain(|&(_, earlier)| earlier <= end.term);
         gaps.push((end, term));
-        if self.recoveries().count() >= SURELY_EXACT && self.listed_exact_from().is_none() {
-            gaps.insert(0, (Position { term: self.exact_from(), index: EXACT_FROM }, Term(0)));
-        }
         gaps
     }
 }
@@ -317,11 +298,11 @@ mod tests {
     }
 
     #[test]
-    fn a_tombstone_from_a_gap_that_an_earlier_build_merged_stops_nothing() {
+    fn a_tombstone_from_a_gap_that_stands_for_several_stops_nothing() {
         let tombstone = evidence(&fork(10), at(10, 7));
         let later = (4..19).map(|it| (at(10 * it - 10, 20 + it), Term(10 * it)));
         let gaps = [(at(2, 5), Term(30))].into_iter().chain(later).collect();
-        let mut crew = confirmed(Crew { gaps, reformed: Term(180), ..unrecovered() });
+        let mut crew = confirmed(Crew { gaps, exact_from: Term(40), reformed: Term(180), ..unrecovered() });
         for term in [190, 200] {
             assert!(!crew.serves_without(&tombstone), "a serving crew is stopped");
             (crew.gaps, crew.reformed) =

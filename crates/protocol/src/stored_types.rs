@@ -9,7 +9,7 @@ use crate::wire::{self, Tombstone};
 use crate::{Ancestor, BaseMetadata, Crew, Entry, Ledger, Note, Recording};
 
 /// The version, and the fingerprint of the types as the newest formats on disk have them.
-const KNOWN: (u8, &str) = (3, "0ef957f1fa2a36d5");
+const KNOWN: (u8, &str) = (4, "53aa45a3b0a7619f");
 
 /// Notes how far the type reads into each of many fixed strings of bytes. That depends on every field and variant
 /// within it, and on no name. Most bytes are 0 or 1, which any tag or length accepts.
@@ -48,8 +48,8 @@ fn stored_types_change_only_with_the_version() {
     assert_eq!(
         (wire::VERSION, &fingerprint.finalize().to_hex()[..16]),
         KNOWN,
-        "the bytes of metadata, tombstones, entries or bases have changed. Unless no build with the present versions \
-         has been released, raise the versions of the log, of bases and of saves, and update docs/formats.md. Raise \
-         `wire::VERSION` too, unless the earlier bytes are still read as they were. Then put the left value into `KNOWN`"
+        "the bytes of metadata, tombstones, entries or bases have changed. If a release has written the present \
+         version, raise it and freeze its types in crates/migrate. Either way, keep that crate's tests passing, \
+         update docs/formats.md, and put the left value into `KNOWN`"
     );
 }

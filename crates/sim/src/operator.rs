@@ -101,6 +101,7 @@ impl World {
         };
         Ok(SessionSpec {
             ancestors: Vec::new(),
+            kept_id: None,
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
             bundle: [0; 32],

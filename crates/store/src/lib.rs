@@ -19,10 +19,13 @@ use statite_protocol::Stored;
 
 pub use base::{
     BASE_VERSION, BaseReader, BaseWriter, Bases, CHUNK, HeldBase, IncomingBase, PAGE, Preamble, Verified,
+    parse_name as parse_base_name,
 };
 pub use bundles::{Bundles, MAX_BUNDLE_BYTES};
-pub use disk::{Disk, File, FilePool, FileReader, MemoryDisk, PendingCalls, RealDisk, Urgency};
-use disk::{Draft, WritePacer};
+use disk::WritePacer;
+pub use disk::{
+    Disk, File, FilePool, FileReader, MemoryDisk, PendingCalls, RealDisk, Urgency, is_unwanted, replace_file,
+};
 use error::At;
 pub use error::{StoreError, with_retries};
 pub use log::{
@@ -144,10 +147,7 @@ impl Unopened {
 /// Opening a file makes it private. The log opens its own files, and files that are not the store's are left alone.
 fn make_files_private(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
     let is_ours = |path: &PathBuf| {
-        base::parse_name(path).is_some()
-            || bundles::parse_name(path).is_some()
-            || disk::has_random_name(path, Draft::EXTENSION)
-            || disk::is_pooled(path)
+        base::parse_name(path).is_some() || bundles::parse_name(path).is_some() || is_unwanted(path)
     };
     // Pooled files may be deleted meanwhile, and a file that cannot be opened is reported when it is needed.
     disk.list(directory)?.into_iter().filter(is_ours).for_each(|path| drop(disk.open(&path)));

@@ -163,6 +163,8 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
     }
     let (voters, outgoing, learners, reformed, gaps) = Default::default();
     let crew = Crew {
+        exact_from: Term(0),
+        hosts_ahead: [].into(),
         since: POSITION,
         voters,
         outgoing,
@@ -180,6 +182,7 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
         owner: None,
         undelivered: Default::default(),
         origin: None,
+        site: None,
     });
     store.log.submit(Ticket(1), vec![(SESSION, Write::Retire(tombstone))], Duration::ZERO).unwrap();
     assert!(matches!(syncs.recv(), Ok(LogEvent::Synced(_))));

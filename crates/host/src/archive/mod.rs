@@ -4,6 +4,7 @@
 //! owner may read them.
 
 mod left_out;
+mod old;
 mod plan;
 mod replay;
 mod restore;
@@ -14,6 +15,7 @@ mod summary;
 use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
@@ -45,7 +47,7 @@ pub enum ArchiveError {
     Occupied(PathBuf),
     #[error("{} is damaged ({problem}); save the session again", path.display())]
     Damaged { path: PathBuf, problem: String },
-    #[error("{} is a save of version {found}, and this build reads version {wanted}; use the build that made it", path.display())]
+    #[error("{} is a save of version {found}, and this build reads up to version {wanted}; use the build that made it", path.display())]
     Version { path: PathBuf, found: u32, wanted: u32 },
     #[error("the app cannot be run here: {0}")]
     App(String),
@@ -89,11 +91,13 @@ pub struct Saved {
 #[derive(Clone)]
 pub struct Archive {
     directory: PathBuf,
+    /// Deletes the directory in the end, if that holds only a converted copy.
+    _scratch: Option<Arc<tempfile::TempDir>>,
 }
 
 impl Archive {
     pub fn at(directory: &Path) -> Self {
-        Self { directory: directory.to_owned() }
+        Self { directory: directory.to_owned(), _scratch: None }
     }
 
     fn read(&self, name: &str) -> Result<Vec<u8>, ArchiveError> {

@@ -54,9 +54,10 @@ pub(super) struct Run {
 impl Archive {
     /// Replays up to the log's end, or up to the first turn that differs from it.
     pub fn replay(&self, engine: Engine) -> Result<Replayed, ArchiveError> {
-        let saved = self.verify()?;
+        let archive = self.current()?;
+        let saved = archive.verify()?;
         let mut failed_turns = Vec::new();
-        let Run { machine, turns, divergence, .. } = self.run(&saved, engine, |app, mut turn| {
+        let Run { machine, turns, divergence, .. } = archive.run(&saved, engine, |app, mut turn| {
             if turn.here.is_none() {
                 turn.here = run_again(app, &turn)?;
             }

@@ -26,9 +26,10 @@ pub struct SavedState {
 
 impl Archive {
     pub fn final_state(&self, engine: Engine) -> Result<SavedState, ArchiveError> {
-        let saved = self.verify()?;
+        let archive = self.current()?;
+        let saved = archive.verify()?;
         let Run { mut machine, divergence, committed_effects, .. } =
-            self.run(&saved, engine, |_, _| Ok(()))?;
+            archive.run(&saved, engine, |_, _| Ok(()))?;
         if let Some(divergence) = divergence {
             return Err(ArchiveError::Diverged(divergence));
         }

@@ -2,20 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use statite_migrate::OldSave;
 use statite_protocol::wire;
 
 use super::{Archive, ArchiveError, SUMMARY, Saved};
 
 const MAGIC: &[u8; 8] = b"STATSAVE";
-const VERSION: u32 = 3;
-/// Later versions have only added to what this one can hold.
-const OLDEST_VERSION: u32 = 2;
+const VERSION: u32 = 4;
 
 type Hashes = BTreeMap<String, [u8; 32]>;
 
 impl Archive {
     /// What was saved. Fails unless every file is as it was written.
     pub fn verify(&self) -> Result<Saved, ArchiveError> {
+        if let Some(old) = OldSave::open(&self.directory)? {
+            return Ok(old.saved()?);
+        }
         let (saved, hashes) = self.read_summary()?;
         for (name, hash) in hashes {
             if self.hash_of(&name)? != hash {
@@ -38,13 +40,11 @@ impl Archive {
         if blake3::hash(rest) != *hash {
             return Err(self.damaged(SUMMARY, "it does not match its hash"));
         }
-        // The first version had neither of these.
         let versioned = rest.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk());
-        match versioned.map_or((1, rest), |(version, body)| (u32::from_le_bytes(*version), body)) {
-            (OLDEST_VERSION..=VERSION, body) => {
-                wire::decode(body).map_err(|problem| self.damaged(SUMMARY, problem))
-            }
-            (found, _) => Err(ArchiveError::Version { path: self.directory.clone(), found, wanted: VERSION }),
+        let (version, body) = versioned.ok_or_else(|| self.damaged(SUMMARY, "it is short"))?;
+        match u32::from_le_bytes(*version) {
+            VERSION => wire::decode(body).map_err(|problem| self.damaged(SUMMARY, problem)),
+            found => Err(ArchiveError::Version { path: self.directory.clone(), found, wanted: VERSION }),
         }
     }
 

@@ -137,7 +137,6 @@ impl ServiceClient {
             number,
             status: StatusCode::FORBIDDEN.as_u16(),
             body: why.into(),
-            original: None,
         };
         if !is_service_url(&self.address) {
             return Ok(refusal("the service's address is not a valid URL"));

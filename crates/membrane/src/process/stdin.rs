@@ -10,14 +10,12 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Stdin {
-    unread: VecDeque<u8>,
+    pub unread: VecDeque<u8>,
     /// The program is blocked in a read.
     pub is_awaited: bool,
     /// The first line has failed its turn. It stays until the next, so that the failure can be run again.
-    skips_line: bool,
+    pub skips_line: bool,
     /// The lengths of the first parts of `unread`, which end where a binary input begins or ends. No line spans two.
-    /// They follow the rest of the header, if there are any.
-    #[serde(skip)]
     pub parts: VecDeque<usize>,
 }
 

@@ -23,7 +23,9 @@ pub struct Chain {
     /// The segments, the spares and the bounds.
     pub files: Vec<PathBuf>,
     pub duplicates: Vec<PathBuf>,
-    pub has_refused_header: bool,
+    /// Files that may be segments, and whose first sector the disk refuses.
+    pub unread: Vec<PathBuf>,
+    pub has_later_version: bool,
 }
 
 /// Zeros if the file is missing or damaged. Version 1 has none.
@@ -38,7 +40,6 @@ pub struct Bounds {
 impl Chain {
     pub fn find(disk: &dyn Disk, directory: &Path) -> io::Result<Self> {
         let (mut chain, mut backups, mut headerless) = (Self::default(), Vec::new(), Vec::new());
-        let mut has_later_version = false;
         for path in disk.list(directory)? {
             let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
             if name == UNUSED || name == BOUNDS {
@@ -55,7 +56,7 @@ impl Chain {
                 match COPIES.into_iter().find_map(decode) {
                     Some(header) => chain.segments.push(Segment { path, header, end: 0 }),
                     None => {
-                        has_later_version |= sector.as_ref().is_ok_and(is_of_later_version);
+                        chain.has_later_version |= sector.as_ref().is_ok_and(is_of_later_version);
                         headerless.push((path, sector.map(|sector| is_blank(&sector))));
                     }
                 }
@@ -72,9 +73,8 @@ impl Chain {
         for (path, is_blank) in headerless {
             match is_blank {
                 Ok(is_blank) => chain.files.extend(is_blank.then_some(path)),
-                // Other segments show whether this one is missing from the log. Without any, it would pass for empty.
-                Err(error) if chain.segments.is_empty() && !has_later_version => return Err(error),
-                Err(_) => chain.has_refused_header = true,
+                // Other segments show whether this one is missing from the log. Without any, the store decides.
+                Err(_) => chain.unread.push(path),
             }
         }
         chain.put_in_order();

@@ -32,12 +32,14 @@ pub trait Convert {
 pub struct OldLog {
     /// That of the newest segment. A log of version 3 may hold records that version 2 wrote.
     pub version: u64,
-    /// The files that the new log replaces. Those without a header are not among them.
+    /// The files that the new log replaces. Those without a header are among them only if `was_refused`.
     pub files: Vec<PathBuf>,
     /// Segments that have another's number, and were not read.
     pub duplicates: Vec<PathBuf>,
     /// The disk refused a read, and frames are missing that a later read may find.
     pub was_refused: bool,
+    /// The directory also has a segment of a later version.
+    pub is_beside_later_version: bool,
     segments: Vec<Segment>,
     sessions: BTreeMap<SessionId, Session>,
     has_gap: bool,
@@ -48,14 +50,15 @@ pub struct OldLog {
 impl OldLog {
     /// Changes nothing. `None` if the directory has no segment of an earlier version.
     pub fn read(disk: &dyn Disk, directory: &Path) -> io::Result<Option<Self>> {
-        let Chain { mut segments, bounds, files, duplicates, has_refused_header } =
+        let Chain { mut segments, bounds, files, duplicates, unread, has_later_version } =
             Chain::find(disk, directory)?;
         let (Some(first), Some(last)) = (segments.first(), segments.last()) else { return Ok(None) };
         let mut log = Self {
             version: last.header.version,
             files,
             duplicates,
-            was_refused: has_refused_header,
+            was_refused: !unread.is_empty(),
+            is_beside_later_version: has_later_version,
             segments: Vec::new(),
             sessions: BTreeMap::new(),
             has_gap: false,
@@ -82,6 +85,9 @@ impl OldLog {
             }
         }
         log.was_refused &= log.has_gap;
+        if log.was_refused {
+            log.files.extend(unread);
+        }
         log.segments = segments;
         log.sessions.values_mut().for_each(Session::settle);
         if log.has_gap {

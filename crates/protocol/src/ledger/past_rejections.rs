@@ -13,7 +13,6 @@ use crate::{Ancestor, EffectKey, Seq, SessionId};
 const MOST_KEPT: usize = 256;
 /// For all the bodies together. They go into the tombstone, which is kept for good.
 const BODY_BYTES: usize = 4096;
-const BAD_GATEWAY: u16 = 502;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PastRejections {
@@ -24,62 +23,26 @@ pub struct PastRejections {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Kept {
-    status: u16,
-    original: u16,
-    rest: Rest,
-}
-
-/// The first two are stored as an optional body is, which is all that earlier builds had here.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Rest {
-    Nothing,
-    Body(Bytes),
-    /// With the session that made the effect. A restored session's tombstone has nothing else to tell that by.
-    Made(SessionId, Option<Bytes>),
-}
-
-impl Kept {
-    fn body(&self) -> Option<&Bytes> {
-        match &self.rest {
-            Rest::Nothing => None,
-            Rest::Body(body) => Some(body),
-            Rest::Made(_, body) => body.as_ref(),
-        }
-    }
-
-    fn maker(&self) -> Option<SessionId> {
-        if let Rest::Made(maker, _) = self.rest { Some(maker) } else { None }
-    }
-
-    /// Without its body the answer is replaced, like one that was too long. An empty body would pass for the service's.
-    fn answer(&self) -> Rejected {
-        let Self { status, original, .. } = *self;
-        match self.body().cloned() {
-            Some(body) => Rejected { status, body, original },
-            None => {
-                let body = format!("the answer had status {status}, and its body was not kept").into();
-                Rejected { status: BAD_GATEWAY, body, original }
-            }
-        }
-    }
+    answer: Rejected,
+    /// The session that made the effect, if that is recorded. A restored session's tombstone has nothing else to tell it by.
+    maker: Option<SessionId>,
 }
 
 impl PastRejections {
-    pub(super) fn add(&mut self, effect: Seq, Rejected { status, body, original }: &Rejected) {
+    pub(super) fn add(&mut self, effect: Seq, rejected: &Rejected) {
         // A copy, since the body may be a slice of a far larger buffer.
-        let rest =
-            if body.len() <= BODY_BYTES { Rest::Body(Bytes::copy_from_slice(body)) } else { Rest::Nothing };
-        self.kept.insert(effect, Kept { status: *status, original: *original, rest });
+        let answer = Rejected { body: Bytes::copy_from_slice(&rejected.body), ..*rejected };
+        self.kept.insert(effect, Kept { answer, maker: None });
         if self.kept.len() > MOST_KEPT
             && let Some((oldest, _)) = self.kept.pop_first()
         {
             self.forgotten = self.forgotten.max(oldest);
         }
         let mut room = BODY_BYTES;
-        for kept in self.kept.values_mut().rev() {
-            match room.checked_sub(kept.body().map_or(0, Bytes::len)) {
+        for Kept { answer, .. } in self.kept.values_mut().rev() {
+            match room.checked_sub(answer.body.len()) {
                 Some(left) => room = left,
-                None => kept.rest = Rest::Nothing,
+                None => (answer.body, answer.is_cut) = (Bytes::new(), true),
             }
         }
     }
@@ -96,33 +59,33 @@ impl PastRejections {
     /// For use outside `session`, where an effect's number does not say whose it is.
     pub(crate) fn with_makers(mut self, session: SessionId, ancestors: &[Ancestor]) -> Self {
         for (&effect, kept) in self.kept.iter_mut().filter(|_| !ancestors.is_empty()) {
-            kept.rest = Rest::Made(EffectKey::of(effect, session, ancestors).session, kept.body().cloned());
+            kept.maker = Some(EffectKey::of(effect, session, ancestors).session);
         }
         self
     }
 
     /// The rejection of the effect that `maker` made with this number, if these are the rejections of `session`.
     pub fn of(&self, session: SessionId, effect: Seq, maker: SessionId) -> Option<Rejected> {
-        self.kept.get(&effect).filter(|it| it.maker().unwrap_or(session) == maker).map(Kept::answer)
+        self.kept.get(&effect).filter(|it| it.maker.unwrap_or(session) == maker).map(|it| it.answer.clone())
     }
 
-    /// Whether [`of`](Self::of) could miss a rejection with this number. An earlier build's tombstone names no makers,
-    /// which matters only if its session was restored.
+    /// Whether [`of`](Self::of) could miss a rejection with this number. Only in a restored session can the maker be
+    /// in doubt.
     pub fn is_unsure_of(&self, effect: Seq, is_restored: bool) -> bool {
-        self.kept.get(&effect).map_or(effect <= self.forgotten, |it| is_restored && it.maker().is_none())
+        self.kept.get(&effect).map_or(effect <= self.forgotten, |it| is_restored && it.maker.is_none())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Term, wire};
+    use crate::Term;
 
     const ORIGINAL: SessionId = SessionId([1; 16]);
     const COPY: SessionId = SessionId([2; 16]);
 
     fn rejection(length: usize) -> Rejected {
-        Rejected { status: 500, body: vec![0; length].into(), original: 500 }
+        Rejected::whole(500, vec![0; length].into())
     }
 
     #[test]
@@ -132,8 +95,8 @@ mod tests {
             past.add(Seq(effect), &rejection(length));
         }
         let answer = |effect| past.of(ORIGINAL, Seq(effect), ORIGINAL);
-        let statuses: Vec<_> = (1..=4).filter_map(|effect| Some((effect, answer(effect)?.status))).collect();
-        assert_eq!(statuses, [(1, 502), (2, 500), (4, 502)]);
+        let are_cut: Vec<_> = (1..=4).filter_map(|effect| Some((effect, answer(effect)?.is_cut))).collect();
+        assert_eq!(are_cut, [(1, true), (2, false), (4, true)]);
         assert_eq!(answer(2), Some(rejection(3000)));
     }
 
@@ -157,11 +120,9 @@ mod tests {
     }
 
     #[test]
-    fn rejections_that_were_stored_without_makers_are_read_and_leave_a_copys_in_doubt() {
-        let kept =
-            BTreeMap::from([(Seq(1), (500u16, 500u16, None)), (Seq(2), (500, 500, Some(vec![0u8; 3])))]);
-        let past: PastRejections = wire::decode(&wire::encode(&(kept, Seq(0)))).unwrap();
-        assert_eq!(past.of(ORIGINAL, Seq(1), ORIGINAL).unwrap().status, BAD_GATEWAY);
+    fn a_rejection_without_a_maker_is_in_doubt_only_in_a_copy() {
+        let mut past = PastRejections::default();
+        past.add(Seq(2), &rejection(3));
         assert_eq!(past.of(ORIGINAL, Seq(2), ORIGINAL), Some(rejection(3)));
         assert_eq!([false, true].map(|is_restored| past.is_unsure_of(Seq(2), is_restored)), [false, true]);
     }

@@ -15,7 +15,7 @@ const PENDING_AFTER: Duration = Duration::from_secs(10);
 
 /// How old a client's unfinished inputs are.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct InputAges {
+pub(super) struct InputAges {
     /// The latest input that has ever been pending. Every unfinished one up to it is pending.
     last_pending: Seq,
     /// The latest unfinished input at each step of uptime in the last [`PENDING_AFTER`], where that had risen.

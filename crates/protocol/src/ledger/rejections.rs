@@ -7,21 +7,24 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Backlog, Digest, Seq};
+use crate::{Backlog, Digest, Rejected, Seq};
 
-/// Stands for the status of an effect that the host could not send.
-pub(crate) const UNSENT: u16 = u16::MAX;
 pub(crate) const REJECTED_FROM: u16 = 300;
-/// The least status of an effect that is left out: only one that was not sent, a server's error, or any that is no
-/// success.
-const LEFT_OUT_FROM: [u16; 3] = [UNSENT, 500, REJECTED_FROM];
-const SUCCESS: u16 = 200;
+/// For each record, the least severe rejection that it leaves out.
+const LEFT_OUT_FROM: [Severity; 3] = [Severity::Unsent, Severity::ServerError, Severity::Refusal];
+
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+enum Severity {
+    Refusal,
+    ServerError,
+    Unsent,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Rejections {
     records: [Record; 3],
-    /// The service's own status for each rejected effect whose answer is not logged yet.
-    unsettled: BTreeMap<Seq, u16>,
+    /// Each rejected effect whose answer is not logged yet.
+    unsettled: BTreeMap<Seq, Severity>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,30 +46,31 @@ impl Record {
 }
 
 impl Rejections {
-    pub fn set_status(&mut self, number: Seq, status: u16) {
-        self.unsettled.insert(number, status);
+    pub fn add(&mut self, number: Seq, rejected: &Rejected) {
+        let severity = match rejected {
+            Rejected { is_unsent: true, .. } => Severity::Unsent,
+            Rejected { status: 500.., .. } => Severity::ServerError,
+            _ => Severity::Refusal,
+        };
+        self.unsettled.insert(number, severity);
     }
 
     /// The first of these effects is about to be settled.
     pub fn settle(&mut self, effects: &Backlog) {
         let number = effects.settled().next();
-        let status = self.unsettled.remove(&number).unwrap_or(SUCCESS);
+        let severity = self.unsettled.remove(&number);
         for (record, least) in self.records.iter_mut().zip(LEFT_OUT_FROM) {
-            record.add(effects, number, status >= least);
+            record.add(effects, number, severity >= Some(least));
         }
     }
 
     /// Whether the service could have applied `count` of these effects, which hash to `digest`.
     pub fn allow(&self, effects: &Backlog, count: Seq, digest: Digest) -> bool {
-        let fits = |(mut record, least): (Record, u16)| {
+        let fits = |(mut record, least): (Record, Severity)| {
             let mut number = effects.settled();
             while number < effects.last() && number < count + record.left_out {
                 number = number.next();
-                record.add(
-                    effects,
-                    number,
-                    self.unsettled.get(&number).is_some_and(|&status| status >= least),
-                );
+                record.add(effects, number, self.unsettled.get(&number).is_some_and(|&it| it >= least));
             }
             number == count + record.left_out && record.digest == digest
         };
@@ -85,8 +89,9 @@ mod tests {
     fn a_service_may_lack_the_effects_that_failed_and_may_not_have_others_in_their_place() {
         let (mut effects, mut rejections) = (Backlog::default(), Rejections::default());
         b"abcde".iter().for_each(|&body| effects.push(&[body]));
-        for status in [200, 500, 404, 200] {
-            rejections.set_status(effects.settled().next(), status);
+        rejections.add(Seq(2), &Rejected::whole(500, "".into()));
+        rejections.add(Seq(3), &Rejected::whole(404, "".into()));
+        for _ in 0..4 {
             rejections.settle(&effects);
             effects.settle(effects.settled().next());
         }
@@ -102,9 +107,9 @@ mod tests {
     fn effects_are_left_out_before_their_answers_are_logged_and_one_that_was_not_sent_always_is() {
         let (mut effects, mut rejections) = (Backlog::default(), Rejections::default());
         b"abcde".iter().for_each(|&body| effects.push(&[body]));
-        (1..)
-            .zip([UNSENT, 500, 200, 404])
-            .for_each(|(number, status)| rejections.set_status(Seq(number), status));
+        rejections.add(Seq(1), &Rejected { is_unsent: true, ..Rejected::whole(403, "".into()) });
+        rejections.add(Seq(2), &Rejected::whole(500, "".into()));
+        rejections.add(Seq(4), &Rejected::whole(404, "".into()));
         let allows = |applied: &str| {
             let digest = applied.bytes().fold(Digest::default(), |digest, body| digest.chain(&[body]));
             rejections.allow(&effects, Seq(applied.len() as u64), digest)

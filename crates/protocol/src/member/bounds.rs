@@ -25,9 +25,6 @@ pub(crate) struct LogBounds {
     pub served_at: SkyTime,
     /// An operator has saved the session, and the log is not known to say so.
     pub has_unlogged_save: bool,
-    /// These two are no longer used, and are only part of the stored format.
-    pub expects_base: bool,
-    pub unexpected_base: Position,
     /// How large the state has become. After a restart, the host keeps that much memory for the copy.
     pub state_bytes: u64,
 }

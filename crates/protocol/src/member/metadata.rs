@@ -11,16 +11,16 @@ use crate::{BundleHash, Crew, HostId, Index, MemberId, Position, SessionId, Sess
 
 /// What a restarted host must know to interpret a log.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReplicaMetadata {
+pub struct ReplicaMetadata {
     pub spec: Arc<SessionSpec>,
     pub member: MemberId,
     pub newest_crew: Crew,
     pub committed_crew: Position,
     /// The session is closed, so it is recovered only to deliver outputs.
     pub tombstone: Option<Tombstone>,
-    pub versions: Versions,
-    pub bounds: LogBounds,
-    pub former_logs: FormerLogs,
+    pub(crate) versions: Versions,
+    pub(crate) bounds: LogBounds,
+    pub(crate) former_logs: FormerLogs,
 }
 
 impl ReplicaMetadata {

@@ -11,7 +11,7 @@ impl SealKey {
     /// The founders' identities are random, every disk of the session holds them however old it is, and no client
     /// is ever told them.
     pub fn of(spec: &SessionSpec) -> Self {
-        Self(blake3::derive_key("statite 2027-01 seal of a term", &wire::encode(&spec.founders)))
+        Self(blake3::derive_key("statite 2027-01 seal of a term", &wire::encode_for_hash(&spec.founders)))
     }
 
     pub fn seal(&self, client: ClientId, term: Term) -> u64 {
@@ -47,6 +47,12 @@ mod tests {
         assert!(!key.proves(ClientId(2), &hello) && !key.proves(client, &Hello { term: Term(6), ..hello }));
         let other = SessionSpec { founders: [member(0), member(1), restarted(2)], ..spec() };
         assert!(!SealKey::of(&other).proves(client, &hello));
+    }
+
+    #[test]
+    fn the_key_is_made_from_the_same_bytes_as_when_clients_got_their_seals() {
+        let spec = SessionSpec { founders: [5, 6, 7].map(crate::MemberId), ..spec() };
+        assert_eq!(SealKey::of(&spec).0, blake3::derive_key("statite 2027-01 seal of a term", &[3, 5, 6, 7]));
     }
 
     #[test]

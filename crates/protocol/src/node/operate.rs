@@ -192,9 +192,8 @@ impl Node {
     fn discard(&mut self, now: Time, session: SessionId) {
         if let Some(crew) = self.newest_crew(session).cloned() {
             let owner = self.logged_owner(session);
-            let origin =
-                if let Trace::Held { spec, .. } = self.trace(session) { spec.origin() } else { None };
-            self.retire(now, session, Tombstone::forced(crew, owner, origin));
+            let spec = if let Trace::Held { spec, .. } = self.trace(session) { Some(spec) } else { None };
+            self.retire(now, session, Tombstone::forced(crew, owner, spec.as_deref()));
             self.host.at(now, session).sync_within(Duration::ZERO);
         }
     }

@@ -72,7 +72,8 @@ impl Node {
         let deleted = self.tombstones.get(&session).filter(|_| self.identity(session).is_none());
         if let Some(tombstone) = self.recorded_tombstone(session).or(deleted) {
             let (origin, owner) = (tombstone.origin, tombstone.owner);
-            return tombstone.ending.map(|_| Remains::Closed {
+            let may_be_here = tombstone.site.is_none_or(|it| it == site);
+            return tombstone.ending.filter(|_| may_be_here).map(|_| Remains::Closed {
                 facts: Facts { origin, owner, end: End::Closed, has_tombstone: true, ..Facts::default() },
                 crew: LastCrew::of(&tombstone.crew),
                 is_committed: tombstone.progress.is_some(),

@@ -358,7 +358,7 @@ impl Recovery {
             reformed: term,
             stopped_at: self.stopped_at,
             gaps: self.crew_of_own_log(end).gaps_after_recovery(end, term),
-            ..self.crew
+            ..self.crew.clone()
         };
         crew.is_well_formed().then_some(Finding::Reform(crew))
     }

@@ -288,7 +288,12 @@ impl Confirmation {
     /// Once the log is confirmed, returns the crew that says so.
     pub fn conclude(&self, crew: &Crew) -> Option<Crew> {
         self.is_concluded.then(|| {
-            let crew = Crew { confirmed: self.reformed, outgoing: Vec::new(), ..crew.with_hosts_ahead([]) };
+            let crew = Crew {
+                confirmed: self.reformed,
+                outgoing: Vec::new(),
+                hosts_ahead: [].into(),
+                ..crew.clone()
+            };
             if self.waiver.is_some() { crew.accepting_loss() } else { crew }
         })
     }

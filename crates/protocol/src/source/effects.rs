@@ -7,16 +7,11 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::context::Context;
-use crate::ledger::{REJECTED_FROM, UNSENT};
+use crate::ledger::REJECTED_FROM;
 use crate::{
     Action, Call, Event, Ledger, MAX_PAYLOAD, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time,
 };
-
-/// A rejection whose body was not kept has some status other than its original.
-const NO_STATUS: u16 = 0;
 
 pub(super) struct Effects {
     /// The last effect whose answer is logged or queued to be.
@@ -63,14 +58,9 @@ impl Effects {
     /// The next effect's answer, if it is a rejection that is `committed`. Take them all before issuing a call.
     pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
         let effect = self.answered.next();
-        let Rejected { status, body, original } = committed.rejected.get(&effect)?.clone();
+        let rejected = committed.rejected.get(&effect)?.clone();
         (self.answered, self.awaits_note, self.failures) = (effect, false, None);
-        Some(match original {
-            // The service's body was not kept.
-            _ if original != status && original != UNSENT => cut_answer(effect, original, Bytes::new()),
-            _ if body.len() > MAX_PAYLOAD => cut_answer(effect, status, body),
-            _ => Event::Answer { effect, status, body },
-        })
+        Some(rejected.into_event(effect))
     }
 
     /// `committed` holds only effects whose entries are committed.
@@ -111,13 +101,14 @@ impl Effects {
         let awaited = self.answered.next();
         match answer {
             ServiceAnswer::Effect { number, status, body } if number == awaited => {
-                return Some(self.take(status, body, status));
+                return Some(self.take(Rejected::whole(status, body)));
             }
-            ServiceAnswer::Substitute { number, status, body, original } if number == awaited => {
-                return Some(self.take(status, body, original.unwrap_or(UNSENT)));
+            ServiceAnswer::Substitute { number, status, body } if number == awaited => {
+                return Some(self.take(Rejected { is_unsent: true, ..Rejected::whole(status, body) }));
             }
-            ServiceAnswer::Cut { number, status, body } if number == awaited => {
-                return Some(self.take_cut(status, body));
+            ServiceAnswer::Cut { number, status, mut body } if number == awaited => {
+                body.truncate(MAX_PAYLOAD);
+                return Some(self.take(Rejected { is_cut: true, ..Rejected::whole(status, body) }));
             }
             ServiceAnswer::Position(position) => self.position = Some(position),
             _ => {}
@@ -125,32 +116,14 @@ impl Effects {
         None
     }
 
-    fn take_cut(&mut self, status: u16, body: Bytes) -> Answered {
-        if status < REJECTED_FROM {
-            self.answered = self.answered.next();
-            Answered::Success(cut_answer(self.answered, status, body))
-        } else if body.len() > MAX_PAYLOAD {
-            self.take(status, body, status)
-        } else {
-            self.take(NO_STATUS, Bytes::new(), status)
-        }
-    }
-
-    fn take(&mut self, status: u16, body: Bytes, original: u16) -> Answered {
+    /// The answer is a rejection only if its status says so.
+    fn take(&mut self, answer: Rejected) -> Answered {
         let effect = self.answered.next();
-        if original >= REJECTED_FROM {
+        if answer.status >= REJECTED_FROM {
             self.awaits_note = true;
-            return Answered::Rejection(Note::Rejected(
-                effect,
-                Box::new(Rejected { status, body, original }),
-            ));
+            return Answered::Rejection(Note::Rejected(effect, Box::new(answer)));
         }
         self.answered = effect;
-        Answered::Success(Event::Answer { effect, status, body })
+        Answered::Success(answer.into_event(effect))
     }
-}
-
-fn cut_answer(effect: Seq, status: u16, mut body: Bytes) -> Event {
-    body.truncate(MAX_PAYLOAD);
-    Event::CutAnswer { effect, status, body }
 }

@@ -30,9 +30,9 @@ impl Source {
         (heard?.end == End::Discarded && member.is_confirmed()).then(|| {
             let (consensus, owner) =
                 (&member.consensus, member.ledger().and_then(|it| it.ownership.recorded));
-            member.tombstone().unwrap_or_else(|| {
-                Tombstone::forced(consensus.crew().clone(), owner, consensus.spec.origin())
-            })
+            member
+                .tombstone()
+                .unwrap_or_else(|| Tombstone::forced(consensus.crew().clone(), owner, Some(&consensus.spec)))
         })
     }
 
@@ -83,8 +83,7 @@ mod tests {
 
     #[test]
     fn no_effect_is_called_after_a_rejection_until_a_station_has_recorded_that() {
-        let (mut ledger, rejected) =
-            (Ledger::default(), Rejected { status: 500, body: "".into(), original: 500 });
+        let (mut ledger, rejected) = (Ledger::default(), Rejected::whole(500, "".into()));
         ledger.then(Step::Note(Note::Rejected(Seq(2), rejected.into())));
         let mut host = Host::new(HostId(0), Settings::default(), 0);
         let member =

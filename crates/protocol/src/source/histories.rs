@@ -3,6 +3,7 @@
 use super::Source;
 use super::life_cycle::LifeCycle;
 use super::rivals::{Rivals, hellos_of_known_clients};
+use crate::Crew;
 use crate::Term;
 use crate::census::Census;
 use crate::context::Context;
@@ -59,7 +60,7 @@ impl Source {
             census.poll(ctx, crew);
             let shown =
                 Vec::from_iter(census.evidence().filter(|(_, it)| crew.has_lost(it)).map(|(host, _)| host));
-            census.proven_ahead.extend(crew.hosts_ahead().chain(shown));
+            census.proven_ahead.extend(crew.hosts_ahead.iter().copied().chain(shown));
             Rivals::found_by(ctx, census, member)
         });
         self.watch_for_loss(ctx, member, &rivals);
@@ -74,11 +75,11 @@ impl Source {
         let Some(Census { proven_ahead, .. }) = self.census.as_ref().filter(|_| !crew.is_confirmed()) else {
             return;
         };
-        if proven_ahead.len() > crew.hosts_ahead().count()
+        if proven_ahead.len() > crew.hosts_ahead.len()
             && !crew.is_joint()
             && member.consensus.can_change_crew(ctx.now)
         {
-            member.consensus.propose_crew(ctx, crew.with_hosts_ahead(proven_ahead.iter().copied()));
+            member.consensus.propose_crew(ctx, Crew { hosts_ahead: proven_ahead.clone(), ..crew.clone() });
             member.advance(ctx, true);
         }
     }

@@ -1,7 +1,6 @@
 //! Empty disks, which answer a census as if they had never held the session.
 
-use statite_protocol::wire::{self, Response, Resume, State};
-use statite_protocol::{BaseMetadata, DiskId, HostId, KnownDisks};
+use statite_protocol::wire::{Response, Resume, State};
 
 use crate::former_crews::{REAL, Story, hosts, moved_on};
 use crate::stage::{Disk, Stage};
@@ -62,21 +61,6 @@ fn a_power_cut_with_one_empty_disk_needs_no_operator_whatever_befalls_another_ho
         stage.client_away = false;
         stage.expect_service();
     }
-}
-
-#[test]
-fn a_base_keeps_its_disks_and_one_from_an_earlier_build_has_none() {
-    let mut metadata = BaseMetadata::default();
-    let encoded = wire::encode(&metadata);
-    let without_a_count = encoded.strip_suffix(&[0, 0]).unwrap();
-    assert_eq!(wire::decode::<BaseMetadata>(without_a_count).unwrap(), metadata);
-
-    metadata.ledger.disks = KnownDisks::from_iter([(HostId(7), DiskId(u64::MAX))]);
-    assert!(wire::encode(&metadata).starts_with(without_a_count));
-    assert_eq!(wire::decode::<BaseMetadata>(&wire::encode(&metadata)).unwrap(), metadata);
-    let encoded = wire::encode(&metadata);
-    let without_input_ages = encoded.strip_suffix(&[0]).unwrap();
-    assert_eq!(wire::decode::<BaseMetadata>(without_input_ages).unwrap(), metadata);
 }
 
 /// Host 3 has the only disk of the later crew that has not been put back, and the stations' have been too.

@@ -214,7 +214,7 @@ fn own_caller(stage: &mut Stage) -> OpenCaller {
 
 fn log_rejection(stage: &mut Stage, effect: u64) -> Response {
     let (source, session) = (stage.source().unwrap(), stage.spec.id());
-    let rejections = vec![(Seq(effect), Rejected { status: 400, body: "no".into(), original: 400 })];
+    let rejections = vec![(Seq(effect), Rejected::whole(400, "no".into()))];
     stage.operate(source, Request::LogRejections { session, rejections })
 }
 

@@ -17,7 +17,7 @@ pub(crate) use file_pool::is_pooled;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub(crate) use stream::{Draft, PIECE, WritePacer, with_backoff};
-pub use stream::{FileReader, Urgency};
+pub use stream::{FileReader, Urgency, replace_file};
 pub use watched::PendingCalls;
 
 /// With less room than this, or than an eighth of a small disk, a host is warned. It is ten seconds of a busy host's log.
@@ -39,6 +39,11 @@ pub(crate) fn has_random_name(path: &Path, extension: &str) -> bool {
     stem().is_some_and(|stem| u64::from_str_radix(stem, 16).is_ok_and(|it| format!("{it:016x}") == stem))
 }
 
+/// Whether a file is a draft or in the pool, and so may be deleted while no store is open.
+pub fn is_unwanted(path: &Path) -> bool {
+    has_random_name(path, Draft::EXTENSION) || is_pooled(path)
+}
+
 /// Files and their names. Creating, renaming and removing become durable at the next
 /// [`sync_directory`](Disk::sync_directory).
 pub trait Disk: Send + Sync {
@@ -57,6 +62,10 @@ pub trait Disk: Send + Sync {
         Err(io::ErrorKind::Unsupported.into())
     }
     fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Removes a directory that is empty.
+    fn remove_directory(&self, _directory: &Path) -> io::Result<()> {
+        Ok(())
+    }
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
 
     /// How many more bytes would fit beside the files in a directory, if that can be known.

@@ -49,6 +49,10 @@ impl Disk for RealDisk {
         fs::remove_file(path)
     }
 
+    fn remove_directory(&self, directory: &Path) -> io::Result<()> {
+        fs::remove_dir(directory)
+    }
+
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         fs::File::open(directory)?.sync_all()
     }
@@ -66,7 +70,7 @@ impl Disk for RealDisk {
     }
 }
 
-/// Removes any permissions that an earlier build, a restored backup or the umask gave to the group and to others.
+/// Removes any permissions that a restored backup or the umask gave to the group and to others.
 fn make_private(file: &fs::File, path: &Path) -> io::Result<()> {
     /// It marks a directory such as `/tmp`, which is meant to be shared.
     const STICKY: u32 = 0o1000;

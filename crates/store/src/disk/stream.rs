@@ -221,6 +221,19 @@ impl Write for Draft {
     }
 }
 
+/// Replaces a file with what `write` writes, as fast as the disk allows. After a failure or a crash it is the old file or
+/// the new one.
+pub fn replace_file(
+    disk: &dyn Disk,
+    path: &Path,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<()> {
+    let directory = path.parent().unwrap_or(path);
+    let mut draft =
+        Draft::create(disk, directory, WritePacer::new(u64::MAX), Urgency(Arc::new(true.into())))?;
+    write(&mut draft).and_then(|()| draft.publish(disk, path)).inspect_err(|_| _ = disk.remove(&draft.path))
+}
+
 /// Reads a file from start to end.
 pub struct FileReader {
     file: Box<dyn File>,
@@ -230,7 +243,7 @@ pub struct FileReader {
 }
 
 impl FileReader {
-    pub(crate) fn new(file: Box<dyn File>) -> Self {
+    pub fn new(file: Box<dyn File>) -> Self {
         Self { file, offset: 0, piece: Aligned::default(), consumed: 0 }
     }
 }

@@ -151,7 +151,7 @@ mod tests {
         records.iter().for_each(|record| record.encode(SessionId([1; 16]), &mut frame));
         assert_eq!(
             (crate::LOG_VERSION, xxhash_rust::xxh3::xxh3_64(&frame)),
-            (3, 4_289_507_154_161_476_686),
+            (4, 4_289_507_154_161_476_686),
             "the log's records have changed: raise its version, update docs/formats.md, and put the left value here"
         );
     }

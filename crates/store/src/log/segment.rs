@@ -17,9 +17,7 @@ use crate::disk::{ALIGNMENT, Aligned, File, PIECE, random_name};
 pub(super) const EXTENSION: &str = "log";
 const MAGIC: u64 = u64::from_le_bytes(*b"STATLOG\n");
 /// It covers the records' contents too: metadata, tombstones and entries.
-pub const VERSION: u64 = 3;
-/// Later versions have only added to what this one can hold.
-const OLDEST_VERSION: u64 = 2;
+pub const VERSION: u64 = 4;
 /// The header is there twice, so that damage to one copy costs nothing.
 const HEADER_COPY: usize = 256;
 pub(super) const HEADER_BYTES: usize = 2 * HEADER_COPY;
@@ -148,7 +146,7 @@ impl Header {
             Err(NoHeader::Blank)
         } else if magic != MAGIC || !is_checksum(7) {
             Err(NoHeader::Damaged)
-        } else if !(OLDEST_VERSION..=VERSION).contains(&version) {
+        } else if version != VERSION {
             Err(NoHeader::Version(version))
         } else if !is_checksum(9) || !sector.is_power_of_two() || !(512..=ALIGNMENT as u64).contains(&sector)
         {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::{Alone, invite, metadata, stored, welcome};
 use crate::fixtures::{at, crew, evidence, ms, outline, recovered_crew, spec};
 use crate::member::ReplicaMetadata;
-use crate::wire::{CensusAnswer, PeerBody, Tombstone};
-use crate::{Ancestor, Crew, Ending, Evidence, HostId, Position, Seq, SessionSpec, Stored, Term, wire};
+use crate::wire::{CensusAnswer, CloseRecord, PeerBody, Tombstone};
+use crate::{Ancestor, Crew, Evidence, HostId, Position, Seq, SessionSpec, Stored, Term, wire};
 
 fn answer(alone: &mut Alone) -> CensusAnswer {
     match &alone.hear(5, PeerBody::Census { round: 0 })[..] {
@@ -145,7 +145,7 @@ fn a_recovered_log_gives_way_to_a_forced_close_only_by_a_crew_from_beyond_its_en
     let gives_way = |since| {
         let own = metadata(recovered_crew(at(1, 9), 20));
         let alone = Alone::starting_with(vec![stored(&own, outline(at(1, 3), at(1, 9)), &[])]);
-        let (crew, ending) = (crew(since, &[3, 4, 5]), Some(Ending::Discarded));
+        let (crew, ending) = (crew(since, &[3, 4, 5]), Some(CloseRecord::Original));
         let later = evidence(&crew, since);
         let ended = Tombstone {
             crew,
@@ -154,6 +154,7 @@ fn a_recovered_log_gives_way_to_a_forced_close_only_by_a_crew_from_beyond_its_en
             owner: None,
             undelivered: Default::default(),
             origin: None,
+            site: None,
         };
         alone.node.superseded_by(&Evidence { ended: Some(ended), ..later }, spec().id()).is_some()
     };

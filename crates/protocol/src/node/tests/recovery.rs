@@ -4,8 +4,10 @@ use super::metadata;
 use crate::context::Host;
 use crate::fixtures::{at, crew, evidence, joint_crew, member, ms, outline, recovered_crew, restarted};
 use crate::node::recovery::{Finding, Recovery};
-use crate::wire::{CensusAnswer, HeldLog, Holding, PeerBody, PeerMessage, ProbeReply, Tombstone};
-use crate::{Action, Crew, Ending, Evidence, HostId, Index, MemberId, Position, SessionId, Settings};
+use crate::wire::{
+    CensusAnswer, CloseRecord, HeldLog, Holding, PeerBody, PeerMessage, ProbeReply, Tombstone,
+};
+use crate::{Action, Crew, Evidence, HostId, Index, MemberId, Position, SessionId, Settings};
 
 /// Host 0, asking since 1000 ms. Once it has restarted, its log runs from 3@1 to 9@1.
 struct Asker {
@@ -131,7 +133,7 @@ fn nothing(host: u32) -> Option<Holding> {
     Some(Holding::Nothing { spare: restarted(host) })
 }
 
-fn retired(crew: Crew, ending: Option<Ending>) -> Holding {
+fn retired(crew: Crew, ending: Option<CloseRecord>) -> Holding {
     Holding::Retired(Tombstone {
         crew,
         ending,
@@ -139,6 +141,7 @@ fn retired(crew: Crew, ending: Option<Ending>) -> Holding {
         owner: None,
         undelivered: Default::default(),
         origin: None,
+        site: None,
     })
 }
 
@@ -199,7 +202,7 @@ fn it_follows_a_newer_crew_and_asks_everyone_in_it_afresh() {
 
 #[test]
 fn an_ending_that_one_host_reports_is_not_forgotten_for_anothers_answer() {
-    let answers = [Some(Ending::Closed), None].map(|ending| Some(retired(three(), ending)));
+    let answers = [Some(CloseRecord::Original), None].map(|ending| Some(retired(three(), ending)));
     assert!(matches!(Asker::new(three(), false).finds(answers), Some(Finding::Ended(_))));
 }
 

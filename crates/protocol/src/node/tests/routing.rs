@@ -6,15 +6,15 @@ use super::{Alone, metadata, stored};
 use crate::fixtures::{at, crew, member, ms, restarted, spec};
 use crate::member::ReplicaMetadata;
 use crate::wire::{
-    ClientMessage, Directive, Duty, Hello, Holding, HostMessage, MemberMessage, PeerBody, PeerMessage,
-    ProbeReply, RaftMessage, Reason, RecoveryProbe, Request, Tombstone,
+    ClientMessage, CloseRecord, Directive, Duty, Hello, Holding, HostMessage, MemberMessage, PeerBody,
+    PeerMessage, ProbeReply, RaftMessage, Reason, RecoveryProbe, Request, Tombstone,
 };
 use crate::{
-    Action, ClientId, CopyId, CopyReport, Ending, HostId, Index, Input, JobReport, MemberId, Position,
-    SessionSpec, StoredLog, Term, Time,
+    Action, ClientId, CopyId, CopyReport, HostId, Index, Input, JobReport, MemberId, Position, SessionSpec,
+    StoredLog, Term, Time,
 };
 
-fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
+fn release(member: MemberId, ending: Option<CloseRecord>) -> PeerBody {
     PeerBody::Release {
         member,
         is_in_doubt: false,
@@ -25,6 +25,7 @@ fn release(member: MemberId, ending: Option<Ending>) -> PeerBody {
             owner: None,
             undelivered: Default::default(),
             origin: None,
+            site: None,
         }),
     }
 }
@@ -101,7 +102,7 @@ fn a_tombstone_is_shown_only_if_it_names_a_newer_crew_or_an_ending() {
         matches!(holding(&mut alone, about), Holding::Retired(_))
     };
     assert_eq!([at(2, 29), at(2, 30), at(2, 31)].map(|about| shows(None, about)), [true, false, false]);
-    assert!(shows(Some(Ending::Closed), at(2, 31)));
+    assert!(shows(Some(CloseRecord::Original), at(2, 31)));
 }
 
 #[test]

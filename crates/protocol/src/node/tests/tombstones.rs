@@ -1,8 +1,8 @@
 use super::{Alone, metadata, stored, welcome};
 use crate::fixtures::{at, crew, members, ms, outline, recovered_crew, spec};
 use crate::member::ReplicaMetadata;
-use crate::wire::{self, PeerBody, Request, Response, Tombstone, Trace};
-use crate::{Action, Crew, Ending, Owner, Progress, Seq, SessionId, Stored, Term};
+use crate::wire::{self, CloseRecord, PeerBody, Request, Response, Tombstone, Trace};
+use crate::{Action, Crew, Owner, Progress, Seq, SessionId, Stored, Term};
 
 /// A closed session's last voters decide who restores it. Two sets of them could each choose a copy.
 #[test]
@@ -11,11 +11,12 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
     let older = crew(at(1, 2), &[1, 2, 4]);
     let tombstone = Tombstone {
         crew: older,
-        ending: Some(Ending::Closed),
+        ending: Some(CloseRecord::Original),
         progress: None,
         owner: None,
         undelivered: Default::default(),
         origin: None,
+        site: None,
     };
     alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone), is_in_doubt: false });
     alone.sync();
@@ -26,7 +27,7 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
     }
 }
 
-fn tombstone(since: u64, ending: Option<Ending>) -> Tombstone {
+fn tombstone(since: u64, ending: Option<CloseRecord>) -> Tombstone {
     Tombstone {
         crew: crew(at(1, since), &[0, 1, 2]),
         ending,
@@ -34,6 +35,7 @@ fn tombstone(since: u64, ending: Option<Ending>) -> Tombstone {
         owner: None,
         undelivered: Default::default(),
         origin: None,
+        site: None,
     }
 }
 
@@ -43,7 +45,7 @@ fn retired(session: SessionId, tombstone: &Tombstone) -> Stored {
 
 #[test]
 fn another_hosts_tombstone_is_taken_only_by_one_that_holds_no_data_no_close_and_no_later_crew() {
-    let closed = tombstone(5, Some(Ending::Closed));
+    let closed = tombstone(5, Some(CloseRecord::Original));
     let takes = |mut alone: Alone, sent: &Tombstone| {
         alone.hear(1, PeerBody::Tombstone(Box::new(sent.clone())));
         alone.node.tombstones.get(&spec().id()).is_some_and(Tombstone::is_copy)
@@ -57,7 +59,7 @@ fn another_hosts_tombstone_is_taken_only_by_one_that_holds_no_data_no_close_and_
 
 #[test]
 fn a_sweep_names_every_closed_session_to_the_other_voters_however_many_there_are() {
-    let closed = tombstone(5, Some(Ending::Closed));
+    let closed = tombstone(5, Some(CloseRecord::Original));
     let mut alone = Alone::starting_with((0..70).map(|n| retired(SessionId([n; 16]), &closed)).collect());
     let mut named = Vec::new();
     for now in [1000, 2000] {
@@ -76,7 +78,7 @@ fn a_sweep_names_every_closed_session_to_the_other_voters_however_many_there_are
 #[test]
 fn a_closed_copy_is_among_the_callers_of_its_origin_and_of_no_other_session() {
     let (origin, copy) = (SessionId([1; 16]), SessionId([2; 16]));
-    let closed = Tombstone { origin: Some(origin), ..tombstone(5, Some(Ending::Closed)) };
+    let closed = Tombstone { origin: Some(origin), ..tombstone(5, Some(CloseRecord::Original)) };
     let alone = Alone::starting_with(vec![retired(copy, &closed)]);
     let callers = |of| Vec::from_iter(alone.node.callers(ms(0), of).iter().map(|it| it.session));
     assert_eq!([origin, copy].map(callers), [vec![copy], vec![]]);
@@ -104,7 +106,7 @@ fn a_released_host_that_alone_knows_of_a_save_is_needed_until_an_unconfirmed_cre
 fn a_host_that_has_read_a_close_from_the_log_keeps_that_unless_it_is_told_as_much() {
     let whole = |effects| Tombstone {
         progress: Some(Progress { effects: Seq(effects), ..Progress::default() }),
-        ..tombstone(5, Some(Ending::Closed))
+        ..tombstone(5, Some(CloseRecord::Original))
     };
     let kept = |told: Tombstone| {
         let read = ReplicaMetadata { tombstone: Some(whole(1)), ..metadata(crew(at(1, 2), &[0, 1, 2])) };
@@ -121,7 +123,7 @@ fn the_newest_owner_is_sought_among_one_states_copies_and_an_owners_own_record_c
     let id = |number| SessionId([number; 16]);
     let closed = |session, origin, epoch, owner| {
         let (origin, owner) = (Some(id(origin)), Some(Owner { epoch, session: id(owner) }));
-        retired(id(session), &Tombstone { origin, owner, ..tombstone(5, Some(Ending::Closed)) })
+        retired(id(session), &Tombstone { origin, owner, ..tombstone(5, Some(CloseRecord::Original)) })
     };
     let held = vec![closed(2, 1, 1, 2), closed(3, 1, 2, 3), closed(4, 1, 2, 3), closed(5, 9, 7, 5)];
     let newest = Alone::starting_with(held).node.newest_owner(id(1));
@@ -159,7 +161,7 @@ fn a_host_says_that_it_remembers_a_save_only_if_it_holds_the_session_and_has_tha
 #[test]
 fn a_member_that_has_recorded_a_close_keeps_its_totals_when_it_is_told_less() {
     let (mut alone, _) = Alone::joined();
-    let (session, whole) = (spec().id(), tombstone(5, Some(Ending::Closed)));
+    let (session, whole) = (spec().id(), tombstone(5, Some(CloseRecord::Original)));
     let consensus = &mut alone.node.replicas.get_mut(&session).unwrap().member.consensus;
     consensus.record_closed(&mut alone.node.host.at(ms(0), session), whole.clone());
     alone.node.retire(ms(0), session, Tombstone { progress: None, ..whole });
@@ -180,7 +182,7 @@ fn a_log_that_reaches_the_end_that_it_once_had_is_whole() {
 #[test]
 fn a_close_that_left_nothing_to_deliver_needs_no_recovery() {
     let undelivered = crate::Undelivered::of(&crate::Clients::default());
-    let closed = Some(Tombstone { undelivered, ..tombstone(5, Some(Ending::Closed)) });
+    let closed = Some(Tombstone { undelivered, ..tombstone(5, Some(CloseRecord::Original)) });
     let own = ReplicaMetadata { tombstone: closed, ..metadata(crew(at(1, 2), &[0, 1, 2])) };
     let mut alone = Alone::starting_with(vec![stored(&own, outline(at(1, 3), at(1, 9)), &[])]);
     alone.sync();

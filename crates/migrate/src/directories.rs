@@ -1,0 +1,101 @@
+//! Converts a host's two directories in place. Each file says what version it is, so any mixture that a crash or a restored
+//! backup leaves is converted at the next start.
+
+use std::io::{self};
+use std::path::Path;
+
+use bytes::Bytes;
+use statite_protocol::{Entry, HostId, Position, SessionId, Stored, StoredLog};
+use statite_store::{Disk, FileReader, is_unwanted, parse_base_name, replace_file};
+
+use crate::log::Convert;
+use crate::{MigrationError, at, base, convert, invalid, swap};
+
+/// The caller must have locked the directories, and have no store open on them. The log goes first, because an earlier
+/// release refuses a new log, and would take a new base for a damaged one.
+pub fn migrate(disk: &dyn Disk, host: HostId, log: &Path, bases: &Path) -> Result<(), MigrationError> {
+    let making_room = |step: &dyn Fn() -> Result<(), MigrationError>| match step() {
+        Err(error) if error.is_lack_of_room() => [log, bases]
+            .into_iter()
+            .try_for_each(|it| delete_unwanted(disk, it).map_err(at(it)))
+            .and_then(|()| step()),
+        outcome => outcome,
+    };
+    making_room(&|| swap::migrate_logs(disk, log, &mut Records { host }).map_err(at(log)))?;
+    for path in disk.list(bases).map_err(at(bases))? {
+        if parse_base_name(&path).is_some() {
+            making_room(&|| migrate_base(disk, &path))?;
+        }
+    }
+    [log, bases].into_iter().try_for_each(|it| migrate_names(disk, it).map_err(at(it)))
+}
+
+/// The name that [`migrate`] gives the mark of a directory's owner. It used to end in the time of its first use.
+pub fn current_mark_name(name: &str) -> Option<String> {
+    let (start, time) = name.strip_suffix(".owner")?.rsplit_once('-')?;
+    let is_mark = matches!(Vec::from_iter(start.split('-'))[..], ["log" | "bases", _, _, _, _]);
+    (is_mark && time.parse::<u64>().is_ok()).then(|| format!("{start}-v4.owner"))
+}
+
+/// A base that is damaged or cannot be read stays as it is. The host then finds it unusable, as it would have before.
+fn migrate_base(disk: &dyn Disk, path: &Path) -> Result<(), MigrationError> {
+    let open = || disk.open(path).map(FileReader::new);
+    let attempt = || {
+        let mut start = [0; 512];
+        disk.open(path)?.read_at(0, &mut start)?;
+        if base::is_old(&start) {
+            replace_file(disk, path, |new| base::rewrite(open()?, new))
+        } else {
+            Ok(())
+        }
+    };
+    let is_unreadable = || open().and_then(|mut file| io::copy(&mut file, &mut io::sink())).is_err();
+    match attempt().or_else(|_| attempt()).map_err(at(path)) {
+        Err(error) if error.is_damage() || is_unreadable() => {
+            tracing::error!(path = %path.display(), error = %error.cause, "cannot convert a base");
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+/// Nothing depends on these changes being durable.
+fn migrate_names(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+    for path in disk.list(directory)? {
+        let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+        if let Some(mark) = current_mark_name(name) {
+            if mark.starts_with("bases") {
+                // Version 3 may have left this list of other hosts' disks.
+                let _ = disk.remove(&directory.join("disks"));
+            }
+            disk.rename(&path, &directory.join(mark))?;
+        }
+    }
+    Ok(())
+}
+
+fn delete_unwanted(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+    disk.list(directory)?.iter().filter(|path| is_unwanted(path)).try_for_each(|path| disk.remove(path))
+}
+
+struct Records {
+    host: HostId,
+}
+
+impl Convert for Records {
+    /// Another host's log is refused before anything in it has been changed.
+    fn metadata(&mut self, session: SessionId, old: &[u8]) -> io::Result<Bytes> {
+        let (metadata, log, bases) = (convert::metadata(old)?, StoredLog::default(), Vec::new());
+        let stored = Stored::Member { session, metadata: metadata.clone(), log, bases, incomplete: false };
+        let refuse = |problem| invalid(format!("it has a record of session {session} {problem}"));
+        stored.check(self.host).map(|()| metadata).map_err(refuse)
+    }
+
+    fn tombstone(&mut self, _: SessionId, old: &[u8]) -> io::Result<Bytes> {
+        convert::tombstone(old)
+    }
+
+    fn entry(&mut self, _: SessionId, position: Position, kind: u32, old: &[u8]) -> io::Result<Entry> {
+        convert::entry(position, kind, old)
+    }
+}
