@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError, bounded};
-use statite_protocol::{Position, SessionId};
+use statite_protocol::{DiskReport, Position, SessionId};
 use statite_store::{Bases, PendingCalls};
 use statite_sys::{Slices, prefer};
 
@@ -44,7 +44,7 @@ fn watch_for_hangs(calls: PendingCalls, mut oldest: OldestCall, mailbox: Mailbox
         } else {
             tracing::error!("the bases' disk hangs; sessions will leave this host");
         }
-        mailbox.post(Mail::BaseDiskHung(oldest.is_hung()));
+        mailbox.disk(DiskReport::BasesHung(oldest.is_hung()));
     }
     if stopped.try_recv() == Err(TryRecvError::Empty) {
         statite_sys::after(INTERVAL, move || watch_for_hangs(calls, oldest, mailbox, stopped));
@@ -101,7 +101,7 @@ impl Scrubber {
             }
             None => tracing::info!("bases can be stored again"),
         }
-        self.mailbox.post(Mail::BaseDiskUnfit(self.is_unfit));
+        self.mailbox.disk(DiskReport::BasesUnfit(self.is_unfit));
     }
 
     /// A member lets go of a base before it deletes it. So one that it held before a listing and after it should be there.
@@ -113,7 +113,7 @@ impl Scrubber {
         if !missing.is_empty() {
             for (session, base) in self.held()?.into_iter().filter(|base| missing.contains(base)) {
                 tracing::error!(%session, %base, "a base is missing; it will be replaced");
-                self.mailbox.post(Mail::BaseDamaged(session, base));
+                self.mailbox.disk(DiskReport::BaseDamaged(session, base));
             }
         }
         Some(())
@@ -132,7 +132,7 @@ impl Scrubber {
         let last = self.next;
         if let Some((session, base)) = last.filter(|&(session, base)| self.bases.is_damaged(session, base)) {
             tracing::error!(%session, %base, "a base is damaged; it will be replaced");
-            self.mailbox.post(Mail::BaseDamaged(session, base));
+            self.mailbox.disk(DiskReport::BaseDamaged(session, base));
         }
         let all = self.bases.list().unwrap_or_default();
         let next = all.iter().find(|&&base| Some(base) > last).or(all.first()).copied();

@@ -7,12 +7,11 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded};
 use statite_membrane::{Bundle, Program};
-use statite_protocol::{BundleHash, HostId, Input, SessionId};
+use statite_protocol::{BundleHash, DiskReport, HostId, Input, SessionId};
 use statite_store::Bundles;
 use statite_sys::Worker;
 
 use crate::dependencies::Dependencies;
-use crate::mail::Mail;
 
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
 /// The bundles are listed this often, and one is read. After a large one, the next waits a second for each MiB.
@@ -176,7 +175,7 @@ impl Progress {
 
     fn report(&mut self, dependencies: &Dependencies, missing: BTreeSet<BundleHash>) {
         if missing != self.missing {
-            dependencies.mailbox.post(Mail::MissingBundles(missing.clone()));
+            dependencies.mailbox.disk(DiskReport::MissingBundles(missing.clone()));
             self.missing = missing;
         }
     }

@@ -127,7 +127,7 @@ impl Process {
 
     fn poll(&mut self, env: &mut Environment) {
         let mut actions = std::mem::take(&mut self.actions);
-        self.driver.set_sky_time(env.now());
+        self.driver.handle(env.time(), Input::SkyTime(env.now()));
         self.driver.poll(env.time(), &mut actions);
         actions.drain(..).for_each(|action| self.act(env, action));
         self.actions = actions;

@@ -7,7 +7,7 @@ use statite_admin::{Call, LANE, Reply};
 use statite_cluster::RevokedClient;
 use statite_net::{Grant, Peer};
 use statite_protocol::wire::{self, ClientMessage, HostMessage, Reason, Refusal, Request};
-use statite_protocol::{ClientId, Removal, Seq, SessionId, Time};
+use statite_protocol::{ClientId, Input, Removal, Seq, SessionId, Time};
 
 use super::Live;
 use super::receive::named_by;
@@ -85,8 +85,8 @@ impl Live {
         self.gossip.on_reconfigured(&mut self.endpoint);
         let cluster = self.gossip.cluster.clone();
         self.planner.reconfigure(&cluster);
-        self.driver.set_configuration(crate::configuration::layout_of(&cluster));
-        self.driver.set_revoked_hosts(cluster.file.revoked.hosts.clone());
+        self.driver.handle(now, Input::Layout(crate::configuration::layout_of(&cluster)));
+        self.driver.handle(now, Input::RevokedHosts(cluster.file.revoked.hosts.clone()));
         self.driver.handle(now, crate::configuration::stations_of(&cluster));
         self.siblings.set_cells(cluster.file.book.cells());
         let revoked = self.clients.values().copied().filter(|&grant| cluster.file.revoked.has_client(grant));

@@ -22,7 +22,7 @@ pub use self::runner::Runner;
 use self::transfers::Transfers;
 use crate::context::Need;
 use crate::node::Node;
-use crate::wire::{Hello, HostStatus, Layout, Request, Response};
+use crate::wire::{Hello, HostStatus, Request, Response};
 use crate::{
     Action, BundleHash, ClientId, HostId, Input, Notice, Position, Seq, SessionId, SessionSpec, Settings,
     Stored, Time,
@@ -41,17 +41,9 @@ pub struct Driver {
     transfers: Transfers,
     /// Kept between polls for its allocation.
     needs: Vec<Need>,
-    disk: DiskState,
     greet_at: Time,
     /// When the host stops at the latest, and when it next checks whether it can stop sooner.
     leaving: Option<(Time, Time)>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct DiskState {
-    failing: bool,
-    cramped: bool,
-    refuses_bases: bool,
 }
 
 impl Driver {
@@ -63,7 +55,6 @@ impl Driver {
             node: Node::new(id, settings, seed, stored, now),
             copies: Copies::default(),
             needs: Vec::new(),
-            disk: DiskState::default(),
             greet_at: Time::NEVER,
             leaving: None,
         }
@@ -207,54 +198,9 @@ impl Driver {
         self.node.status(now)
     }
 
-    /// The log's disk has begun to refuse writes, or has stopped doing so.
-    pub fn set_disk_failing(&mut self, failing: bool) {
-        self.disk.failing = failing;
-        self.node.set_disk_failing(self.is_disk_unfit());
-    }
-
-    /// The disk has become nearly full, or no longer is.
-    pub fn set_disk_cramped(&mut self, cramped: bool) {
-        self.disk.cramped = cramped;
-        self.node.set_disk_failing(self.is_disk_unfit());
-    }
-
-    /// The disk that holds bases has become full or begun to fail, or is well again.
-    pub fn set_base_disk_unfit(&mut self, unfit: bool) {
-        self.disk.refuses_bases = unfit;
-        self.node.set_disk_failing(self.is_disk_unfit());
-    }
-
-    /// A call to the disk that holds bases has gone unanswered for too long, or has returned at last.
-    pub fn set_base_disk_hung(&mut self, is_hung: bool) {
-        self.node.set_base_disk_hung(is_hung);
-    }
-
     /// The log's, if both hang.
     pub fn hung_disk(&self, now: Time) -> Option<crate::HungDisk> {
         self.node.hung_disk(now)
-    }
-
-    /// Call it before each poll. Disks record when their crew last served, and a recovery asks the hosts that the
-    /// session could have moved to from then on.
-    pub fn set_sky_time(&mut self, time: statite_sky::SkyTime) {
-        self.node.set_sky_time(time);
-    }
-
-    /// One of this host's directories is new or cannot all be read, and what it held may still come back. No session is called lost for
-    /// what the host lacks.
-    pub fn note_lacking_disk(&mut self) {
-        self.node.note_lacking_disk();
-    }
-
-    /// Call it once [`Action::ListHosts`] is answered from this version of the configuration.
-    pub fn set_configuration(&mut self, layout: Layout) {
-        self.node.set_configuration(layout);
-    }
-
-    /// A recovery counts these as empty disks, and does not wait for them.
-    pub fn set_revoked_hosts(&mut self, hosts: BTreeSet<HostId>) {
-        self.node.set_revoked_hosts(hosts);
     }
 
     /// The files that this host's members count on.
@@ -262,22 +208,12 @@ impl Driver {
         self.node.held_bases()
     }
 
-    /// A base on this host has been found damaged or missing. Its member stops counting it, and gets another.
-    pub fn distrust_base(&mut self, session: SessionId, base: Position) {
-        self.node.distrust_base(session, base);
-    }
-
-    /// These bundles are damaged or gone, and have not been replaced yet. No member that runs one counts as a copy.
-    pub fn set_missing_bundles(&mut self, bundles: BTreeSet<BundleHash>) {
-        self.node.set_missing_bundles(bundles);
-    }
-
     pub fn is_base_disk_unfit(&self) -> bool {
-        self.disk.refuses_bases
+        self.node.disks.are_bases_unfit
     }
 
     pub fn is_disk_unfit(&self) -> bool {
-        self.disk.failing || self.disk.cramped || self.disk.refuses_bases
+        self.node.disks.is_any_unfit()
     }
 
     /// Hands over every session, and has the host stop when that is done or `time` is up. With zero time, it stops

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::fixtures::{member, ms, spec};
-use crate::{Ancestor, CopyId, CopySpec, Fetch, Needs, Origin, Seq, Term, TransferId};
+use crate::{Ancestor, CopyId, CopySpec, DiskReport, Fetch, Needs, Origin, Seq, Term, TransferId};
 
 fn empty() -> Driver {
     Driver::new(HostId(0), Settings::default(), 0, Vec::new(), ms(0))
@@ -136,11 +136,11 @@ fn the_host_is_told_which_bundle_a_session_runs() {
 
 #[test]
 fn a_host_takes_no_session_while_either_disk_is_unfit() {
-    let causes = [Driver::set_disk_failing, Driver::set_disk_cramped, Driver::set_base_disk_unfit];
-    for (number, set) in causes.into_iter().enumerate() {
+    let causes = [DiskReport::LogFailing, DiskReport::LogNearlyFull, DiskReport::BasesUnfit];
+    for (number, report) in causes.into_iter().enumerate() {
         let mut driver = empty();
         for is_unfit in [true, false] {
-            set(&mut driver, is_unfit);
+            driver.handle(ms(0), Input::Disk(report(is_unfit)));
             let answer = driver.operate(ms(0), Request::Reserve(Needs::default()));
             assert_eq!(matches!(answer, Response::Refused(_)), is_unfit, "cause {number}");
             assert_eq!(driver.is_base_disk_unfit(), is_unfit && number == 2);

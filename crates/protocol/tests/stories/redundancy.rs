@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use raft::eraftpb::MessageType;
 use statite_protocol::wire::{PeerBody, Reason, Request};
-use statite_protocol::{Cores, Ending, HostId, Input, Notice, Position, Speed, Upgrade};
+use statite_protocol::{Cores, DiskReport, Ending, HostId, Input, Notice, Position, Speed, Upgrade};
 use statite_sky::{Crossing, QueuedRepair};
 
 use crate::stage::{Disk, Fate, Link, Stage, is_raft};
@@ -538,7 +538,7 @@ fn a_voter_whose_base_rots_during_its_own_long_turn_gets_a_stored_one() {
     stage.hosts[..3].iter_mut().for_each(|host| host.is_in_a_turn = true);
     stage.run(1500);
     let (session, base) = (stage.spec.id(), stage.status(2).unwrap().base.unwrap());
-    stage.hosts[2].node.as_mut().unwrap().distrust_base(session, base);
+    stage.report_disk(2, DiskReport::BaseDamaged(session, base));
     assert!(!has_base(&mut stage, 2));
     stage.run_until("it has a base again", |stage| has_base(stage, 2));
 }
@@ -663,12 +663,12 @@ fn a_former_member_is_kept_until_a_restarted_crew_has_rebuilt_the_session() {
 fn a_voter_whose_bundle_has_gone_is_not_the_second_disk_until_it_is_back() {
     let mut stage = Stage::serving();
     let bundle = stage.spec.bundle;
-    stage.hosts[2].node.as_mut().unwrap().set_missing_bundles([bundle].into());
+    stage.report_disk(2, DiskReport::MissingBundles([bundle].into()));
     stage.expect_service();
     stage.kill(1);
     stage.run(500);
     stage.expect_no_service_for(2000);
-    stage.hosts[2].node.as_mut().unwrap().set_missing_bundles([].into());
+    stage.report_disk(2, DiskReport::MissingBundles([].into()));
     stage.expect_service();
 }
 

@@ -1,7 +1,7 @@
 //! Recoveries that must not settle for a shorter log than some host has shown.
 
 use statite_protocol::wire::{FormerLog, State};
-use statite_protocol::{HostId, Notice, Position};
+use statite_protocol::{DiskReport, HostId, Notice, Position};
 
 use crate::stage::{Disk, Fate, Pid, Stage, is_raft};
 
@@ -164,7 +164,7 @@ fn on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offe
             stage.restart_with(0, Disk::default());
         }
         stage.run(3000);
-        stage.hosts[2].node.as_mut().unwrap().set_disk_failing(true);
+        stage.report_disk(2, DiskReport::LogFailing(true));
         stage.run(3000);
         match has_donor {
             true => assert!(stage.hosts[2].disk.former.is_empty(), "the old state fills the disk"),
@@ -215,7 +215,7 @@ fn it_keeps_a_base_that_its_old_log_never_reached_until_it_has_a_newer_one() {
 
         if is_full {
             // Nothing is deleted during a fetch. A full disk would end this one, and so does its donor's death.
-            stage.hosts[2].node.as_mut().unwrap().set_disk_failing(true);
+            stage.report_disk(2, DiskReport::LogFailing(true));
             stage.run(200);
             stage.kill(1);
         }

@@ -1,5 +1,6 @@
 //! What an operator can see of the session and do to it, and the faults that many stories share.
 
+use statite_protocol::Input;
 use statite_protocol::wire::*;
 use statite_protocol::*;
 
@@ -68,8 +69,9 @@ impl Stage {
 
     /// Tells the hosts that are up.
     pub fn revoke(&mut self, host: u32) {
+        let now = self.time();
         for node in self.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
-            node.set_revoked_hosts([HostId(host)].into());
+            node.handle(now, Input::RevokedHosts([HostId(host)].into()));
         }
     }
 
