@@ -10,6 +10,7 @@ use crate::{BundleHash, Digest, Entry, EntryKind, Event, Note, wire};
 pub struct Recording {
     /// Each turn's event, and the length of its part of `tape`.
     pub turns: Vec<(Event, u32)>,
+    #[serde(deserialize_with = "wire::shared::deserialize")]
     pub tape: Bytes,
     pub notes: Vec<Note>,
     /// Two bytes of the digest after each turn, so that a divergence can name its turn.
