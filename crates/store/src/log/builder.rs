@@ -6,9 +6,9 @@ use std::path::Path;
 use statite_protocol::{Entry, Index, Position, SessionId};
 
 use super::bounds::Bounds;
+use super::receipt;
 use super::record::{Record, Run};
 use super::segment::{self, Header};
-use super::{LOG_VERSION, receipt};
 use crate::Settings;
 use crate::disk::{ALIGNMENT, Aligned, Disk};
 
@@ -43,7 +43,7 @@ pub struct LogBuilder<'a> {
 impl<'a> LogBuilder<'a> {
     pub fn new(disk: &'a dyn Disk, directory: &'a Path) -> Self {
         let (salt, sector) = (rand::random(), ALIGNMENT as u64);
-        let header = Header { version: LOG_VERSION, number: 1, salt, sector, previous: (0, 0), allocated: 0 };
+        let header = Header { number: 1, salt, sector, previous: (0, 0), allocated: 0 };
         let mut frame = Aligned::default();
         segment::begin_frame(&mut frame);
         Self { disk, directory, header, segment: header.encode(), frame }

@@ -69,7 +69,6 @@ impl Catalog {
     pub fn next_header(&self, sector: usize, allocated: u64) -> Header {
         let last = self.segments.back();
         Header {
-            version: super::LOG_VERSION,
             number: last.map_or(1, |it| it.header.number.wrapping_add(1)).max(self.least_number),
             salt: rand::random(),
             sector: sector as u64,

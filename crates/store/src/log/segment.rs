@@ -46,7 +46,6 @@ pub(super) struct Segment {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Header {
-    pub version: u64,
     pub number: SegmentNumber,
     pub salt: u64,
     pub sector: u64,
@@ -117,7 +116,7 @@ impl Header {
         let mut copy = Vec::new();
         // The first eight words are laid out alike in every version, so that any build can tell which it has met.
         for words in
-            [&[MAGIC, self.version, self.number, self.salt, self.sector, salt, end][..], &[self.allocated]]
+            [&[MAGIC, VERSION, self.number, self.salt, self.sector, salt, end][..], &[self.allocated]]
         {
             copy.extend(words.iter().flat_map(|word| word.to_le_bytes()));
             copy.extend(xxh3_64(&copy).to_le_bytes());
@@ -152,7 +151,7 @@ impl Header {
         {
             Err(NoHeader::Damaged)
         } else {
-            Ok(Self { version, number, salt, sector, previous: (previous_salt, previous_end), allocated })
+            Ok(Self { number, salt, sector, previous: (previous_salt, previous_end), allocated })
         }
     }
 
