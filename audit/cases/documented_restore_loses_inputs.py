@@ -1,4 +1,4 @@
-"""The commands under "Restoring" in docs/operating.md, run as they are written, must lose no acknowledged input.
+"""The commands under "Restoring" in docs/saving.md, run as they are written, must lose no acknowledged input.
 
 A client sends 1,000 inputs a second meanwhile, and each command takes a second to type.
 """
@@ -11,8 +11,8 @@ from harness import Cluster, apps, case, demand, machine, need, say, wait_for
 
 @case("O2")
 def under_load():
-    page = (machine.PROJECT / "docs/operating.md").read_text()
-    commands = need(re.search(r"### Restoring\n\n((?:    statite .*\n)+)", page), "the page has no such commands")[1]
+    page = (machine.PROJECT / "docs/saving.md").read_text()
+    commands = need(re.search(r"## Restoring\n\n((?:    statite .*\n)+)", page), "the page has no such commands")[1]
     cluster = Cluster()
     _, client = cluster.serve("turbine-7", apps.probe())
     client.stream(1000, b"note")

@@ -1,4 +1,4 @@
-"""A service that leaves its 500s out of its position, as operating.md allows, must not dispute a harmless restart."""
+"""A service that leaves its 500s out of its position, as outside-service.md allows, must not dispute a harmless restart."""
 
 import json
 import shutil

@@ -27,7 +27,7 @@ fn metrics_and_health_follow_what_a_host_does() {
     assert_eq!(metric(&leading, r#"statite_sessions{role="source"}"#), 1.0);
     assert_eq!(metric(&following, r#"statite_sessions{role="source"}"#), 0.0);
 
-    let documented = include_str!("../../../docs/operating.md");
+    let documented = include_str!("../../../docs/monitoring.md");
     for name in leading.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
         assert!(documented.contains(name), "{name} is not documented");
     }

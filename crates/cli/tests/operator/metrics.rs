@@ -33,7 +33,7 @@ fn every_series_exists_from_the_start_and_is_documented_and_alerts_name_no_other
     let (fresh, read) = (&fresh[0], |path| fs::read_to_string(repository().join(path)).unwrap());
     let names: BTreeSet<_> =
         fresh.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.split(' ').next()).collect();
-    let manual = read("docs/operating.md");
+    let manual = read("docs/monitoring.md");
     assert_eq!(
         Vec::from_iter(names.iter().filter(|name| !manual.contains(&format!("`{name}")))),
         [""; 0].each_ref()

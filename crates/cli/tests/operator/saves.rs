@@ -49,8 +49,8 @@ fn under_load(commands: impl FnOnce(&Fleet, &dyn Fn())) -> (u64, u64) {
 
 #[test]
 fn the_documented_way_to_restore_loses_nothing_under_load() {
-    let page = fs::read_to_string(repository().join("docs/operating.md")).unwrap();
-    let section = page.split_once("### Restoring\n\n").unwrap().1;
+    let page = fs::read_to_string(repository().join("docs/saving.md")).unwrap();
+    let section = page.split_once("## Restoring\n\n").unwrap().1;
     let (acknowledged, held) = under_load(|fleet, await_progress| {
         for command in section.lines().map_while(|line| line.strip_prefix("    statite ")) {
             fleet.text(command);

@@ -1,4 +1,4 @@
-//! An outside service that holds sessions to every rule of docs/operating.md, and can be made to fail.
+//! An outside service that holds sessions to every rule of docs/outside-service.md, and can be made to fail.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! What a service's answer says. `docs/operating.md` describes it from the service's end.
+//! What a service's answer says. `docs/outside-service.md` describes it from the service's end.
 
 use std::io::{self, Read};
 use std::time::{Duration, SystemTime};

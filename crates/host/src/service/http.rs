@@ -1,4 +1,4 @@
-//! The HTTP side of an effect. `docs/operating.md` describes it from the service's end.
+//! The HTTP side of an effect. `docs/outside-service.md` describes it from the service's end.
 
 use std::collections::HashMap;
 use std::sync::Once;

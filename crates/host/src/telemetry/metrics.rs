@@ -1,4 +1,4 @@
-//! What a host counts. `docs/operating.md` lists the same names.
+//! What a host counts. `docs/monitoring.md` lists the same names.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
