@@ -6,6 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use statite_protocol::wire::{HostMessage, ToStation};
 use statite_protocol::{BaseMetadata, CopyId, Input, SessionId};
+use statite_simhost::{Step, Transfer};
 use statite_sky::{HostId, ProcessId, StationId};
 use statite_transfer::donating::{Message, Stripe, TransferId};
 
@@ -42,20 +43,11 @@ pub(crate) enum HostEvent {
     Wake,
     Input(Input),
 
-    Built {
-        session: SessionId,
-        copy: CopyId,
-        from: Option<Box<Snapshot>>,
-    },
+    Step(SessionId, Box<Step<Snapshot>>),
     /// The copy has had its turn on a core.
     Slice {
         session: SessionId,
         copy: CopyId,
-    },
-    Saved {
-        session: SessionId,
-        transfer: statite_protocol::TransferId,
-        base: Option<Box<Snapshot>>,
     },
     /// The rest are the transfer manager's.
     Transfer(HostId, Message),
@@ -79,8 +71,8 @@ pub(crate) struct Snapshot {
 }
 
 /// The contents of a transfer, which are not really sent. It exists while the receiver waits.
-#[derive(Default)]
 pub(crate) struct Payload {
+    pub transfer: Transfer,
     /// For a delta sync, the turns that the receiver has run.
     pub receiver_turns: Option<u64>,
     /// What the donor cut, and how many bytes that takes.

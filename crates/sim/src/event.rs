@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{HostMessage, ToStation};
-use statite_protocol::{Call, CopyId, HostId, Index, Input, LeftOut, SessionId, Term, Ticket, TransferId};
+use statite_protocol::{Call, HostId, Index, Input, LeftOut, SessionId, Term, Ticket};
+use statite_simhost::{Step, Transfer};
 
 use crate::faults::Fault;
 use crate::host::Base;
@@ -55,12 +56,10 @@ pub enum HostEvent {
 #[derive(Debug)]
 pub enum PendingOperation {
     EndLongTurn,
-    Cut(TransferId),
-    Arrive(TransferId),
-    Store(TransferId, Option<Base>),
-    Restore { copy: CopyId, base: Option<Base> },
-    CutForDeltaSync { copy: CopyId, donor: HostId },
-    FinishDeltaSync { copy: CopyId, donor: HostId, base: Option<Base> },
+    Step(Step<Base>),
+    /// The request reaches its donor.
+    Give(Transfer),
+    Arrive(u64),
 }
 
 #[derive(Debug)]

@@ -22,7 +22,7 @@ pub enum Await {
 pub enum Worked {
     Done(Box<JobReport>),
     /// The copy waits for this host's state, which [`LiveCopy::install`] gives it.
-    AwaitsDonor(HostId),
+    AwaitsDonor(CopyId, HostId),
 }
 
 pub struct LiveCopy<A> {
@@ -80,7 +80,7 @@ impl<A: App> LiveCopy<A> {
             Order::Replay { entries, .. } => self.runner.replay(number, entries.iter(), measure),
             Order::DeltaSync { donor } => {
                 self.awaits = Some(Await::DeltaSync);
-                return Worked::AwaitsDonor(donor);
+                return Worked::AwaitsDonor(self.id, donor);
             }
         };
         Worked::Done(Box::new(report.expect("a copy that is free for a job has an instance")))

@@ -5,19 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, CopyId, CopyReport, CopySpec, Emission, Entry, Event, Job, Machine, Order, Origin, SessionId, Trap,
-    Usage,
+    App, CopyReport, Emission, Entry, Event, Machine, Order, Position, SessionId, Trap, Usage,
 };
-use statite_simhost::Worked;
+use statite_simhost::{Base, Worked};
 
 use super::Process;
 use super::cores::LEAST_JOB;
 use crate::costs::zeros;
 use crate::environment::Environment;
-use crate::event::HostEvent;
 use crate::event::Snapshot;
 
-pub(super) struct Counter(u64);
+pub(super) struct Counter(pub u64);
 
 impl App for Counter {
     fn record(&mut self, event: &Event, _: &mut Vec<u8>, emitted: &mut Vec<Emission>) -> Result<(), Trap> {
@@ -40,65 +38,26 @@ impl App for Counter {
 
 pub(super) type LiveCopy = statite_simhost::LiveCopy<Counter>;
 
-impl Snapshot {
-    pub(super) fn of(machine: &Machine<Counter>) -> Self {
+impl Base<Counter> for Snapshot {
+    fn position(&self) -> Position {
+        self.base_metadata.position
+    }
+
+    fn of(machine: &Machine<Counter>) -> Self {
         Self { base_metadata: machine.base_metadata.clone(), turns: machine.app.0 }
     }
 }
 
 impl Process {
     pub fn has_copy(&self, session: SessionId) -> bool {
-        self.copies.get(&session).is_some_and(|copy| copy.runner.machine().is_some())
+        self.workers.copies.get(&session).is_some_and(|copy| copy.runner.machine().is_some())
     }
 
     pub fn has_base(&self, session: SessionId) -> bool {
         self.bases.keys().any(|&(of, _)| of == session)
     }
 
-    pub(super) fn build(&mut self, env: &mut Environment, spec: CopySpec) {
-        let CopySpec { session, copy, from, .. } = spec;
-        self.copies.insert(session, LiveCopy::new(&spec));
-        self.unfinished.remove(&session);
-        let (from, takes) = match from {
-            Origin::Fetch if self.is_fetching(session) => return,
-            Origin::Fetch => (None, Duration::ZERO),
-            Origin::Genesis => (Some(Snapshot::default()), Duration::ZERO),
-            Origin::Base(position) => {
-                let costs = &env.setup.sessions[env.numbers[&session]].costs;
-                (self.bases.get(&(session, position)).cloned(), costs.copy_time())
-            }
-        };
-        self.later(env, takes, HostEvent::Built { session, copy, from: from.map(Box::new) });
-    }
-
-    /// Ends a build or a delta sync.
-    pub(super) fn on_built(
-        &mut self,
-        env: &mut Environment,
-        session: SessionId,
-        id: CopyId,
-        from: Option<Snapshot>,
-    ) {
-        let is_waiting = |copy: &&mut LiveCopy| copy.id == id && copy.awaits().is_some();
-        let Some(copy) = self.copies.get_mut(&session).filter(is_waiting) else { return };
-        let machine = from.map(|from| Machine::new(Counter(from.turns), from.base_metadata));
-        let report = copy.install(machine.ok_or_else(|| "its state did not arrive".into()));
-        self.report(env, report);
-        self.work(env, session);
-    }
-
-    pub(super) fn drop_copy(&mut self, env: &mut Environment, session: SessionId) {
-        self.copies.remove(&session);
-        self.unfinished.remove(&session);
-        env.recorder.on_copy_dropped(env.numbers[&session], self.id.host);
-    }
-
-    pub(super) fn order(&mut self, env: &mut Environment, session: SessionId, job: Job) {
-        self.copies.get_mut(&session).expect("only a live copy is given jobs").jobs.push_back(job);
-        self.work(env, session);
-    }
-
-    fn work(&mut self, env: &mut Environment, session: SessionId) {
+    pub(super) fn run_job(&mut self, env: &mut Environment, session: SessionId) -> Option<Worked> {
         let (setup, number) = (env.setup, env.numbers[&session]);
         let costs = &setup.sessions[number].costs;
         let turn = costs.step.mul_f64(setup.busy_share(&setup.sessions[number], self.id.host, env.now()));
@@ -108,33 +67,28 @@ impl Process {
             let busy = turn * turns + LEAST_JOB;
             Usage { busy, running: busy, state_bytes: costs.state_bytes_after(app.0) }
         };
-        while let Some(copy) = self.copies.get_mut(&session)
-            && let Some((mut job, &mut Counter(turns))) = copy.next_job()
-        {
-            let recordings = &mut env.recordings[number];
-            match &mut job.order {
-                Order::Run(batch) => set_payloads(&mut batch.events, Bytes::new()),
-                Order::Replay { entries, .. } => {
-                    for Entry { position, data, .. } in entries {
-                        recordings.get(position).into_iter().for_each(|recording| data.clone_from(recording));
-                    }
+        let copy = self.workers.copies.get_mut(&session)?;
+        let (mut job, _) = copy.next_job()?;
+        let recordings = &mut env.recordings[number];
+        match &mut job.order {
+            Order::Run(batch) => set_payloads(&mut batch.events, Bytes::new()),
+            Order::Replay { entries, .. } => {
+                for Entry { position, data, .. } in entries {
+                    recordings.get(position).into_iter().for_each(|recording| data.clone_from(recording));
                 }
-                Order::DeltaSync { .. } => {}
             }
-            let batch = if let Order::Run(batch) = &job.order { Some(batch.position) } else { None };
-            let mut report = match (copy.work(job, usage), copy.id) {
-                (Worked::Done(report), _) => *report,
-                (Worked::AwaitsDonor(donor), copy) => {
-                    return self.fetch_pages(env, session, donor, copy, turns);
-                }
-            };
-            if let (CopyReport::Ran { ran, .. }, Some(position)) = (&mut report.report, batch) {
-                set_payloads(&mut ran.left_over, zeros(costs.input_bytes()));
-                let length = ran.data.len() + ran.outcome.turns as usize * costs.log_bytes_per_input();
-                recordings.insert(position, std::mem::replace(&mut ran.data, zeros(length)));
-            }
-            self.report(env, report);
+            Order::DeltaSync { .. } => {}
         }
+        let batch = if let Order::Run(batch) = &job.order { Some(batch.position) } else { None };
+        let mut worked = copy.work(job, usage);
+        if let Worked::Done(report) = &mut worked
+            && let (CopyReport::Ran { ran, .. }, Some(position)) = (&mut report.report, batch)
+        {
+            set_payloads(&mut ran.left_over, zeros(costs.input_bytes()));
+            let length = ran.data.len() + ran.outcome.turns as usize * costs.log_bytes_per_input();
+            recordings.insert(position, std::mem::replace(&mut ran.data, zeros(length)));
+        }
+        Some(worked)
     }
 }
 

@@ -28,7 +28,7 @@ impl Process {
             panic!("a copy that only counts its turns {divergence}");
         }
         let (now, session) = (env.now(), report.session);
-        let Some(copy) = self.copies.get_mut(&session) else { return };
+        let Some(copy) = self.workers.copies.get_mut(&session) else { return };
         let began = copy.take_time(now, &report.report, LEAST_JOB);
         let (id, ends) = (copy.id, copy.busy_until);
         if self.processor.is_none() {
@@ -45,7 +45,7 @@ impl Process {
     /// Reports the jobs that have had all their time, and queues for a core again if any is left.
     pub(super) fn take_slice(&mut self, env: &mut Environment, session: SessionId, copy: CopyId) {
         let now = env.now();
-        while self.copies.get(&session).is_some_and(|live| live.id == copy)
+        while self.workers.copies.get(&session).is_some_and(|live| live.id == copy)
             && let (Some(processor), Some(unfinished)) =
                 (&mut self.processor, self.unfinished.get_mut(&session))
             && let Some((mut report, left)) = unfinished.jobs.pop_front()

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_protocol::{CopyId, Fetch, HostId, Input, SessionId};
-use statite_simhost::Await;
+use statite_protocol::{Fetch, HostId, Input, SessionId};
+use statite_simhost::{Arrival, Transfer, end_transfer};
 use statite_transfer::donating::{
     HEARTBEAT_INTERVAL, Message, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
 };
@@ -12,21 +12,13 @@ use statite_transfer::donating::{
 use super::Process;
 use super::donor::send;
 use crate::environment::Environment;
-use crate::event::{HostEvent, Payload, Snapshot};
+use crate::event::{HostEvent, Payload};
 
 /// Besides the periodic heartbeats, the donor is told each time that this much more has arrived.
 const CREDIT_STEP: u64 = 2 << 20;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    Base(statite_protocol::TransferId),
-    DeltaSync(CopyId),
-}
-
 pub(super) struct Incoming {
-    session: SessionId,
-    donor: HostId,
-    purpose: Purpose,
+    transfer: Transfer,
     due: Duration,
     vital: bool,
     is_repair: bool,
@@ -38,52 +30,25 @@ pub(super) struct Incoming {
 
 impl Process {
     pub fn is_fetching(&self, session: SessionId) -> bool {
-        self.base_fetch(session).is_some()
+        self.workers.transfers.of_base(session).is_some()
     }
 
-    fn base_fetch(&self, session: SessionId) -> Option<TransferId> {
-        let is_it = |fetch: &Incoming| fetch.session == session && matches!(fetch.purpose, Purpose::Base(_));
-        self.fetches.iter().find(|(_, fetch)| is_it(fetch)).map(|(&id, _)| id)
+    fn id_on_the_wire(&self, number: u64) -> Option<TransferId> {
+        self.fetches.iter().find(|(_, fetch)| fetch.transfer.number == number).map(|(&id, _)| id)
     }
 
-    pub(super) fn fetch_base(
-        &mut self,
-        env: &mut Environment,
-        transfer: statite_protocol::TransferId,
-        fetch: Fetch,
-    ) {
-        self.ask(env, fetch, Purpose::Base(transfer), Payload::default());
-    }
-
-    pub(super) fn fetch_pages(
-        &mut self,
-        env: &mut Environment,
-        session: SessionId,
-        donor: HostId,
-        copy: CopyId,
-        turns: u64,
-    ) {
-        let fetch = Fetch {
-            session,
-            donor,
-            within: Duration::ZERO,
-            vital: false,
-            is_repair: false,
-            stored_from: None,
-        };
-        self.ask(env, fetch, Purpose::DeltaSync(copy), Payload { receiver_turns: Some(turns), cut: None });
-    }
-
-    fn ask(&mut self, env: &mut Environment, fetch: Fetch, purpose: Purpose, payload: Payload) {
-        let (Fetch { session, donor, within, vital, is_repair, .. }, now) = (fetch, env.now());
+    pub(super) fn ask(&mut self, env: &mut Environment, transfer: Transfer) {
+        let (Transfer { session, donor, .. }, fetch, now) = (transfer, transfer.fetch(), env.now());
+        let (within, vital, is_repair) =
+            fetch.map(|it| (it.within, it.vital, it.is_repair)).unwrap_or_default();
+        let held = self.workers.copies.get(&session).and_then(|copy| copy.runner.machine());
+        let receiver_turns = held.filter(|_| fetch.is_none()).map(|machine| machine.app.0);
         let id = TransferId(env.random.u64(..));
-        env.payloads.insert(id, payload);
+        env.payloads.insert(id, Payload { transfer, receiver_turns, cut: None });
         self.fetches.insert(
             id,
             Incoming {
-                session,
-                donor,
-                purpose,
+                transfer,
                 due: now + within,
                 vital,
                 is_repair,
@@ -92,8 +57,7 @@ impl Process {
                 heard: now,
             },
         );
-        let want =
-            if let Purpose::Base(_) = purpose { Want::Base(session) } else { Want::DeltaSync(session) };
+        let want = if fetch.is_some() { Want::Base(session) } else { Want::DeltaSync(session) };
         send(env, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
         self.later(env, HEARTBEAT_INTERVAL, HostEvent::Pulse(id));
     }
@@ -101,9 +65,10 @@ impl Process {
     pub(super) fn hurry(
         &mut self,
         env: &mut Environment,
-        Fetch { session, within, vital, is_repair, .. }: Fetch,
+        number: u64,
+        Fetch { within, vital, is_repair, .. }: Fetch,
     ) {
-        let Some(id) = self.base_fetch(session) else { return };
+        let Some(id) = self.id_on_the_wire(number) else { return };
         self.fetches.entry(id).and_modify(|it| {
             it.due = it.due.min(env.now() + within);
             (it.vital, it.is_repair) = (it.vital || vital, it.is_repair || is_repair);
@@ -111,15 +76,15 @@ impl Process {
         self.say_waiting(env, id);
     }
 
-    pub(super) fn end_fetch(&mut self, env: &mut Environment, session: SessionId) {
-        self.base_fetch(session).into_iter().for_each(|id| self.finish(env, id, false));
+    pub(super) fn cancel(&mut self, env: &mut Environment, number: u64) {
+        self.id_on_the_wire(number).into_iter().for_each(|id| self.finish(env, id, false));
     }
 
     pub(super) fn pulse(&mut self, env: &mut Environment, id: TransferId) {
         match self.fetches.get(&id) {
             Some(fetch) if env.now() >= fetch.heard + TRANSFER_TIMEOUT => self.finish(env, id, false),
-            Some(&Incoming { session, purpose, received, .. }) => {
-                if let (Purpose::Base(_), Some(whole)) = (purpose, whole_bytes(env, id)) {
+            Some(&Incoming { transfer: transfer @ Transfer { session, .. }, received, .. }) => {
+                if let (Some(_), Some(whole)) = (transfer.fetch(), whole_bytes(env, id)) {
                     let state_bytes = env.setup.sessions[env.numbers[&session]].costs.state_bytes();
                     let bytes_left = (state_bytes as f64 * (1.0 - received as f64 / whole as f64)) as u64;
                     self.answer(env, Duration::ZERO, Input::FetchProgress { session, bytes_left });
@@ -132,7 +97,8 @@ impl Process {
     }
 
     fn say_waiting(&self, env: &mut Environment, id: TransferId) {
-        let Incoming { donor, due, vital, is_repair, received, .. } = self.fetches[&id];
+        let Incoming { transfer: Transfer { donor, .. }, due, vital, is_repair, received, .. } =
+            self.fetches[&id];
         let waiting = ToDonor::Waiting {
             id,
             consumed: received,
@@ -174,45 +140,23 @@ impl Process {
     }
 
     fn finish(&mut self, env: &mut Environment, id: TransferId, is_whole: bool) {
-        let Some(Incoming { session, donor, purpose, received, .. }) = self.fetches.remove(&id) else {
-            return;
+        let Some(Incoming { transfer, received, .. }) = self.fetches.remove(&id) else { return };
+        send(env, self.id, transfer.donor, Message::Donor(ToDonor::Cancel(id)));
+        let arrival = match env.payloads.remove(&id).and_then(|payload| payload.cut) {
+            Some((state, _)) if is_whole => Arrival::Whole(state),
+            _ if received == 0 => Arrival::Nothing,
+            _ => Arrival::Part,
         };
-        send(env, self.id, donor, Message::Donor(ToDonor::Cancel(id)));
-        let cut = env.payloads.remove(&id).and_then(|payload| payload.cut);
-        let arrived = cut.filter(|_| is_whole).map(|(state, _)| state);
-        let copy = self.copies.get(&session);
-        match purpose {
-            Purpose::Base(transfer) => {
-                let waiting = copy.filter(|copy| copy.awaits() == Some(Await::Fetch)).map(|copy| copy.id);
-                env.recorder.on_fetch_ended(
-                    env.now(),
-                    env.numbers[&session],
-                    self.id.host,
-                    received,
-                    arrived.is_some(),
-                );
-                self.store(env, session, transfer, arrived.clone());
-                waiting.into_iter().for_each(|copy| self.on_built(env, session, copy, arrived.clone()));
-            }
-            // A delta sync that fails part of the way leaves the copy half patched.
-            Purpose::DeltaSync(id) => {
-                let untouched = copy.filter(|_| received == 0).and_then(|copy| copy.runner.machine());
-                let state = arrived.or_else(|| untouched.map(Snapshot::of));
-                self.on_built(env, session, id, state);
-            }
+        if transfer.fetch().is_some() {
+            env.recorder.on_fetch_ended(
+                env.now(),
+                env.numbers[&transfer.session],
+                self.id.host,
+                received,
+                is_whole,
+            );
         }
-    }
-
-    pub(super) fn store(
-        &mut self,
-        env: &mut Environment,
-        session: SessionId,
-        transfer: statite_protocol::TransferId,
-        base: Option<Snapshot>,
-    ) {
-        let position = base.as_ref().map(|base| base.base_metadata.position);
-        self.bases.extend(base.map(|base| ((session, base.base_metadata.position), base)));
-        self.answer(env, Duration::ZERO, Input::BaseStored { session, transfer, base: position });
+        end_transfer(&mut self.within(env), transfer.number, arrival);
     }
 }
 

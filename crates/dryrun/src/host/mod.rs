@@ -4,6 +4,7 @@ mod copy;
 mod cores;
 mod donor;
 mod fetch;
+mod surroundings;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,18 +12,16 @@ use std::time::Duration;
 use statite_host::Siblings;
 use statite_lab::Processor;
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage, Request, Response};
-use statite_protocol::{
-    Action, Call, Cores, Driver, Input, Position, ServiceAnswer, SessionId, StationList, Time,
-};
-use statite_simhost::{Alarm, Log};
-use statite_sky::{HostId, ProcessId, Situation};
+use statite_protocol::{Action, Driver, Input, Position, SessionId, StationList, Time};
+use statite_simhost::{Alarm, Log, Workers, act, take_step};
+use statite_sky::{HostId, ProcessId};
 use statite_transfer::donating::TransferId;
 
-use self::copy::LiveCopy;
+use self::copy::Counter;
 use self::cores::Unfinished;
 use self::donor::Donor;
 use self::fetch::Incoming;
-use crate::costs::{HEADERS, STEP, SYNC, TRIAL};
+use crate::costs::{HEADERS, STEP};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::event::HostEvent;
@@ -48,7 +47,7 @@ pub(crate) struct Process {
     /// Its disk never fills, and is lost with it.
     logs: BTreeMap<SessionId, Log>,
     bases: BTreeMap<(SessionId, Position), Snapshot>,
-    copies: BTreeMap<SessionId, LiveCopy>,
+    workers: Workers<Counter>,
     /// `None` if each copy has a core to itself.
     processor: Option<Processor>,
     unfinished: BTreeMap<SessionId, Unfinished>,
@@ -73,7 +72,7 @@ impl Process {
             siblings: Siblings::new(id, hosts.cells),
             logs: BTreeMap::new(),
             bases: BTreeMap::new(),
-            copies: BTreeMap::new(),
+            workers: Workers::default(),
             processor: hosts.cores(id.host).map(Processor::new),
             unfinished: BTreeMap::new(),
             donor: Donor::new(&env.setup.scenario),
@@ -90,11 +89,8 @@ impl Process {
                 if env.now() >= self.next_round { self.poll(env) } else { self.wake_at(env, self.next_round) }
             }
 
-            HostEvent::Built { session, copy, from } => self.on_built(env, session, copy, from.map(|it| *it)),
+            HostEvent::Step(session, step) => take_step(&mut self.within(env), session, *step),
             HostEvent::Slice { session, copy } => self.take_slice(env, session, copy),
-            HostEvent::Saved { session, transfer, base } => {
-                self.store(env, session, transfer, base.map(|it| *it))
-            }
             HostEvent::Transfer(from, message) => self.on_transfer_message(env, from, message),
             HostEvent::Piece { id, bytes } => self.on_piece(env, id, bytes),
             HostEvent::Stripe(stripe, piece) if stripe.receiver != self.id.host => {
@@ -129,7 +125,7 @@ impl Process {
         let mut actions = std::mem::take(&mut self.actions);
         self.driver.handle(env.time(), Input::SkyTime(env.now()));
         self.driver.poll(env.time(), &mut actions);
-        actions.drain(..).for_each(|action| self.act(env, action));
+        let Ok(()) = actions.drain(..).try_for_each(|action| act(&mut self.within(env), action));
         self.actions = actions;
 
         self.next_round = env.now() + ROUND;
@@ -142,85 +138,6 @@ impl Process {
     fn wake_at(&mut self, env: &mut Environment, at: Duration) {
         if self.alarm.set(at) {
             self.later(env, at - env.now(), HostEvent::Wake);
-        }
-    }
-
-    fn act(&mut self, env: &mut Environment, action: Action) {
-        match action {
-            // A forwarder only shortens the pause, which is not measured here.
-            Action::Send { to, message } | Action::SendViaSite { to, message, .. } => {
-                self.send(env, to, message)
-            }
-            Action::Reply { session, message, .. } => {
-                let (session, from) = (env.numbers[&session], self.id.host);
-                if let Some(delay) = env.ground_delay(env.setup.sessions[session].site, from) {
-                    env.agenda.after(delay, Event::Reply { session, from, message });
-                }
-            }
-            Action::Write { ticket, writes, .. } => {
-                for (session, write) in writes {
-                    self.logs
-                        .entry(session)
-                        .or_default()
-                        .apply(&write)
-                        .expect("the driver keeps to its contract");
-                }
-                // Every write is synced at once, as on a host that some client is always waiting for.
-                self.answer(env, SYNC, Input::Synced(ticket));
-            }
-            Action::ReadLog { session, from, max_bytes } => {
-                let entries = self.logs.entry(session).or_default().read(from, max_bytes);
-                self.answer(env, SYNC, Input::LogRead { session, from, entries });
-            }
-            Action::Build(copy_spec) => self.build(env, copy_spec),
-            Action::Order { session, job } => self.order(env, session, job),
-            Action::DropCopy { session } => self.drop_copy(env, session),
-            Action::FetchBase(transfer, fetch) => self.fetch_base(env, transfer, fetch),
-            Action::HurryFetch(fetch) => self.hurry(env, fetch),
-            Action::EndFetch { session } => self.end_fetch(env, session),
-            Action::SaveBase { session, transfer } => {
-                let base = self.copies.get(&session).and_then(LiveCopy::cut).map(Snapshot::of).map(Box::new);
-                let takes = env.setup.sessions[env.numbers[&session]].costs.copy_time();
-                self.later(env, takes, HostEvent::Saved { session, transfer, base });
-            }
-            Action::DropBase { session, base } => _ = self.bases.remove(&(session, base)),
-            Action::SetAside(it) => {
-                self.answer(env, SYNC, Input::SetAside { session: it.spec.id(), end: Some(it.end) })
-            }
-            Action::PrepareBundle { .. } => unreachable!("no scenario upgrades an app"),
-            Action::Forget { .. } => {}
-            Action::Greet(_) => self.tell_siblings(env),
-            Action::Call { session, term, call, .. } => {
-                assert!(call == Call::Position, "the app has no effects");
-                self.answer(
-                    env,
-                    SYNC,
-                    Input::Service { session, term, answer: ServiceAnswer::Position(None) },
-                );
-            }
-            Action::ListHosts { session, site, crew, stopped_at, .. } => {
-                let hosts = env.setup.sky.possible_holders(&site, &crew, stopped_at, env.now());
-                self.answer(env, Duration::ZERO, Input::Hosts { session, hosts });
-            }
-            Action::Plan { session, situation } => self.plan(env, session, situation),
-            Action::AncestorTerm { .. } => {}
-            Action::SendToStation { to, message } => {
-                if let Some(delay) = env.station_delay(to, self.id.host) {
-                    env.agenda
-                        .after(delay, Event::ToStation { to, from: self.id, message: Box::new(message) });
-                }
-            }
-            Action::Trial => {
-                let cores = env.setup.scenario.hosts.cores(self.id.host);
-                // The machine is large, and nothing else runs on it.
-                let cores =
-                    Cores { total: cores.map_or(f32::INFINITY, |it| it.get() as f32), ..Cores::UNLIMITED };
-                let speed = env.setup.trial(self.id.host, env.now());
-                self.answer(env, TRIAL, Input::Trial(speed, cores));
-            }
-            Action::Notice { session, notice } => {
-                env.recorder.on_notice(env.now(), env.numbers[&session], self.id.host, &notice)
-            }
         }
     }
 
@@ -238,13 +155,6 @@ impl Process {
         let event = HostEvent::Input(Input::Peer { from: self.id.host, message });
         let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
         env.network.send(&mut env.agenda, stream, bytes + HEADERS, spread, event);
-    }
-
-    fn plan(&mut self, env: &mut Environment, session: SessionId, mut situation: Situation) {
-        situation.salt = env.setup.sessions[env.numbers[&session]].salt.unwrap_or(situation.salt);
-        self.tell_siblings(env);
-        let advice = env.setup.sky.advise(&situation, env.now());
-        self.answer(env, Duration::ZERO, Input::Advice { session, advice: Box::new(advice) });
     }
 
     fn tell_siblings(&mut self, env: &mut Environment) {

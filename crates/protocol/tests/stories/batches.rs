@@ -9,7 +9,13 @@ use crate::stage::{Pid, Stage};
 /// The number of events in each batch that waits for host 0's copy.
 fn batches(stage: &Stage) -> Vec<usize> {
     let size = |order: &Order| if let Order::Run(batch) = order { Some(batch.events.len()) } else { None };
-    stage.hosts[0].copy.iter().flat_map(|copy| &copy.jobs).map(|job| &job.order).filter_map(size).collect()
+    stage.hosts[0]
+        .copy()
+        .into_iter()
+        .flat_map(|copy| &copy.jobs)
+        .map(|job| &job.order)
+        .filter_map(size)
+        .collect()
 }
 
 /// Host 0's copy has measured this cost of a turn, and has then stalled with nothing to do.
@@ -139,7 +145,7 @@ fn a_copy_that_is_behind_is_not_ordered_to_emit_more_than_it_should_hold() {
     stage.hosts[1].copy_stalled = true;
     stage.run(100);
     let turns = |entry: &Entry| wire::decode::<Recording>(&entry.data).map_or(0, |it| it.turns.len());
-    let floods = stage.hosts[1].copy.iter().flat_map(|copy| &copy.jobs).map(|job| match &job.order {
+    let floods = stage.hosts[1].copy().into_iter().flat_map(|copy| &copy.jobs).map(|job| match &job.order {
         Order::Replay { entries, .. } => entries.iter().map(turns).sum(),
         _ => 0,
     });

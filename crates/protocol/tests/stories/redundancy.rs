@@ -569,11 +569,11 @@ fn a_learner_that_becomes_a_replacement_asks_a_follower_for_a_stored_base_at_onc
     stage.hosts[..3].iter_mut().for_each(|host| host.is_in_a_turn = true);
     stage.run(1500);
     (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
-    stage.run_until("host 3 has asked for a cut", |stage| stage.hosts[3].fetch.is_some());
+    stage.run_until("host 3 has asked for a cut", |stage| stage.hosts[3].fetch().is_some());
     stage.kill(2);
     stage.run(2000);
-    let (fetch, stored_from) = (stage.hosts[3].fetch, stage.hosts[3].stored_from);
-    assert_eq!((fetch.map(|(_, donor, _)| donor), stored_from.is_some()), (Some(HostId(1)), true));
+    let fetch = stage.hosts[3].fetch().unwrap();
+    assert_eq!((fetch.donor, fetch.stored_from.is_some()), (HostId(1), true));
 }
 
 /// Runs two turns a second, while `host` has this many cores.
@@ -624,7 +624,7 @@ fn an_overloaded_source_puts_off_planned_bases_during_a_repair_but_not_for_ever(
         (stage.upcoming, stage.hosts[3].transfers_stalled) = (vec![3], true);
         [8, 24].map(|turns| {
             run_turns(&mut stage, turns, (0, cores));
-            stage.hosts[3].fetch.is_some()
+            stage.hosts[3].fetch().is_some()
         })
     };
     assert_eq!(has_asked(0.1), [false, true]);

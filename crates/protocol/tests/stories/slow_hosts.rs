@@ -154,7 +154,7 @@ fn a_source_that_has_set_keeps_every_learner_in_range() {
     let mut stage = Stage::serving();
     (stage.hosts[3].transfer, stage.hosts[4].transfers_stalled) = (4000, true);
     (stage.wanted, stage.out_of_range) = (vec![0, 1, 3], vec![0, 1, 2]);
-    stage.run_until("host 3 is being seeded", |stage| stage.hosts[3].fetch.is_some());
+    stage.run_until("host 3 is being seeded", |stage| stage.hosts[3].fetch().is_some());
     let learner = stage.status(0).unwrap().crew.learners[0];
     stage.wanted = vec![0, 1, 4];
     stage.run(3500);

@@ -27,7 +27,7 @@ fn after_a_failure() -> (Stage, Pid) {
 }
 
 fn has_checkpoint(stage: &Stage, host: usize) -> bool {
-    stage.hosts[host].copy.as_ref().and_then(|copy| copy.cut()).is_some_and(|it| it.app.checkpoint.is_some())
+    stage.hosts[host].copy().and_then(|copy| copy.cut()).is_some_and(|it| it.app.checkpoint.is_some())
 }
 
 /// Simulator seeds 9428428 and 40098731.

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use statite_protocol::{
-    BaseMetadata, CopyReport, CopySpec, HostId, Input, Job, JobReport, Machine, Note, Origin, SessionId,
-    Time, Usage, wire,
+    BaseMetadata, CopyReport, HostId, Input, JobReport, Machine, Note, Position, SessionId, Time, Usage, wire,
 };
-use statite_simhost::Worked;
+use statite_simhost::{Worked, work};
 
 use super::disk::Base;
 use crate::app::{Environment, SimulatedApp, State};
@@ -19,65 +18,29 @@ const SECOND_HOST_WITHIN: Duration = ms(3_000);
 
 pub type LiveCopy = statite_simhost::LiveCopy<SimulatedApp>;
 
-impl Base {
-    pub(super) fn cut(copy: &LiveCopy) -> Option<Self> {
-        let machine = copy.cut()?;
+impl Default for Base {
+    fn default() -> Self {
+        Self {
+            position: Position::GENESIS,
+            bytes: wire::encode(&(BaseMetadata::default(), State::default())),
+        }
+    }
+}
+
+impl statite_simhost::Base<SimulatedApp> for Base {
+    fn of(machine: &Machine<SimulatedApp>) -> Self {
         let bytes = wire::encode(&(&machine.base_metadata, &machine.app.state));
-        Some(Self { position: machine.base_metadata.position, bytes })
+        Self { position: machine.base_metadata.position, bytes }
+    }
+
+    fn position(&self) -> Position {
+        self.position
     }
 }
 
 impl World {
     pub(super) fn copy(&mut self, id: HostId, session: SessionId) -> Option<&mut LiveCopy> {
-        self.process(id)?.copies.get_mut(&session)
-    }
-
-    pub(super) fn drop_copy(&mut self, id: HostId, session: SessionId) {
-        if let Some(process) = self.process(id) {
-            process.copies.remove(&session);
-            process.swaps_reports.remove(&session);
-        }
-    }
-
-    pub(super) fn build(&mut self, id: HostId, spec: CopySpec) {
-        let CopySpec { session, copy, from, .. } = spec;
-        self.drop_copy(id, session);
-        self.process(id).map(|process| process.copies.insert(session, LiveCopy::new(&spec)));
-        let base = match from {
-            Origin::Fetch if self.process(id).is_some_and(|it| it.fetches.contains_key(&session)) => return,
-            // The fetch has ended already, so the build fails, as it does on a real host.
-            Origin::Fetch => None,
-            Origin::Base(position) => self.host(id).disk.base(session, position),
-            Origin::Genesis => {
-                let bytes = wire::encode(&(BaseMetadata::default(), State::default()));
-                Some(Base { position: Default::default(), bytes })
-            }
-        };
-        let delay = self.disk_delay(id) + self.plan.transfer / 4;
-        self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Restore { copy, base }));
-    }
-
-    /// Ends a copy's wait with the state in `base`, or with failure.
-    pub(super) fn restore(&mut self, id: HostId, session: SessionId, base: Option<&Base>) {
-        let (environment, policy) = (self.environment(id, session), self.plan.incidents.policy);
-        let decoded = base.and_then(|base| wire::decode::<(BaseMetadata, State)>(&base.bytes).ok());
-        let machine = decoded.map(|(base_metadata, state)| {
-            Machine::new(SimulatedApp::restore(state, environment, policy), base_metadata)
-        });
-        self.install(id, session, machine);
-    }
-
-    /// Ends a copy's wait with the state that it has.
-    pub(super) fn resume(&mut self, id: HostId, session: SessionId) {
-        let machine = self.copy(id, session).and_then(|copy| copy.runner.take_machine());
-        self.install(id, session, machine);
-    }
-
-    fn install(&mut self, id: HostId, session: SessionId, machine: Option<Machine<SimulatedApp>>) {
-        let Some(copy) = self.copy(id, session) else { return };
-        let report = copy.install(machine.ok_or_else(|| "the base is missing or corrupt".into()));
-        self.report(id, report);
-        self.work(id, session);
+        self.process(id)?.workers.copies.get_mut(&session)
     }
 
     pub(crate) fn begin_long_turn(&mut self, id: HostId, session: SessionId, lasts: Duration) {
@@ -87,15 +50,10 @@ impl World {
 
     pub(super) fn end_long_turn(&mut self, id: HostId, session: SessionId) {
         self.copy(id, session).into_iter().for_each(|copy| copy.is_in_long_turn = false);
-        self.work(id, session);
+        work(&mut self.around(id), session);
     }
 
-    pub(super) fn order(&mut self, id: HostId, session: SessionId, job: Job) {
-        self.copy(id, session).expect("only a live copy is given jobs").jobs.push_back(job);
-        self.work(id, session);
-    }
-
-    fn work(&mut self, id: HostId, session: SessionId) {
+    pub(super) fn run_job(&mut self, id: HostId, session: SessionId) -> Option<Worked> {
         let turn_cost = self.plan.turn_cost.div_f64(self.host(id).speed);
         let state_bytes = self.plan.state_bytes;
         // Memory is copied at about 2 GB a second.
@@ -104,23 +62,14 @@ impl World {
             let busy = turn_cost * turns + copying * app.copies_made + us(5);
             Usage { busy, running: busy, state_bytes }
         };
-        loop {
-            let environment = self.environment(id, session);
-            let Some(copy) = self.copy(id, session) else { return };
-            let Some((job, app)) = copy.next_job() else { return };
-            (app.environment, app.copies_made) = (environment, 0);
-            match copy.work(job, usage) {
-                Worked::Done(report) => self.report(id, *report),
-                Worked::AwaitsDonor(donor) => {
-                    let cut = PendingOperation::CutForDeltaSync { copy: copy.id, donor };
-                    let delay = self.network.hop() + self.plan.transfer / 8;
-                    return self.later(id, delay, HostEvent::PendingOperation(session, cut));
-                }
-            }
-        }
+        let environment = self.environment(id, session);
+        let copy = self.copy(id, session)?;
+        let (job, app) = copy.next_job()?;
+        (app.environment, app.copies_made) = (environment, 0);
+        Some(copy.work(job, usage))
     }
 
-    fn report(&mut self, id: HostId, report: JobReport) {
+    pub(super) fn report(&mut self, id: HostId, report: JobReport) {
         if let CopyReport::Ran { ran, .. } = &report.report
             && let Some(note) = ran.outcome.unfinished_turn()
         {
@@ -154,7 +103,7 @@ impl World {
         self.tally.count(what);
     }
 
-    fn environment(&mut self, id: HostId, session: SessionId) -> Environment {
+    pub(super) fn environment(&mut self, id: HostId, session: SessionId) -> Environment {
         let (now, noise) = (self.agenda.now(), self.rng.bits());
         let armed = self.session(session).ok().and_then(|session| session.armed);
         let turn_fault =

@@ -1,11 +1,10 @@
-//! Bases on their way between hosts, and onto disks.
+//! How long a state takes between two hosts, and how it is lost on the way.
 
 use std::time::Duration;
 
-use statite_protocol::{CopyId, Fetch, HostId, Index, Input, SessionId, TransferId};
-use statite_simhost::Await;
+use statite_protocol::{Fetch, HostId, SessionId};
+use statite_simhost::{Arrival, Step, Transfer, end_transfer, take_step};
 
-use super::disk::Base;
 use crate::event::{HostEvent, PendingOperation};
 use crate::report::Checked;
 use crate::rng::ms;
@@ -14,60 +13,31 @@ use crate::world::World;
 /// How long a transfer that gets nothing waits before it gives up.
 const TIMEOUT: Duration = ms(1_000);
 
-/// A base that is crossing the network. Once it has, it reaches the disk whether or not it is still wanted.
-#[derive(Debug)]
-pub struct Incoming {
-    transfer: TransferId,
-    donor: HostId,
-    stored_from: Option<Index>,
-    /// What the donor cut, and in which incarnation of its process.
-    cut: Option<(Base, u32)>,
-}
-
 impl World {
-    pub(super) fn fetch(&mut self, id: HostId, transfer: TransferId, fetch: Fetch) {
-        let incoming = Incoming { transfer, donor: fetch.donor, stored_from: fetch.stored_from, cut: None };
-        self.process(id).map(|process| process.fetches.insert(fetch.session, incoming));
-        self.later(
-            id,
-            self.network.hop(),
-            HostEvent::PendingOperation(fetch.session, PendingOperation::Cut(transfer)),
-        );
-        self.hurry(id, fetch);
+    pub(super) fn after(
+        &mut self,
+        id: HostId,
+        delay: Duration,
+        session: SessionId,
+        operation: PendingOperation,
+    ) {
+        self.later(id, delay, HostEvent::PendingOperation(session, operation));
     }
 
-    pub(super) fn hurry(&mut self, id: HostId, Fetch { session, within, .. }: Fetch) {
+    pub(super) fn ask_donor(&mut self, id: HostId, transfer: Transfer) {
+        let comparing = if transfer.fetch().is_some() { Duration::ZERO } else { self.plan.transfer / 8 };
+        self.after(id, self.network.hop() + comparing, transfer.session, PendingOperation::Give(transfer));
+        transfer.fetch().into_iter().for_each(|fetch| self.hurry(id, transfer.number, fetch));
+    }
+
+    pub(super) fn hurry(&mut self, id: HostId, number: u64, Fetch { session, within, .. }: Fetch) {
         let takes =
             2 * self.network.hop() + self.plan.transfer.max(self.rng.span(within / 4, within * 3 / 4));
-
-        let Some(incoming) = self.process(id).and_then(|process| process.fetches.get_mut(&session)) else {
-            return;
-        };
-
-        let arrive = PendingOperation::Arrive(incoming.transfer);
-        self.later(id, takes, HostEvent::PendingOperation(session, arrive));
-    }
-
-    pub(super) fn save(&mut self, id: HostId, session: SessionId, transfer: TransferId) {
-        let base = self.copy(id, session).and_then(|copy| Base::cut(copy));
-        let delay = self.disk_delay(id) + self.plan.transfer / 4;
-        self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Store(transfer, base)));
+        self.after(id, takes, session, PendingOperation::Arrive(number));
     }
 
     fn reaches(&mut self, id: HostId, donor: HostId) -> bool {
         self.network.connects(id, donor, self.agenda.now()) && self.running(donor).is_some()
-    }
-
-    fn cut_at(&mut self, id: HostId, donor: HostId, session: SessionId) -> Option<Base> {
-        self.reaches(id, donor).then(|| Base::cut(self.copy(donor, session)?))?
-    }
-
-    fn incoming(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<&mut Incoming> {
-        self.process(id)?.fetches.get_mut(&session).filter(|incoming| incoming.transfer == transfer)
-    }
-
-    fn is_copy(&mut self, id: HostId, session: SessionId, copy: CopyId) -> bool {
-        self.copy(id, session).is_some_and(|live| live.id == copy)
     }
 
     pub(super) fn run_operation(
@@ -78,79 +48,55 @@ impl World {
     ) -> Checked {
         match operation {
             PendingOperation::EndLongTurn => self.end_long_turn(id, session),
-            PendingOperation::Cut(transfer) => _ = self.cut_for_fetch(id, session, transfer),
-            PendingOperation::Arrive(transfer) => _ = self.finish_fetch(id, session, transfer),
-            PendingOperation::Store(transfer, base) => {
-                self.finish_storing(id, session, transfer, base);
-                self.note_disk(id, session)?;
-            }
-            PendingOperation::Restore { copy, base } if self.is_copy(id, session, copy) => {
-                self.restore(id, session, base.as_ref());
-            }
-            PendingOperation::CutForDeltaSync { copy, donor } => {
-                let base = self.cut_at(id, donor, session);
-                let delay = if self.reaches(id, donor) {
-                    self.network.hop() + self.plan.transfer / 8
-                } else {
-                    TIMEOUT
-                };
-                self.later(
-                    id,
-                    delay,
-                    HostEvent::PendingOperation(
-                        session,
-                        PendingOperation::FinishDeltaSync { copy, donor, base },
-                    ),
-                );
-            }
-            PendingOperation::FinishDeltaSync { copy, donor, base } if self.is_copy(id, session, copy) => {
-                match base {
-                    None => self.resume(id, session),
-                    Some(base) if self.reaches(id, donor) => self.restore(id, session, Some(&base)),
-                    Some(_) => self.restore(id, session, None),
+            PendingOperation::Give(transfer) => _ = self.give(id, transfer),
+            PendingOperation::Arrive(number) => _ = self.arrive(id, number),
+            PendingOperation::Step(step) => {
+                let writes = matches!(step, Step::Save(..) | Step::Keep(..));
+                take_step(&mut self.around(id), session, step);
+                if writes {
+                    self.note_disk(id, session)?;
                 }
             }
-            PendingOperation::Restore { .. } | PendingOperation::FinishDeltaSync { .. } => {}
         }
         Ok(())
     }
 
-    fn cut_for_fetch(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<()> {
-        let &mut Incoming { donor, stored_from, .. } = self.incoming(id, session, transfer)?;
-        let stored_from = stored_from.filter(|_| self.reaches(id, donor));
-        let stored = stored_from.and_then(|from| self.host(donor).disk.newest_sound_base(session, from));
-        match stored.or_else(|| self.cut_at(id, donor, session)) {
-            Some(base) => self.incoming(id, session, transfer)?.cut = Some((base, self.host(donor).boot)),
+    fn give(
+        &mut self,
+        id: HostId,
+        transfer @ Transfer { number, session, donor, .. }: Transfer,
+    ) -> Option<()> {
+        self.process(id)?.workers.transfers.get(number)?;
+        if !self.reaches(id, donor) {
+            self.after(id, TIMEOUT, session, PendingOperation::Arrive(number));
+            return None;
+        }
+        let host = self.host(donor);
+        let copy = host.process.as_ref()?.workers.copies.get(&session);
+        let given = transfer.given(copy, |from| host.disk.newest_sound_base(session, from));
+        let given = given.map(|base| (number, (base, host.boot)));
+        match transfer.fetch() {
+            Some(_) if given.is_some() => {}
+            Some(_) => self.after(id, self.network.hop(), session, PendingOperation::Arrive(number)),
             None => {
-                let delay = if self.reaches(id, donor) { self.network.hop() } else { TIMEOUT };
-                self.later(
-                    id,
-                    delay,
-                    HostEvent::PendingOperation(session, PendingOperation::Arrive(transfer)),
-                );
+                let takes = self.network.hop() + self.plan.transfer / 8;
+                self.after(id, takes, session, PendingOperation::Arrive(number));
             }
         }
+        self.process(id)?.in_transit.extend(given);
         Some(())
     }
 
-    fn finish_fetch(&mut self, id: HostId, session: SessionId, transfer: TransferId) -> Option<()> {
-        self.incoming(id, session, transfer)?;
-        let Incoming { donor, cut, .. } = self.process(id)?.fetches.remove(&session)?;
-        let whole = |(_, boot): &(Base, u32)| self.reaches(id, donor) && self.host(donor).boot == *boot;
-        let base = cut.filter(whole).map(|(base, _)| base);
-        if self.copy(id, session).is_some_and(|copy| copy.awaits() == Some(Await::Fetch)) {
-            self.restore(id, session, base.as_ref());
-        }
-        // A fetched base is written as it arrives, so it may be stored before the copy reports.
-        let delay = if self.rng.percent(30) { Duration::ZERO } else { self.disk_delay(id) };
-        self.later(id, delay, HostEvent::PendingOperation(session, PendingOperation::Store(transfer, base)));
+    fn arrive(&mut self, id: HostId, number: u64) -> Option<()> {
+        let donor = self.process(id)?.workers.transfers.get(number)?.donor;
+        let arrival = match self.process(id)?.in_transit.remove(&number) {
+            Some((base, boot)) if self.reaches(id, donor) && self.host(donor).boot == boot => {
+                Arrival::Whole(base)
+            }
+            Some(_) => Arrival::Part,
+            None => Arrival::Nothing,
+        };
+        end_transfer(&mut self.around(id), number, arrival);
         Some(())
-    }
-
-    fn finish_storing(&mut self, id: HostId, session: SessionId, transfer: TransferId, base: Option<Base>) {
-        let base = base.filter(|_| self.agenda.now() >= self.host(id).full_disk_until);
-        let position = base.as_ref().map(|base| base.position);
-        base.into_iter().for_each(|base| self.host(id).disk.store_base(session, base));
-        self.tell_node(id, Input::BaseStored { session, transfer, base: position });
     }
 }

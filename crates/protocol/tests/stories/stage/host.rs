@@ -5,11 +5,21 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use statite_protocol::*;
-use statite_simhost::{LiveCopy, Log, Worked};
+use statite_simhost::{LiveCopy, Log, Transfer, Workers};
 
 use super::app::{Defect, Tally};
 
 pub type Base = (Tally, BaseMetadata);
+
+impl statite_simhost::Base<Tally> for Base {
+    fn of(machine: &Machine<Tally>) -> Self {
+        (machine.app.clone(), machine.base_metadata.clone())
+    }
+
+    fn position(&self) -> Position {
+        self.1.position
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -74,85 +84,42 @@ pub struct Host {
     pub defect: Option<Defect>,
     pub has_room_for_checkpoints: bool,
     pub inbox: VecDeque<Input>,
-    pub copy: Option<LiveCopy<Tally>>,
+    pub workers: Workers<Tally>,
+    /// The copy is being built from one of the rotten bases.
+    pub reads_rot: bool,
     pub copy_id: CopyId,
     pub save: Option<TransferId>,
     pub unsynced: Vec<(Ticket, Vec<(SessionId, Write)>)>,
-    /// The donor of the base being fetched, and whether a copy is to be built from it.
-    pub fetch: Option<(TransferId, HostId, bool)>,
-    pub stored_from: Option<Index>,
     /// The time that the latest fetch was given.
     pub fetch_within: Duration,
-    /// What that donor cut, and when it will arrive.
+    /// What the donor gave, and when it will arrive.
     pub in_transit: Option<(Option<Base>, u64)>,
     /// Reports on orders that have been carried out, and when the copy will have had the time for them.
     pub reports: VecDeque<(Duration, Input)>,
 }
 
 impl Host {
-    pub fn cut(&self) -> Option<Base> {
-        self.copy.as_ref()?.cut().map(|copy| (copy.app.clone(), copy.base_metadata.clone()))
+    pub fn copy(&self) -> Option<&LiveCopy<Tally>> {
+        self.workers.copies.values().next()
+    }
+
+    pub fn fetch(&self) -> Option<Fetch> {
+        self.workers.transfers.iter().find_map(|transfer| transfer.fetch())
     }
 
     /// What it sends as a donor: nothing during a turn, unless a base on its disk will do.
-    pub fn donate(&self, stored_from: Option<Index>) -> Option<Base> {
+    pub fn donate(&self, transfer: Transfer) -> Option<Base> {
         let newest = self.disk.bases.last_key_value().filter(|_| self.node.is_some());
-        let stored = newest.filter(|(base, _)| stored_from.is_some_and(|from| base.index >= from));
-        stored.map(|(_, base)| base.clone()).or(self.cut().filter(|_| !self.is_in_a_turn))
+        let stored = |from| newest.filter(|(at, _)| at.index >= from).map(|(_, base)| base.clone());
+        transfer.given(self.copy().filter(|_| !self.is_in_a_turn), stored)
     }
 
-    pub fn restore(&mut self, (app, base_metadata): Base) {
-        self.inbox.extend(
-            self.copy.as_mut().map(|copy| Input::Copy(copy.install(Ok(Machine::new(app, base_metadata))))),
-        );
-    }
-
-    pub fn load(&mut self, base: Position, now: Duration) {
-        if !self.disk.rotten_bases.contains(&base) {
-            return self.restore(self.disk.bases[&base].clone());
-        }
-        let report = self.copy.as_mut().map(|copy| Input::Copy(copy.install(Err("it is corrupt".into()))));
-        self.reports.extend(report.map(|it| (now + Duration::from_millis(500), it)));
-    }
-
-    pub fn store(&mut self, session: SessionId, transfer: TransferId, base: Option<Base>) {
-        let position = base.as_ref().map(|(_, base_metadata)| base_metadata.position);
-        self.disk.bases.extend(position.zip(base));
-        self.disk.rotten_bases.retain(|&it| Some(it) != position);
-        self.inbox.push_back(Input::BaseStored { session, transfer, base: position });
-    }
-
-    /// One step of the disk's and the copy's own threads.
-    pub fn work(&mut self, session: SessionId, now: Duration) {
+    pub fn sync(&mut self, now: Duration) {
         if !self.disk_stalled && now.as_millis().is_multiple_of(self.sync_interval.max(1)) {
             for (ticket, writes) in self.unsynced.drain(..) {
                 writes.into_iter().for_each(|(_, write)| self.disk.apply(write));
                 self.inbox.push_back(Input::Synced(ticket));
             }
-        }
-        let is_stalled = self.copy_stalled || self.is_in_a_turn;
-        while !is_stalled
-            && let Some(copy) = &mut self.copy
-            && let Some((job, app)) = copy.next_job()
-        {
-            (app.defect, app.has_room) = (self.defect, self.has_room_for_checkpoints);
-            let mut busy = Duration::ZERO;
-            let measure = |_: &Tally, turns| {
-                busy = self.turn_cost * turns;
-                Usage { busy, running: busy, ..Usage::default() }
-            };
-            let Worked::Done(report) = copy.work(job, measure) else {
-                unreachable!("the stage only replays")
-            };
-            assert!(!matches!(report.report, CopyReport::Diverged(_)), "{report:?}");
-            let begins = self.reports.back().map_or(now, |&(ends, _)| ends);
-            self.reports.push_back((begins + busy, Input::Copy(*report)));
-        }
-        if let Some(transfer) = self.save.take_if(|_| !is_stalled && !self.transfers_stalled) {
-            self.store(session, transfer, self.cut());
-        }
-        while let Some((_, report)) = self.reports.pop_front_if(|(ends, _)| *ends <= now) {
-            self.inbox.push_back(report);
         }
     }
 }

@@ -27,13 +27,12 @@ impl Stage {
             let Some(host) = stage.source() else { return false };
             let end = stage.status(host).unwrap().log_end;
             stage.hosts[host]
-                .copy
-                .as_ref()
+                .copy()
                 .and_then(|copy| copy.cut())
                 .is_some_and(|copy| copy.base_metadata.position >= end)
         });
         let source = self.source().unwrap();
-        self.hosts[source].copy.as_ref().and_then(|copy| copy.cut()).unwrap()
+        self.hosts[source].copy().and_then(|copy| copy.cut()).unwrap()
     }
 
     /// Every event that the source has used up, committed or not, and whether its turn finished.
