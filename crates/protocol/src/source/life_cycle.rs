@@ -20,6 +20,8 @@ pub(super) struct LifeCycle {
     /// Notes for the next entry. They cause one to be written at once.
     pub notes: Vec<Note>,
     pub confirmation: Option<Confirmation>,
+    /// A client has objected after this term had served. Clients believe no dispute from such a term.
+    pub is_disputed_late: bool,
     suspended: bool,
     closure: Closure,
     is_final: bool,
@@ -51,6 +53,7 @@ impl LifeCycle {
         Self {
             notes: Vec::new(),
             confirmation: Confirmation::of(ledger, consensus.crew(), consensus.objections_until),
+            is_disputed_late: false,
             suspended: ledger.suspension.is_some(),
             closure: ledger.closure,
             is_final: ledger.is_final,
@@ -163,12 +166,12 @@ impl LifeCycle {
 
     /// Takes the confirmation back. It is too late for that once a close has run its last turn.
     pub fn dispute(&mut self, committed: &Ledger, crew: &Crew, dispute: Dispute) -> bool {
-        let is_in_time = !self.is_final && self.closure != Closure::Closed;
-        if is_in_time {
+        self.is_disputed_late = !self.is_final && self.closure != Closure::Closed;
+        if self.is_disputed_late {
             self.notes.push(Note::Disputed(Box::new(dispute.clone())));
             self.confirmation = Some(Confirmation::new(committed, crew, dispute, Time::ZERO));
         }
-        is_in_time
+        self.is_disputed_late
     }
 
     pub fn close(&mut self, closure: Closure) {

@@ -92,6 +92,7 @@ fn a_client_that_objects_late_with_a_seal_stops_the_session_until_the_loss_is_ac
         }
         stage.run(5000);
         assert!(stage.state().as_ref().is_some_and(is_disputed) && !stage.processes[present].is_saved());
+        assert!(matches!(stage.processes[present].reason(), Some(Reason::Disputed { .. })));
 
         let resume = Resume { accept_loss: true, bar: vec![ClientId(2)], without_service: false };
         assert!(matches!(stage.resume(Resume { bar: Vec::new(), ..resume.clone() }), Response::Refused(_)));
