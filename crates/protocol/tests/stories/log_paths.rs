@@ -153,3 +153,15 @@ fn a_learner_is_not_sent_a_second_copy_of_entries_that_have_yet_to_reach_the_mem
     stage.run(1000);
     assert_same_log(&mut stage, [0, 3]);
 }
+
+/// Simulator seed 71050729.
+#[test]
+fn learners_that_are_advised_to_relay_to_each_other_still_get_the_log() {
+    let mut stage = Stage::serving();
+    stage.log_paths = vec![(HostId(3), LogPath::From(HostId(4))), (HostId(4), LogPath::From(HostId(3)))];
+    stage.upcoming = vec![3, 4];
+    stage.run(800);
+    let end = stage.hosts[0].disk.end();
+    stage.run(100);
+    assert!([3, 4].iter().all(|&host| stage.hosts[host].disk.end() >= end));
+}
