@@ -13,6 +13,11 @@ const ORDER_TIME: Duration = Duration::from_millis(5);
 /// The size of an order to a copy that has not been timed yet.
 const FIRST_ORDER: usize = 8;
 
+/// Replay's share of the 5 s in which a session reopens after a power cut.
+const LONGEST_REPLAY: Duration = Duration::from_secs(1);
+/// A large state is given longer, so that its bases cost about a thirtieth of what its turns do.
+const REPLAY_PER_MIB: Duration = Duration::from_millis(60);
+
 /// Turns, and the processor time that they took.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Work {
@@ -34,6 +39,8 @@ pub(crate) struct Activity {
 pub(crate) struct Meter {
     /// The work done since `Member::take_work` was last called.
     pub work: Work,
+    /// The processor time that the copy has used since it was built, or last began to save a base.
+    pub since_base: Duration,
     /// How many turns, and how many entries, fit in `ORDER_TIME` at the speed of the last order.
     fitting: Option<(usize, usize)>,
     /// An entry that the copy has yet to reach, and when that entry was the log's last.
@@ -69,13 +76,19 @@ pub(crate) struct Forecast {
 impl Meter {
     /// Discards the measurements after the copy's position has jumped, except for the cost of a turn.
     pub fn restart(&mut self) {
-        *self = Self { turn_cost: self.turn_cost, fitting: self.fitting, ..Self::default() };
+        *self = Self {
+            turn_cost: self.turn_cost,
+            fitting: self.fitting,
+            since_base: self.since_base,
+            ..Self::default()
+        };
     }
 
     pub fn worked(&mut self, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
         if !outcomes.iter().any(Outcome::builds_state) {
             let turns = outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
             (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
+            self.since_base += running;
             if turns > 0 {
                 self.work = Work {
                     turns: self.work.turns.saturating_add(turns),
@@ -85,6 +98,11 @@ impl Meter {
                 self.fitting = Some((fit(turns as f32), fit(outcomes.len() as f32)));
             }
         }
+    }
+
+    /// Whether a recovery would wait so long for replay that a new base is worth its cost.
+    pub fn is_slow_to_rebuild(&self, state_bytes: u64) -> bool {
+        self.since_base > LONGEST_REPLAY.max(REPLAY_PER_MIB * (state_bytes >> 20) as u32)
     }
 
     pub fn turns_per_order(&self) -> usize {

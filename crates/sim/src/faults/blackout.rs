@@ -1,6 +1,5 @@
 //! Ordinary faults need nobody: after a power cut that harms at most one host's disk, a session reopens within 5 s of its
-//! crew and its stations being up, whichever clients have left and whichever other hosts are dead. The time that
-//! replaying its log takes is not counted.
+//! crew and its stations being up, whichever clients have left and whichever other hosts are dead.
 
 use std::time::Duration;
 
@@ -17,6 +16,8 @@ use crate::trace::trace;
 use crate::world::World;
 
 const REOPENS_WITHIN: Duration = ms(5_000);
+/// A large state is saved seldom, and its replay is not counted (R130).
+const REPLAY_PER_MIB: Duration = ms(60);
 
 /// A session that has yet to reopen.
 #[derive(Debug)]
@@ -74,15 +75,12 @@ impl World {
         let is_owed_service = is_quiet && self.plan.always_standby && !clients_leave && dead.is_empty();
         for (session, state) in self.sessions.iter().enumerate() {
             let offered = is_owed_service.then(|| self.terminals[state.first_terminal].offered());
-            // A log may have to be replayed from its start, on the slowest host.
-            let inputs: u64 = self
-                .terminals
-                .iter()
-                .filter(|it| it.session == session)
+            let turns: u64 = (self.terminals.iter().filter(|it| it.session == session))
                 .map(|it| it.acknowledged.0.min(state.oracle.inputs(it.id).0))
                 .sum();
-            let replay = (self.plan.turn_cost * inputs as u32).div_f64(CAPABLE_SPEED);
-            self.faults.reopenings.push(Reopening { session, since: until + replay, offered });
+            let replay = (self.plan.turn_cost * turns as u32).div_f64(CAPABLE_SPEED);
+            let since = until + replay.min(REPLAY_PER_MIB * (self.plan.state_bytes >> 20) as u32);
+            self.faults.reopenings.push(Reopening { session, since, offered });
         }
         Ok(())
     }
