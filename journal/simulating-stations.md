@@ -27,7 +27,7 @@ The two new ones are the price of waiting only 2 s for objections. Before, a sil
 
 - **The 2 s for objections started again at each handover.** A recovered crew nearly always hands over at once, so about 20 of 250 power cuts missed the 5 s, and a session that moved often never reopened. They now count from when the host joined the crew.
 - **Replay is not bounded.** A host of a fifth of the speed, at 25 ms a turn, needed over 5 s for a log of 218 entries. Bases are saved by the log's bytes, not by what replaying it costs, so an app with dear turns and small inputs reopens late.
-  The check leaves replay out, and its plans have no hosts that are too slow and no steady loss on laser links. Nothing in the product was changed for it.
+  That is [R130](bugs/r130-long-replay-delays-reopening.md). The check's plans have no hosts that are too slow and no steady loss on laser links.
 - With 40 ms hops, a re-formed crew once failed its first election, and tried again only 2.6 s later. That was not traced further.
 
 ## 100,200 fresh seeds
@@ -37,12 +37,16 @@ The two new ones are the price of waiting only 2 s for objections. Before, a sil
 | Seeds | Check | Cause |
 |---|---|---|
 | 71065385, 71075684 | One emitter: a later recovery drew a lower generation | Every host's disk and both stations went back to before the first grant, with the clients cut off. That is [R222](bugs/r222-term-falls-after-everyone-forgets.md) |
-| 71050729 | Reopening within 5 s | The crew had set and was moving a base. Not fully traced |
-| 71005148, 71009887, 71010023, 71023647, 71028603, 71045365, 71054451, 71062110, 71088175, 71089370, 71095603 | No refusal after one fault | The client was itself away or frozen for 1.66 to 1.77 s, and was refused just after its return |
-| 71042337, 71052024 | The same | After a host's fault. Not traced |
-| 71022636 | The same | A client was told of a suspension 113 ms after it was lifted. A station had been frozen 3 s earlier |
-| 71036569 | The same | A client of a full session was told that it was behind, 1 s after one station had lost packets for 281 ms. Whether that loss was the cause is not known |
-| 71026362, 71036240, 71063773, 71074944, 71089333 | Served or refused within 2 s | Overlapping faults. Not traced |
+| 71050729 | Reopening within 5 s | The only host in range was advised to relay the log to itself. A learner's stall is excused while its relay lacks the entries too, so it got none. Paths that form a circle are now dropped |
+| 71005148, 71009887, 71010023, 71023647, 71028603, 71045365, 71054451, 71062110, 71088175, 71089370, 71095603 | No refusal after one fault | The client was itself away or frozen for 1.66 to 1.77 s, and its refusal fell due just after its return |
+| 71022636, 71036569 | The same | The same, after a wait for a suspension to be lifted and for a place in a full session. The stations' faults in those runs played no part |
+| 71042337 | The same | Hops of 80 ms. A fence waited 0.5 s for a slow disk, and two winners in turn were deposed by a candidate that had stood before it could hear of them |
+| 71052024 | The same | Hops of 80 ms. An election took 1 s, its winner was out of range, and a fence followed |
+| 71074944, 71089333 | Served or refused within 2 s | A voter died within 0.1 s of a planned swap, and left before its silence could be noticed. So a client with a backlog of over 2 s was not refused |
+| 71036240 | The same | The source dated a loss from a disk's stall 0.26 s before it, so an input from just before the loss counted as new |
+| 71026362, 71063773 | The same | The client had been told that it was congested, and was not refused. Not traced further |
+
+In the thirteen where a refusal fell due just after its cause had ended, the client had had no time to learn that. Promise 10 demands the same refusal if the cause goes on. So the check now allows 250 ms for a hello and a first input.
 
 Those that miss a limit on service belong to [T5](bugs/t5-failing-seeds.md), whose rate was one in 5,000 before stations too. 4,000 harsh seeds, run shortly before that commit, all passed.
 
@@ -68,4 +72,4 @@ One seed is no evidence, and the last change would slow the reaction to a lost r
 
 ## Left out
 
-The simulator adds and revokes no station, has no saves or restores, and records no forced close at a station. Its service never answers with a conflict, a postponement or a cut body. A refusal's "saved through" is checked against the history, but not against the marks.
+The simulator revokes and adds stations, but a revoked one never runs on, and one is always listed. It has no saves or restores, and records no forced close at a station. Its service never answers with a conflict, a postponement or a cut body. A refusal's "saved through" is checked against the history, but not against the marks.

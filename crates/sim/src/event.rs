@@ -41,6 +41,7 @@ pub enum HostEvent {
     /// The live thread has taken all that was waiting, and polls.
     EndOfRound,
     DiskFailing,
+    Reconfigure,
     Input(Input),
     Flush(Ticket),
     Sync(Ticket),
@@ -76,6 +77,7 @@ pub enum StationEvent {
     Look,
     Message {
         from: HostId,
+        to: u32,
         message: Box<ToStation>,
     },
     /// For a client whose connection it holds.
@@ -103,10 +105,17 @@ pub struct SinkRequest {
 #[derive(Debug)]
 pub enum FaultEvent {
     Arm(Fault),
-    Expire { trigger: u64 },
-    Strike { fault: Fault, reporter: Option<HostId> },
+    Expire {
+        trigger: u64,
+    },
+    Strike {
+        fault: Fault,
+        reporter: Option<HostId>,
+    },
     Restart(HostId),
     RestartStation(usize),
+    /// The newest list of stations reaches this host.
+    Configure(HostId),
     Undrain(HostId),
 }
 

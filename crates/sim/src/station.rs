@@ -17,6 +17,8 @@ pub const STATIONS: usize = 2;
 const LOOK_EVERY: Duration = ms(1_000);
 
 pub struct Station {
+    /// It changes when the station is replaced.
+    pub number: u32,
     pub process: SimulatedStation<HostId>,
     pub backups: Vec<StationDisk>,
     pub frozen_until: Duration,
@@ -26,8 +28,15 @@ pub struct Station {
 
 impl Default for Station {
     fn default() -> Self {
-        let (backups, frozen_until, slow_disk_until, alarm) = Default::default();
-        Self { process: SimulatedStation::new(Duration::ZERO), backups, frozen_until, slow_disk_until, alarm }
+        let (number, backups, frozen_until, slow_disk_until, alarm) = Default::default();
+        Self {
+            number,
+            process: SimulatedStation::new(Duration::ZERO),
+            backups,
+            frozen_until,
+            slow_disk_until,
+            alarm,
+        }
     }
 }
 
@@ -35,7 +44,7 @@ impl World {
     pub(crate) fn station_id(&self, station: usize) -> StationId {
         StationId {
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
-            number: station as u32 + 1,
+            number: self.stations[station].number,
         }
     }
 
@@ -55,7 +64,8 @@ impl World {
                 let hosts = self.network.in_range().iter().map(|&host| (host.in_cell(CellId(0)), host));
                 station.process.handle(Time::at(now), StationInput::InReach(hosts.collect()));
             }
-            StationEvent::Message { from, message } => {
+            StationEvent::Message { to, .. } if to != station.number => return Ok(()),
+            StationEvent::Message { from, message, .. } => {
                 station.process.handle(Time::at(now), StationInput::Host { from, message: *message })
             }
             StationEvent::Pass { terminal, from, message } => {

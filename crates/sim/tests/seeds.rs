@@ -11,7 +11,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
 
     let met = |prefix| sweep.tally.counts.keys().filter(|what| what.starts_with(prefix)).count();
     assert_eq!((met("faults: "), met("faults aimed at ")), (13, 6), "\n{}", sweep.tally);
-    assert_eq!(met("station faults: "), 8, "\n{}", sweep.tally);
+    assert_eq!(met("station faults: "), 9, "\n{}", sweep.tally);
     for what in [
         "emissions after a note",
         "emissions noted in passing",

@@ -23,6 +23,8 @@ pub enum StationFault {
     PowerLoss,
     OldDisk,
     EmptyDisk,
+    /// It is revoked, and another is added.
+    Replace,
     Freeze,
     SlowDisk,
     Packets(PacketFault, Way),
@@ -35,6 +37,7 @@ impl StationFault {
             Self::PowerLoss => "station faults: power loss",
             Self::OldDisk => "station faults: old disk",
             Self::EmptyDisk => "station faults: empty disk",
+            Self::Replace => "station faults: revoked and replaced",
             Self::Freeze => "station faults: freeze",
             Self::SlowDisk => "station faults: slow disk",
             Self::Packets(PacketFault::Cut, _) => "station faults: cut off",
@@ -45,7 +48,7 @@ impl StationFault {
 
 pub(super) fn draw(plan: &Plan) -> Vec<Fault> {
     use PacketFault::{Cut, Duplicate, Echo, Hold, Lose, Reorder, Straggle};
-    use StationFault::{EmptyDisk, Freeze, Kill, OldDisk, Packets, PowerLoss, SlowDisk};
+    use StationFault::{EmptyDisk, Freeze, Kill, OldDisk, Packets, PowerLoss, Replace, SlowDisk};
     let rng = &mut Rng::new(Digest(plan.seed).chain(b"stations").0);
     let rough = plan.intensity >= Intensity::Storm;
     let count = match plan.intensity {
@@ -57,7 +60,8 @@ pub(super) fn draw(plan: &Plan) -> Vec<Fault> {
         let packet_fault = rng.pick(&[Cut, Cut, Cut, Hold, Echo, Lose, Duplicate, Reorder, Straggle]);
         let way = rng.pick(&[Way::Both, Way::Both, Way::Out, Way::In]);
         let packets = Packets(packet_fault, way);
-        let own = rng.pick(&[Kill, PowerLoss, OldDisk, EmptyDisk, Freeze, SlowDisk, packets, packets]);
+        let own =
+            rng.pick(&[Kill, PowerLoss, OldDisk, EmptyDisk, Replace, Freeze, SlowDisk, packets, packets]);
         let (kind, aim) = match rng.below(10) {
             0 => (FaultKind::Packets(packet_fault, Reach::Stations, way), Aim::Source),
             1..3 if rough => (FaultKind::BothStations(own), Aim::Source),
@@ -101,7 +105,8 @@ impl World {
             StationFault::Kill
             | StationFault::PowerLoss
             | StationFault::OldDisk
-            | StationFault::EmptyDisk => {
+            | StationFault::EmptyDisk
+            | StationFault::Replace => {
                 self.stop_station(number, fault);
                 let back = self.rng.span((now + until) / 2, until);
                 self.agenda.at(back, Event::Fault(FaultEvent::RestartStation(number)));
@@ -119,9 +124,12 @@ impl World {
         station.process.cut_power();
         station.process.disk = match fault {
             StationFault::OldDisk => station.backups[self.rng.below(station.backups.len())].clone(),
-            StationFault::EmptyDisk => Default::default(),
+            StationFault::EmptyDisk | StationFault::Replace => Default::default(),
             _ => return,
         };
+        if fault == StationFault::Replace {
+            self.revoke_station(number);
+        }
         self.faults.has_station_lost_its_disk = true;
         self.note_stale_disks();
     }

@@ -66,7 +66,7 @@ impl statite_simhost::Host for Surroundings<'_> {
         let (from, world) = (self.id, &mut *self.world);
         let Some(station) = (0..STATIONS).find(|&it| world.station_id(it) == to) else { return };
         world.post(End::Host(from), End::Station(station), Topic::Other, Box::new(message), |message| {
-            Event::Station { station, event: StationEvent::Message { from, message } }
+            Event::Station { station, event: StationEvent::Message { from, to: to.number, message } }
         });
     }
 

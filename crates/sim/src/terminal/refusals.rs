@@ -15,6 +15,9 @@ use crate::world::World;
 const JUST_NOW: Duration = ms(200);
 /// A client that has heard nothing from a source for this long is not merely behind.
 const LATELY: Duration = ms(400);
+/// When a client's own outage ends, or the wait for a place or an operator, a hello and an input's round trip come before
+/// any service. A refusal that falls due meanwhile is one that promise 10 would demand if the cause had gone on.
+const FIRST_SERVICE: Duration = ms(250);
 /// A session cannot tell at once that a client has vanished, so it is still full for this long.
 const PLACE_KEPT: Duration = ms(500);
 /// For how long clients may go on hearing of a recovery: hosts take time to learn that it is over, and clients remember.
@@ -58,8 +61,11 @@ impl World {
         let is_own =
             matches!(reason, Reason::Removed(_) | Reason::Displaced { .. } | Reason::OutOfStep { .. });
         let unnoticed = if *reason == Reason::TooManyClients { PLACE_KEPT } else { Duration::ZERO };
-        let excused =
-            self.agenda.now() <= terminal.excused_until.max(terminal.limit_from + unnoticed) || is_own;
+        let (now, cause_ended) = (self.agenda.now(), terminal.excused_until.max(terminal.limit_from));
+        let is_unserved_since = terminal.served_offer.is_none_or(|offered| offered < cause_ended);
+        let excused = is_own
+            || now <= terminal.excused_until.max(terminal.limit_from + unnoticed)
+            || (is_unserved_since && now <= cause_ended + FIRST_SERVICE);
         ensure!(
             excused || !self.is_owed_service(terminal),
             RefusalIsRare,

@@ -171,6 +171,7 @@ impl World {
 
     fn begin(&mut self) -> Checked {
         trace!(self, Story, "{:?}", self.plan);
+        self.list_first_stations();
         self.sky.hosts().try_for_each(|host| self.start(host))?;
         (0..STATIONS).try_for_each(|station| self.on_station_event(station, StationEvent::Look))?;
         for number in 0..self.plan.sessions {
