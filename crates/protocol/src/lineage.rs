@@ -23,6 +23,16 @@ pub struct Evidence {
     pub ended: Option<Tombstone>,
 }
 
+impl Evidence {
+    /// A rank that every later recovery must reach. A crew that is not committed may have a confirmation which the next
+    /// recovery rightly drops, and generations that no station has granted are in no order.
+    pub(crate) fn least_mark(&self) -> Option<Rank> {
+        let rank = self.crew.rank_at(self.least_end);
+        let is_ordered = rank.generation == Term(0) || rank.generation >= Term::FIRST_GENERATION;
+        (is_ordered && self.least_end >= self.crew.since && rank.end > Position::RESTORED).then_some(rank)
+    }
+}
+
 impl Crew {
     /// Whether it may serve: it was never recovered, or its last recovery has been confirmed.
     pub fn is_confirmed(&self) -> bool {

@@ -84,6 +84,7 @@ impl Node {
         let Some((spec, ledger)) = joined.or_else(recovered) else { return Some(Remains::Nothing) };
         let mut facts = ledger.map_or_else(|| Facts::of_spec(spec), |ledger| Facts::of_log(spec, ledger));
         facts.is_saved |= self.has_unlogged_save(session);
-        (spec.site == site).then_some(Remains::Log(facts))
+        let stopped = self.recovered_replicas.get(&session).and_then(|_| self.evidence(session));
+        (spec.site == site).then(|| Remains::Log(facts, stopped.and_then(|it| it.least_mark())))
     }
 }

@@ -62,7 +62,7 @@ fn a_station_vouches_only_for_the_hosts_that_have_refilled_it_once_there_is_any_
     for (disk, holdings) in [
         (stored, nothing()),
         (None, Holdings { sample: Some(SESSION), ..nothing() }),
-        (None, Holdings { sessions: vec![(SESSION, Remains::Log(facts))], ..nothing() }),
+        (None, Holdings { sessions: vec![(SESSION, Remains::Log(facts, None))], ..nothing() }),
     ] {
         let mut station = Station::new(disk);
         assert_eq!(coverage(&mut station), Coverage::Of([].into()));

@@ -143,7 +143,11 @@ impl<P: Clone> Station<P> {
         sample.into_iter().for_each(|session| self.refill.note_sign_of(session));
         for (session, remains) in sessions {
             let facts = match remains {
-                Remains::Log(facts) => {
+                Remains::Log(facts, committed) => {
+                    // This does not make the station relied on, or old disks would vouch for themselves.
+                    if let Some(rank) = committed {
+                        self.update(session, |record| _ = record.note(session, rank));
+                    }
                     self.refill.hear_of(now, session);
                     facts
                 }

@@ -76,7 +76,8 @@ pub struct Holdings {
 /// What a host has of a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Remains {
-    Log(Facts),
+    /// With the rank of the last commit that the host has written down, if it has no running member.
+    Log(Facts, Option<Rank>),
     /// The tombstone of a close by this crew.
     Closed {
         facts: Facts,
