@@ -8,7 +8,7 @@ import shutil
 import time
 
 import model
-from harness import Witness, advisory, case, demand, machine, mixed_cluster, need, say, sky_of, wait, wait_for
+from harness import Witness, case, demand, machine, mixed_cluster, need, say, sky_of, wait, wait_for
 
 
 def add_hosts(cluster, hosts):
@@ -96,7 +96,6 @@ def check(**how):
 
 
 @case("R29", seconds=55)
-@advisory("the added hosts have only some seconds left in which to call")
 def hosts_were_added():
     check(pause_s=3)
 
@@ -117,7 +116,6 @@ def real_crew_has_no_fault():
 
 
 @case("R29", seconds=35)
-@advisory("the added hosts have a second in which to call")
 def no_disk_is_new():
     returned = revive_the_former_crew(pause_s=0, has_a_new_disk=False).clients[1]
     need(returned.is_served(40), "neither crew serves")

@@ -6,7 +6,7 @@ One is enough to break promise 17, but only at the worst moment. So here the sky
 import time
 from itertools import pairwise
 
-from harness import Cluster, advisory, apps, case, demand, need, sky_of, sleep_until
+from harness import Cluster, apps, case, demand, need, sky_of, sleep_until
 
 POWER_BACK_S, STAY_S, FOR_EVER_S = 15, 1.6, 100_000
 
@@ -38,6 +38,5 @@ def control():
 
 
 @case("R141", seconds=25, cores=1)
-@advisory("whether it takes over 5 s depends on when each successor joins")
 def amid_planned_handovers():
     recover(stays=3)
