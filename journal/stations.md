@@ -33,7 +33,11 @@ but needs a second way to every client. Instead the transport proves that a stat
 **Records are read after re-forming, not before.** The first plan was to read them before drawing a generation. But a recovered replica has no plan from the sky, and so no relays. The crew draws blindly, and re-forms once more if a record is ahead of it.
 That happens only after a rollback, or beside a rival crew.
 
-**Marks come from running sources only.** Refilling a station from stopped logs would let old disks vouch for themselves.
+**A stopped log's mark can stop a recovery, and cannot vouch for one.** At first only running sources refilled marks, since old disks would vouch for themselves. But a commit that any disk has written down is a true lower bound.
+So a station that restarts takes it, and is still not relied on until a source has noted there.
+
+**One step adds stations to an earlier cluster.** There were two commands, and sessions waited until the stations ran. `add-stations --disks-are-current` now reopens them first, and their sources then give the marks.
+Reopening with no word at all was rejected: `bf8c219` did that on the strength of disks' identities, which are gone, and it lost inputs even with them.
 
 **Effects are gated, and messages are held.** Holding each call would put a round trip between every two effects of a backlog. A note covers all the effects that are committed.
 That it names their number came from the last failing test of R19, in which a service that keeps no position was sent a used key after an accepted loss.
@@ -65,7 +69,6 @@ A recovery at which anyone is absent takes 2 s, and one more if the service is. 
 
 - The service is not asked again once its time is up.
 - One newer disk does not take over from a crew that has already re-formed from two old ones. Those would have to cut their logs back before they could vote for it. The session waits, and `session save` keeps that disk's work. Two newer disks are enough.
-- A crew that has just set can miss the 5 s of promise 17 while a host in range is given its state (seed 71050729). Why that host, which had the log, did not stay in the crew was not traced.
 - If the stations forget between two accepted losses that are under 18 minutes apart, the second can draw the lower generation. Should a disk of the first then return, it prevails.
 - A station that is revoked while it is down never hears of its replacement. If it runs again beside hosts whose configuration is from before the revocation, they ask only it.
 - An added station that loses its disk is not relied on by a new source while every earlier station is down.

@@ -48,7 +48,7 @@ def roll_back(closes):
 @case("O202", seconds=25)
 def is_seeded():
     cluster, _, newcomer = roll_back(closes=False)
-    cluster.attempt("cluster", "seed-stations", "--disks-are-current")
+    cluster.attempt("cluster", "add-stations", "--disks-are-current")
     demand(not newcomer.is_served(5), "it serves without an input that both stations noted, although no loss was accepted")
 
 

@@ -21,7 +21,7 @@ def drain_while_unconfirmed(saves):
         cluster.operate("session", "save", "job", "--out", cluster.directory / "saved")
     drain = cluster.attempt("host", "drain", host, "--wait", "30s")
 
-    cluster.operate("cluster", "seed-stations", "--disks-are-current")
+    cluster.operate("cluster", "add-stations", "--disks-are-current")
     client.come_back()
     client.must_be_served()
     need(cluster.attempt("host", "drain", host, "--wait", "60s").status == 0, "the drain does not end after the confirmation")

@@ -29,7 +29,7 @@ def only_session(cluster):
 
 def seed(cluster, session):
     wait_for_an_operator(cluster, session)
-    cluster.operate("cluster", "seed-stations", "--disks-are-current")
+    cluster.operate("cluster", "add-stations", "--disks-are-current")
 
 
 def is_served_beside(harm, seconds):

@@ -3,7 +3,7 @@
 import time
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, wait
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 
 def waits_for(cluster, session, words):
@@ -16,6 +16,17 @@ def survive_a_power_cut(cluster, client):
     time.sleep(2.5)
     cluster.restart(*cluster.hosts)
     demand(client.is_served(15), f"with stations, a power cut still needs an operator: {client}")
+
+
+def add_in_one_step(cluster, client):
+    demand("add-stations --disks-are-current" in cluster.attempt("status").text, "`status` does not name the step")
+    adding = cluster.operate_in_background("cluster", "add-stations", "--disks-are-current")
+    demand(client.is_served(15), f"the session waits for its stations to be started: {client}")
+    wait_for(cluster.stations.file("farm/2", "credential").exists, "the credentials")
+    cluster.stations.install("farm/1", "farm/2")
+    cluster.stations.start("farm/1", "farm/2")
+    demand(adding.wait() == 0, "the stations were not added")
+    survive_a_power_cut(cluster, client)
 
 
 @case("stations", seconds=15)
@@ -40,12 +51,7 @@ def to_a_cluster_whose_hosts_have_all_restarted():
     client.must_be_answered(b"hello")
     cluster.restart(*cluster.hosts)
     demand(waits_for(cluster, session, "has no station"), "with no station, the recovery did not wait for an operator")
-    early = cluster.attempt("cluster", "seed-stations", "--disks-are-current")
-    demand(early.status == 1 and "add-stations" in early.text, f"it does not say what comes first: {early.text}")
-    cluster.stations.add("farm/1", "farm/2")
-    cluster.operate("cluster", "seed-stations", "--disks-are-current")
-    demand(client.is_served(15), f"the operator's word did not reopen the session: {client}")
-    survive_a_power_cut(cluster, client)
+    add_in_one_step(cluster, client)
 
 
 @case("stations", seconds=20)

@@ -138,9 +138,6 @@ impl Confirmation {
                 stations[0]
             ));
         }
-        if self.marks == Marks::Unlisted {
-            return Err("its source's configuration lists no station; run `statite cluster apply`".into());
-        }
         self.check_all_are_read()?;
         self.needs_no_mark = true;
         Ok(())

@@ -341,7 +341,6 @@ fn without_stations_a_session_is_served_and_its_recovery_needs_an_operator() {
     stage.cut_power();
     stage.expect_no_service_for(6000);
     assert_eq!(stage.state(), Some(State::Unmarked { has_stations: false }));
-    assert!(matches!(stage.seed_mark(), Response::Refused(_)));
     assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
     assert_eq!(stage.resume(accepting_loss()), Response::Done);
     stage.expect_service();
@@ -423,4 +422,39 @@ fn a_new_source_has_nothing_noted_until_all_that_it_inherited_is_committed() {
     assert_eq!(stage.mark(0), None);
     stage.hosts[2].disk_stalled = false;
     stage.expect_service();
+}
+
+#[test]
+fn on_an_operators_word_a_session_is_served_before_its_site_has_stations() {
+    let mut stage = Stage::serving_with_stations(0);
+    stage.cut_power();
+    stage.await_state(|it| matches!(it, State::Unmarked { .. }));
+    assert_eq!(stage.seed_mark(), Response::Done);
+    stage.expect_service();
+    (0..2).for_each(|_| stage.add_station());
+    stage.run(1200);
+    stage.cut_power();
+    expect_reopening(&mut stage);
+}
+
+/// Host 0's log is up only while the stations are empty and no source runs.
+#[test]
+fn a_stopped_log_refills_a_mark_which_can_stop_a_recovery_and_cannot_vouch_for_one() {
+    for is_put_back in [true, false] {
+        let mut stage = Stage::serving();
+        let old = serve_and_leave(&mut stage);
+        stage.run(1000);
+        (0..3).for_each(|host| stage.kill(host));
+        stage.run(20);
+        stage.restart_stations_with(vec![Default::default(); 2]);
+        stage.start(0);
+        stage.run(2000);
+        stage.restart_with_disks(if is_put_back { old } else { stage.disks() });
+        if is_put_back {
+            expect_behind(&mut stage, 0);
+        } else {
+            stage.run(6000);
+            assert_eq!(stage.state(), Some(State::Unmarked { has_stations: true }));
+        }
+    }
 }

@@ -14,6 +14,7 @@ use statite_sky::{FarHandovers, StationId};
 
 use super::apply::apply;
 use super::change::{catch_up, connect};
+use super::reopen::reopen;
 use crate::cluster_files::{choose_site, signing_key};
 use crate::exit;
 use crate::lifetime::Lifetime;
@@ -24,11 +25,12 @@ use crate::output::list;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite cluster add-stations
+  statite cluster add-stations --disks-are-current
   statite cluster revoke station farm/2 && statite cluster add-stations --site farm")]
 #[group(id = "add-stations")]
 pub struct Args {
     /// The only site that gets any [default: every site]
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", conflicts_with = "disks_are_current")]
     site: Option<String>,
     /// How many stations a site is to have, with those that it has already
     #[arg(long, default_value_t = STATIONS_PER_SITE, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MOST_STATIONS))]
@@ -39,7 +41,16 @@ pub struct Args {
     /// How long to wait for the new stations to be started
     #[arg(long, default_value = "2m", value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Duration,
+    // It reopens sessions that no station can vouch for. There is no gain to measure. It is off because only the operator
+    // knows whether disks were put back. Give it after an upgrade from a build without stations. See journal/stations.md.
+    /// First reopen the sessions that no station has a record of. This is your word that no host has been put back on an
+    /// older disk. If one has, acknowledged inputs may be lost
+    #[arg(long)]
+    disks_are_current: bool,
 }
+
+/// How long sessions that are still being recovered are waited for.
+const REOPENING_TIME: Duration = Duration::from_secs(30);
 
 pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<ExitCode> {
     let mut operator = connect(out)?;
@@ -51,6 +62,7 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
         None => sky.sites().filter_map(|site| sky.stable_name(site)).collect(),
     };
     let mut new = new_stations::missing(file, sites, args.stations)?;
+    let are_all_open = !args.disks_are_current || reopen(out, &mut operator, REOPENING_TIME)?;
     for &station in &new {
         let (expires, directory) = (args.expires.end(operator.time()), out.cluster_path().with_file_name(""));
         let path = new_stations::issue(station, &key, expires, &directory)?;
@@ -64,7 +76,8 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
     let silent = await_stations(&mut operator, &new, args.wait);
     new.retain(|station| silent.iter().all(|it| it.site != station.site));
     if silent.is_empty() {
-        return list_stations(out, key_path, &mut operator, new);
+        let listed = list_stations(out, key_path, &mut operator, new)?;
+        return Ok(if are_all_open { listed } else { exit::verdict(false) });
     }
     let advice = format!(
         "These do not answer, so their sites are left as they are: {}. Start them, and repeat the command",

@@ -6,8 +6,8 @@ mod authority;
 mod change;
 mod difference;
 mod layout_change;
+mod reopen;
 pub(super) mod revoke;
-mod seed_stations;
 pub mod versions;
 
 use std::path::PathBuf;
@@ -75,8 +75,6 @@ enum Action {
     },
     /// Write credentials for the stations that sites lack, wait until those run, and add them. Exits with 1 if one does not run
     AddStations(add_stations::Args),
-    /// Let every recovered session carry on that no station has a record of, as after an upgrade from a build without stations
-    SeedStations(seed_stations::Args),
     /// Permanently revoke a client, a host, a station or a credential
     #[command(subcommand)]
     Revoke(revoke::Target),
@@ -95,7 +93,6 @@ pub fn run(Args { action, key, operator: out }: Args) -> Result<ExitCode> {
             apply::apply(&out, key, file.as_deref(), force, without_majority)
         }
         Action::AddStations(args) => add_stations::run(&out, key, args),
-        Action::SeedStations(args) => seed_stations::run(&out, &args),
         Action::Revoke(target) => revoke::run(&out, key, target),
         Action::Authority(step) => authority::run(&out, key, step),
     }

@@ -143,7 +143,9 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         State::BehindStations(_) => {
             "start its hosts on their newest disks; `session resume` says what carrying on without those would risk"
         }
-        State::Unmarked { .. } => "`session resume` says what carrying on would risk",
+        State::Unmarked { .. } => {
+            "if no disk was put back, run `cluster add-stations --disks-are-current`; `session resume` says what carrying on would risk"
+        }
         State::AwaitsHosts { .. } => {
             "start every host of the later crew; `session resume` says what carrying on without it would risk"
         }

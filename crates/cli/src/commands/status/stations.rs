@@ -73,7 +73,8 @@ impl Stations {
             (!without.is_empty()).then(|| {
                 format!(
                     "\nRun `statite cluster add-stations` for these sites, which have no station, so that their recoveries \
-                     wait for an operator: {}",
+                     wait for an operator: {}\nAfter an upgrade, `statite cluster add-stations --disks-are-current` also reopens \
+                     their sessions",
                     list(without)
                 )
             }),
