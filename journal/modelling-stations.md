@@ -49,4 +49,5 @@ Larger bounds, with `explore_ground` or the earlier tests. Every property holds 
 `marks` has up to 271,362 states in its tests, and `endings` 8,190. No station forgets in `endings`, and no model has names or the refilling of a station.
 
 The model of recoveries that hosts and clients decided went with its rules. `2f99873f` is the last commit that has it.
-Four of its rules still hold and are in no model now: clients' rounds, unreadable logs, seals, and a returning disk that stops a crew. Stories, unit tests and the simulator check them.
+Four of its rules still hold: clients' rounds, unreadable logs, seals, and a returning disk that stops a crew. `objections` has those, with late clients and saves of what was left out, for stations that have forgotten everything.
+It has 1,832,186 states at two entries and two recoveries. Its checks of seals and of unreadable logs say little more than the rules themselves.

@@ -17,7 +17,7 @@ A wrong guess on the last: that inputs wait only after a suspension. If a handle
 ## Looser, and still so
 
 - **The simulator's limit for promise 17** (`6f660a9a`) grew by the time to replay every input at half speed, and those seeds lost their slowest hosts. The check had been failing. The miss is open as [R130](bugs/r130-long-replay-delays-reopening.md).
-- **The recovery model is gone** (`d9ac771d`). The ground model has no flaw for four of its rules that still hold: those of R8, R14, R15 and R26's returning disk. Stories and unit tests hold them.
+- **The recovery model is gone** (`d9ac771d`). The ground model has no flaw for four of its rules that still hold: those of R8, R14, R15 and R26's returning disk. The model `objections` has since taken them up.
 - **R141's case amid planned handovers** went from an expected failure to advisory, so it cannot fail. It is a known issue.
 - **A fifth of the mild storm seeds** became single power cuts, and the fixed set did not grow to make up for them.
 - **The harness sends SIGHUP** to a host that says it reaches no other (S2), and repeats the command. That cannot hide the acceptance of a retired key, and is not done for an operator with a file of their own.

@@ -5,6 +5,7 @@
 //! can be lost. [`lease`] has no log. It asks whether two hosts can emit at the same time.
 //! [`ground`] has stations and former crews. It asks which recovered logs may be served, and what may be deleted.
 //! [`marks`] has the elections and leases that it leaves out, and [`endings`] the forced closes, owners and saves.
+//! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
@@ -14,6 +15,7 @@ pub mod endings;
 pub mod ground;
 pub mod lease;
 pub mod marks;
+pub mod objections;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;
