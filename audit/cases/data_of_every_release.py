@@ -5,6 +5,7 @@ harness/releases.py describes the sessions.
 
 import json
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -41,7 +42,7 @@ def count_of(client: Client) -> int:
 
 
 def check_hosts(version: int) -> None:
-    cluster, (old, seen) = Cluster(4, start=False), unpacked(version)
+    cluster, (old, seen) = Cluster(4, start=False, stations=0), unpacked(version)
     service = service_as_it_was(cluster, seen)
     cluster.start(0)
     cluster.kill(0)
@@ -63,7 +64,7 @@ def check_hosts(version: int) -> None:
     names = {name for name, _ in clients}
     for name in names:
         wait_for_an_operator(cluster, name)
-    cluster.operate("cluster", "seed-stations", "--disks-are-current")
+    adding = cluster.operate_in_background("cluster", "add-stations", "--disks-are-current")
     demand({each["id"] for each in cluster.sessions()} == {seen["ids"][name] for name in names}, "the sessions have changed")
     demand(wait(lambda: cluster.state("suspended") == "suspended", 60, 0.2), f"it is {cluster.state('suspended')}")
     cluster.operate("session", "resume", "suspended")
@@ -74,6 +75,12 @@ def check_hosts(version: int) -> None:
     demand(wait(lambda: apps.answered_effects(away) == [5, 6, 7, 8], 30), f"answers to {apps.answered_effects(away)}: {away}")
     demand(away.outputs()[:3] == [bytes(5)] * 3, "the client that was away lacks outputs")
     demand(service.applied(seen["ids"]["effects"]) == 5, "the service lacks effects")
+    wait_for(cluster.stations.file("farm/2", "credential").exists, "the stations' credentials")
+    cluster.stations.install("farm/1", "farm/2")
+    cluster.stations.start("farm/1", "farm/2")
+    demand(adding.wait() == 0, "the stations were not added")
+    # Every source notes at every station each second.
+    time.sleep(2.5)
     cluster.operate("session", "close", "restored", "--discard-unsaved")
     restored = cluster.attempt("session", "restore", "again", "--from", old / "saves/closed")
     demand(restored.status == 0, f"the tombstones do not show that the original is closed: {restored.text}")
