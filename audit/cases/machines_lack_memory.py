@@ -5,9 +5,10 @@ The hosts' own limits allow the growth. The kernel refuses it, and then no longe
 
 import re
 import resource
+import time
 from pathlib import Path
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 GROWTH_MIB, LEFT_MIB = 192, 128
 REFUSED = "the host could not finish the turn"
@@ -47,9 +48,33 @@ def check(is_every_host_short):
 
 
 @case("H42", seconds=20)
-@expected_to_fail("the session is suspended")
 def in_a_timers_turn_on_two_hosts():
     check(is_every_host_short=True)
+
+
+def short_for_good():
+    cluster, session, client = serve()
+    limit(cluster, cluster.hosts, is_short=True)
+    client.must_be_served(b"grow")
+    wait_for(lambda: cluster.state(session) == "suspended", "the suspension")
+    return cluster, session, client
+
+
+@case("H42", seconds=25)
+def a_lasting_shortage_costs_few_attempts_and_stops_no_close():
+    cluster, session, _ = short_for_good()
+    time.sleep(15)
+    attempts = sum(cluster.log(host).count("TurnFailed") for host in cluster.hosts)
+    demand(2 < attempts <= 10, f"the turn was tried {attempts} times")
+    closed = cluster.attempt("session", "close", session, "--save", cluster.directory / "saved")
+    demand(closed.status == 0, closed.text)
+
+
+@case("H42", seconds=10)
+def an_operator_drops_an_event_that_never_fits():
+    cluster, session, client = short_for_good()
+    cluster.operate("session", "resume", session)
+    demand(client.answer_to(30, b"pages") == (1).to_bytes(4, "little"), f"the session is {cluster.state(session)}")
 
 
 @case("H42", seconds=5)

@@ -76,7 +76,8 @@ fn failure_text(engine: Engine, turn: &FailedTurn) -> String {
         None => format!("  under {engine}: it finished\n"),
     };
     text + match (turn.discarded, turn.suspends) {
-        (_, true) => "  The turn was discarded, and the session suspended",
+        (false, true) => "  The turn was kept, and the session suspended until it is tried again",
+        (true, true) => "  The turn was discarded, and the session suspended",
         (true, false) => "  The turn was discarded, and the session carried on from the state before it",
         (false, false) => "  The turn was left for another host to try",
     }

@@ -80,10 +80,13 @@ impl Archive {
         let mut machine = self.load(saved, engine)?;
         // A suspended session is still handed over, so its base may be newer than the failure. No turn has run
         // since, but for an upgrade.
-        if let Some(Suspension { position, failure }) = machine.base_metadata.ledger.suspension.clone() {
+        if let Some(Suspension { position, failure, awaits_memory }) =
+            machine.base_metadata.ledger.suspension.clone()
+        {
             let version = machine.base_metadata.ledger.upgrades.current;
             let here = version.is_some_and(|(_, since)| since > position.index).then(|| UPGRADED.into());
-            let turn = FailedTurn { entry: position, failure, discarded: true, suspends: true, here };
+            let turn =
+                FailedTurn { entry: position, failure, discarded: !awaits_memory, suspends: true, here };
             on_failure(&machine.app, turn)?;
         }
         let (mut log, mut turns) = (self.open(LOG)?, 0);
@@ -178,6 +181,7 @@ fn failed_turn(outcome: &Outcome) -> Option<FailedTurn> {
     let (failure, discarded, suspends) = match outcome.unfinished_turn()? {
         Note::Failed { failure, suspends } => (failure, true, *suspends),
         Note::Attempted { failure, .. } | Note::OutOfMemory { failure, .. } => (failure, false, false),
+        Note::AwaitsMemory(failure) => (failure, false, true),
         _ => return None,
     };
     Some(FailedTurn {

@@ -237,6 +237,8 @@ impl From<Kept> for KeptNow {
 pub struct Suspension {
     pub position: Position,
     pub failure: Failure,
+    #[serde(skip_deserializing)]
+    pub awaits_memory: bool,
 }
 
 #[derive(Serialize, Deserialize)]

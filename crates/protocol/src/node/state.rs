@@ -43,7 +43,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         (Closure::Open, Some(suspension)) => State::Suspended {
             position: suspension.position,
             event: suspension.failure.event.to_string(),
-            why: suspension.failure.why.clone(),
+            why: suspension.why(),
         },
         (Closure::Open, None) if ledger.ownership.tenure == Tenure::Past => {
             State::Disputed(Dispute::default())

@@ -3,6 +3,7 @@
 //! A source decides these things in the order of its log, and so by what they will be once all of that is committed.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::collectors::Collectors;
 use super::confirmation::Confirmation;
@@ -23,6 +24,9 @@ pub(super) struct LifeCycle {
     /// A client has objected after this term had served. Clients believe no dispute from such a term.
     pub is_disputed_late: bool,
     suspended: bool,
+    /// The suspension is one that ends by itself, and when it does, once this source has begun to wait.
+    awaits_memory: bool,
+    retry_at: Option<Time>,
     closure: Closure,
     is_final: bool,
     ownership: Ownership,
@@ -45,6 +49,8 @@ struct Recorded {
     last_rejected: Seq,
 }
 
+/// Each attempt that fails costs the source its copy. The wait begins again at a handover, so it must be shorter than a stay.
+const MEMORY_RETRY: Duration = Duration::from_secs(5);
 const CLOSED_SINCE: &str = "the session has been closed since these disks were written, and a close is final";
 
 impl LifeCycle {
@@ -55,6 +61,8 @@ impl LifeCycle {
             confirmation: Confirmation::of(ledger, consensus.crew(), consensus.objections_until),
             is_disputed_late: false,
             suspended: ledger.suspension.is_some(),
+            awaits_memory: ledger.suspension.as_ref().is_some_and(|it| it.awaits_memory),
+            retry_at: None,
             closure: ledger.closure,
             is_final: ledger.is_final,
             ownership: ledger.ownership,
@@ -111,8 +119,18 @@ impl LifeCycle {
         self.suspended
     }
 
-    pub fn suspend(&mut self) {
-        self.suspended = true;
+    pub fn suspend(&mut self, awaits_memory: bool) {
+        (self.suspended, self.awaits_memory, self.retry_at) = (true, awaits_memory, None);
+    }
+
+    pub fn retry_if_due(&mut self, ctx: &mut Context) {
+        if self.suspended && self.awaits_memory && self.is_otherwise_open() {
+            let at = *self.retry_at.get_or_insert(ctx.now + MEMORY_RETRY);
+            if ctx.is_due(at) {
+                self.suspended = false;
+                self.notes.push(Note::Retrying);
+            }
+        }
     }
 
     pub fn count_upgrade(&mut self) {
@@ -278,8 +296,12 @@ impl LifeCycle {
     }
 
     pub fn is_open_for_turns(&self) -> bool {
+        !self.suspended && self.is_otherwise_open()
+    }
+
+    fn is_otherwise_open(&self) -> bool {
         let is_owner = self.ownership.tenure == Tenure::Current && !self.is_closed_since();
-        is_owner && self.confirmation.is_none() && !self.suspended && self.closure == Closure::Open
+        is_owner && self.confirmation.is_none() && self.closure == Closure::Open
     }
 
     pub fn has_delivered_outputs(

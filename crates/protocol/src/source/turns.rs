@@ -73,14 +73,14 @@ impl Source {
         self.needs_review = true;
         let (failure, blamed, suspends) = match note {
             Note::Failed { failure, suspends } => (failure, true, suspends),
+            Note::AwaitsMemory(failure) => (failure, false, true),
             Note::Attempted { failure, .. } => (failure, false, false),
             _ => return,
         };
         ctx.notice(Notice::TurnFailed { event: failure.event.to_string(), why: failure.why.clone(), blamed });
         if suspends {
             ctx.notice(Notice::Suspended(failure.why));
-        }
-        if !blamed {
+        } else if !blamed {
             let is_in_range = |&host: &HostId| self.placement.is_in_range(host, ctx.now);
             let has_second_host = self.tracker.hot_hosts(ctx.now).iter().any(is_in_range);
             // Before the first turn, no copy has anything to catch up with.
