@@ -69,7 +69,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 
 | Decision | Outcome |
 |---|---|
-| [The next stored format](next-format.md) | What it must remove, or give a field of its own |
+| [One stored version](one-stored-version.md) | How earlier formats are converted, and what cannot be |
 | [The log store](log-store.md) | One write-ahead log for all of a host's sessions, in files that are written ahead, with direct I/O |
 | [A full log disk](full-disks.md) | Eight segments are kept in reserve, and writes that free space go first |
 | [Entries that become unreadable](rotten-entries.md) | They stay as a marked gap until a later base lets the log be trimmed |

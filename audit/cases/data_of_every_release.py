@@ -14,8 +14,8 @@ from harness.clients import Client
 from harness.histories import wait_for_an_operator
 from harness.releases import ARCHIVES, RejectingService
 
-# The inputs that an app's count lacks, or that another client sent.
-UNCOUNTED = {"effects": 0, "command": 0, "javascript": 0, "restored": -2, "suspended": 3}
+# The first client's inputs less the app's count: inputs that failed, less other clients' and second lines.
+UNCOUNTED = {"effects": 0, "command": -1, "javascript": 0, "restored": -2, "suspended": 3}
 
 
 def unpacked(version: int) -> tuple[Path, dict[str, Any]]:

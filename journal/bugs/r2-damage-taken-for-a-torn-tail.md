@@ -9,7 +9,7 @@ With one host down and the source lost, a session carried on with 0 of 200 ackno
 Reopening stopped at the first frame that did not verify, and deleted the later segments. Nothing recorded where the log began or ended, so a missing first or last segment could not be seen either.
 
 ## Fix
-Frames are synced one after another, so only the last write can be torn. Any other loss is damage. [formats.md](../../docs/formats.md#the-log-version-3) has the rules.
+Frames are synced one after another, so only the last write can be torn. Any other loss is damage. [formats.md](../../docs/formats.md#the-log) has the rules.
 
 - Each frame has 64 bytes of parity and its label twice, and each header is there twice. Reopening corrects a flipped bit, or any 13 consecutive bytes of records, in the last frame too. A checksum alone cannot tell that frame from a torn one.
 - Reopening reads on past a larger loss. Headers record the file's size, and `statite.bounds` the oldest segment and a recent end, so missing and shortened segments show.

@@ -10,7 +10,7 @@ after that for its log to hold a digest of the membrane's header. Then it is sav
 | effects | Answered, rejected and unanswered effects, a failed input, an upgrade, and a client that is away and is owed outputs |
 | suspended | A suspension |
 | closed, restored | The tombstones of a close, and a session that was restored from it |
-| command | A WASI command that counts lines |
+| command | A WASI command that counts lines, is given two at once, and writes more than a turn can send |
 | javascript | An input that is still unfinished |
 """
 
@@ -34,9 +34,12 @@ REJECTIONS = {2: (404, b"no such part"), 3: (500, b"x" * 70_000), 6: (400, b"no"
 
 COMMAND = """#include <unistd.h>
 int main(void) {
+    static char input[256], zeros[60000];
     long long lines = 0;
-    for (char byte; read(0, &byte, 1) == 1;)
-        if (byte == '\\n') lines++, write(1, &lines, 8);
+    for (int length; (length = read(0, input, sizeof input)) > 0; write(1, &lines, 8)) {
+        for (int at = 0; at < length; at++) lines += input[at] == '\\n';
+        for (int left = input[0] == 'Z' ? 20 : 0; left; left--) write(1, zeros, sizeof zeros);
+    }
 }"""
 
 JAVASCRIPT = """
@@ -104,6 +107,7 @@ def run_sessions(cluster: Cluster, saves: Path, has_javascript: bool) -> dict[st
         wait_for(lambda: cluster.with_a_base(name) == [1, 2, 3], f"{name} to move")
     for name, client in clients.items():
         client.must_be_served(*[b".\n"] * (12_000 if name == "javascript" else 2500), b"W\n")
+    clients["command"].must_be_served(b"two\nlines\n", b"Z\n")
     cluster.operate("session", "upgrade", "effects", "--app", apps.probe(service.url, "memory_mib = 7"))
     effects.must_be_served(b"E", b"E")
     wait_for(lambda: 6 in apps.answered_effects(effects), "the answers")

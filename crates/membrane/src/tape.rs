@@ -30,7 +30,7 @@ pub(crate) enum Revision {
     /// A poll's timeout does not put off the turn in which a command can write again.
     EarliestWake = 8,
     /// The one that goes the other way: a turn whose tape begins with it was recorded before inputs could be held or
-    /// left unfinished, and the header's digest leaves that state out.
+    /// left unfinished, and the header's digest leaves that state out. A command's read gave all its input, and a write could be short.
     First = 9,
     /// Any descriptor can be closed, a poll checks its descriptors, and a path leads only through directories.
     Descriptors = 17,

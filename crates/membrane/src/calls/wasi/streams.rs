@@ -20,12 +20,15 @@ pub(super) fn read(mut caller: Caller, at: u32, count: u32, result: u32) -> Resu
         let wanted: usize = buffers.iter().map(|&(_, capacity)| capacity as usize).sum();
         let membrane = caller.data_mut();
         let most = wanted.min(membrane.turn.readable);
-        let line = membrane.process().stdin.line_len(most);
+        let line = match membrane.tape.is_of_first_revision() {
+            true => wanted.min(membrane.process().stdin.len()),
+            false => membrane.process().stdin.line_len(most),
+        };
         if wanted > 0 && line == 0 {
             membrane.block_on_stdin();
             return Ok(Poll::Pending);
         }
-        membrane.turn.readable -= line;
+        membrane.turn.readable -= line.min(most);
         membrane.reading = Reading::TookSome;
         let mut left = line as u32;
         for (at, capacity) in buffers {
@@ -75,7 +78,9 @@ fn send(caller: &mut Caller, at: u32, count: u32) -> Result<Poll<u32>> {
         while left > 0 {
             let (guest, membrane) = reading(caller);
             let part = left.min(membrane.room_for_output() as u32);
-            if part == 0 {
+            if part == 0 && membrane.tape.is_of_first_revision() {
+                return Ok(Poll::Ready(written));
+            } else if part == 0 {
                 membrane.process().written_so_far = written;
                 return Ok(Poll::Pending);
             }

@@ -1,5 +1,6 @@
 use super::*;
 use crate::wire::{FromStation, HostRequest};
+use crate::wire::{Poll, Tombstone};
 use crate::{SessionId, StationId};
 
 #[test]
@@ -15,4 +16,21 @@ fn a_stations_answer_is_relayed_only_to_a_host_that_has_lately_asked_it_about_th
     assert!(is_relayed(1, spec().id(), 1999));
     assert!(!is_relayed(1, spec().id(), 2000) && !is_relayed(2, spec().id(), 0));
     assert!(!is_relayed(1, SessionId([255; 16]), 0));
+}
+
+#[test]
+fn a_station_is_told_of_no_close_at_another_site() {
+    let is_told = |site| {
+        let mut alone = Alone::empty();
+        let tombstone = Tombstone::forced(crate::Crew::founding(&spec()), None, Some(&spec()));
+        alone.node.retire(ms(0), spec().id(), tombstone);
+        let to = HostId(0).into();
+        let (unheard, missing, discarded) = Default::default();
+        let poll =
+            Poll { to, list_from: Some(SessionId::default()), unheard, missing, discarded, sample: None };
+        let message = FromStation::Poll(poll.into());
+        alone.handle(Input::Station { from: StationId { site, number: 1 }, message });
+        format!("{:?}", alone.actions).contains("Closed")
+    };
+    assert!(is_told(spec().site) && !is_told("elsewhere".to_owned().try_into().unwrap()));
 }
