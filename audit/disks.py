@@ -36,7 +36,11 @@ def damage(path, offset, draw):
 
 def anywhere(harm, path, draw):
     """Files end in padding, where harm would test nothing."""
-    if length := len(path.read_bytes().rstrip(b"\0")):
+    data = path.read_bytes()
+    if data.startswith(SEGMENT_MAGIC):
+        # Every sector of a segment ends in a stamp, even in its padding.
+        data = b"".join(data[at : at + 504] + bytes(8) for at in range(0, len(data), 512))
+    if length := len(data.rstrip(b"\0")):
         harm(path, draw.randrange(length), draw)
         return True
 

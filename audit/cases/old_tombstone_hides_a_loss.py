@@ -36,7 +36,7 @@ def check(has_stayed_before):
     cluster.freeze(*cluster.hosts)
     for host in FIRST:
         shutil.copytree(cluster.data(host), cluster.directory / f"old-{host}")
-    ends = {path: len(path.read_bytes().rstrip(b"\0")) for host in SECOND for path in disks.segments(cluster, host)}
+    ends = {path: disks.end_of_frames(path) for host in SECOND for path in disks.segments(cluster, host)}
     cluster.thaw(*cluster.hosts)
 
     move(cluster, session, FIRST, SECOND)
@@ -48,7 +48,7 @@ def check(has_stayed_before):
         cluster.empty(host)
         (cluster.directory / f"old-{host}").rename(cluster.data(host))
     for path in (path for host in SECOND for path in disks.segments(cluster, host)):
-        os.truncate(path, ends.get(path, 1024))
+        os.truncate(path, ends.get(path, disks.SECTOR))
     cluster.start(*cluster.hosts)
     need(all("its end is missing" in cluster.log(host) for host in SECOND), "the loss was not noticed")
     returned.come_back()

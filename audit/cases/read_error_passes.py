@@ -38,7 +38,7 @@ def refuse_the_note(cluster, hosts, only_the_header=False):
     """Returns the files whose deletion ends the refusal."""
     twins = []
     for path in [path for host in hosts for path in disks.segments(cluster, host)]:
-        if (at := path.read_bytes().find(NOTE.encode())) >= 0:
+        if (at := disks.locate(path, NOTE.encode())) >= 0:
             twins.append(path.with_suffix(".log.refused"))
             twins[-1].write_bytes(bytes(1 if only_the_header else at + 1))
     return twins

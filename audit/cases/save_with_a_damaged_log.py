@@ -18,7 +18,7 @@ FILLERS = [f"note {number}" for number in range(20)]
 
 
 def overwrite(cluster, host, text):
-    found = [(path, path.read_bytes().find(text.encode())) for path in disks.segments(cluster, host)]
+    found = [(path, disks.locate(path, text.encode())) for path in disks.segments(cluster, host)]
     path, at = need([each for each in found if each[1] >= 0], "the note is not in the log")[0]
     with open(path, "r+b") as file:
         file.seek(at - at % 512)

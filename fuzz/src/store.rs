@@ -28,14 +28,16 @@ pub fn segment(data: &[u8]) {
     file.extend(0_u64.to_le_bytes());
     file.extend(xxh3_64(&file).to_le_bytes());
     file.resize(SECTOR, 0);
-    file.extend([0, xxh3_64_with_seed(&[0; 8], 0)].map(u64::to_le_bytes).concat());
     for body in pieces {
-        file.resize(file.len().next_multiple_of(SECTOR), 0);
-        file.extend(xxh3_64_with_seed(body, file.len() as u64).to_le_bytes());
-        file.extend(((PARITY_AND_LABEL + body.len()) as u32).to_le_bytes());
-        file.extend([&[0; PARITY_AND_LABEL], body].concat());
+        let (checksum, len) =
+            (xxh3_64_with_seed(body, file.len() as u64), (PARITY_AND_LABEL + body.len()) as u32);
+        let frame = [&checksum.to_le_bytes()[..], &len.to_le_bytes(), &[0; PARITY_AND_LABEL], body].concat();
+        // A frame that verifies needs no stamps either.
+        for payload in frame.chunks(SECTOR - 8) {
+            file.extend(payload);
+            file.resize(file.len().next_multiple_of(SECTOR), 0);
+        }
     }
-    file.resize(file.len().next_multiple_of(SECTOR), 0);
 
     let (disk, directory) = (MemoryDisk::default(), Path::new("data"));
     let written = disk.create(&directory.join("0000000000000001.log"));
@@ -81,7 +83,7 @@ pub fn segments() -> Vec<Vec<u8>> {
         disk.open(&path).and_then(|from| from.read_at(0, &mut file)).expect("the disk is sound");
         let bodies = file
             .chunks(SECTOR)
-            .skip(2)
+            .skip(1)
             .filter_map(|frame| frame[12..].get(PARITY_AND_LABEL..usize::from(frame[8])));
         let bodies: Vec<_> = bodies.collect();
         [&[0; 56], SEPARATOR, &bodies.join(SEPARATOR)].concat()

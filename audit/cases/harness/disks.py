@@ -5,6 +5,7 @@ import errno
 from .outcomes import NotSetUp
 
 SEGMENT_MAGIC = b"STATLOG\n"
+SECTOR, PAYLOAD = 512, 504
 
 
 def bases(cluster):
@@ -24,12 +25,32 @@ def fill(directory):
     raise NotSetUp(f"{directory} did not fill")
 
 
+def unstamped(data):
+    """A segment's bytes, without the stamp that ends each sector."""
+    return b"".join(data[at : at + PAYLOAD] for at in range(0, len(data), SECTOR))
+
+
+def locate(path, wanted, offset=0):
+    """Where a file has byte `offset` of `wanted`, or -1."""
+    data = path.read_bytes()
+    if (at := data.find(wanted)) >= 0:
+        return at + offset
+    if data.startswith(SEGMENT_MAGIC) and (at := unstamped(data).find(wanted)) >= 0:
+        return (at + offset) // PAYLOAD * SECTOR + (at + offset) % PAYLOAD
+    return -1
+
+
+def end_of_frames(path):
+    """Where a segment's frames end, if its file has had no others."""
+    return -(-len(unstamped(path.read_bytes()).rstrip(b"\0")) // PAYLOAD) * SECTOR
+
+
 def flip_a_bit(paths, within, offset=0):
     """Flips one bit of `within`, at its first place in the first of the files that has it."""
     for path in paths:
-        if (at := path.read_bytes().find(within)) >= 0:
+        if (at := locate(path, within, offset)) >= 0:
             with open(path, "r+b") as file:
-                file.seek(at + offset)
+                file.seek(at)
                 file.write(bytes([within[offset] ^ 1]))
             return
     raise NotSetUp(f"no file holds {within}")
@@ -49,7 +70,7 @@ def holds(directory, secret):
     """Whether any file under a directory has these bytes. A running host may delete files meanwhile."""
     for path in directory.rglob("*"):
         try:
-            if secret in path.read_bytes():
+            if locate(path, secret) >= 0:
                 return True
         except (IsADirectoryError, FileNotFoundError):
             pass

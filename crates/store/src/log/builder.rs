@@ -6,9 +6,9 @@ use std::path::Path;
 use statite_protocol::{Entry, Index, Position, SessionId};
 
 use super::bounds::Bounds;
-use super::receipt;
 use super::record::{Record, Run};
 use super::segment::{self, Header};
+use super::stamps;
 use crate::Settings;
 use crate::disk::{ALIGNMENT, Aligned, Disk};
 
@@ -37,16 +37,14 @@ pub struct LogBuilder<'a> {
     directory: &'a Path,
     header: Header,
     segment: Aligned,
-    frame: Aligned,
+    frame: Vec<u8>,
 }
 
 impl<'a> LogBuilder<'a> {
     pub fn new(disk: &'a dyn Disk, directory: &'a Path) -> Self {
         let (salt, sector) = (rand::random(), ALIGNMENT as u64);
         let header = Header { number: 1, salt, sector, previous: (0, 0), allocated: 0 };
-        let mut frame = Aligned::default();
-        segment::begin_frame(&mut frame);
-        Self { disk, directory, header, segment: header.encode(), frame }
+        Self { disk, directory, header, segment: header.encode(), frame: Vec::new() }
     }
 
     /// This must come before any of the session's entries.
@@ -71,7 +69,7 @@ impl<'a> LogBuilder<'a> {
         Record::Nothing.encode(SessionId([0; 16]), &mut self.frame);
         self.end_frame();
         let end = self.segment.len() as u64;
-        self.write_segment(end)?;
+        self.write_segment(&stamps::blanks(end..end + self.header.sector))?;
         Bounds { oldest: 1, end: (self.header.number, end), newest: Some(self.header) }
             .write(self.disk, self.directory)?;
         self.disk.sync_directory(self.directory)
@@ -84,7 +82,7 @@ impl<'a> LogBuilder<'a> {
         }
         let (before, end) = (self.header, self.segment.len() as u64);
         if end + 2 * FRAME_BYTES as u64 > Settings::default().segment_bytes {
-            self.write_segment(receipt::CONTINUED)?;
+            self.write_segment(&stamps::continuation(&before, end..end + before.sector))?;
             self.header = Header {
                 number: before.number + 1,
                 salt: rand::random(),
@@ -98,13 +96,14 @@ impl<'a> LogBuilder<'a> {
     }
 
     fn end_frame(&mut self) {
-        self.header.seal(&mut self.frame, self.segment.len() as u64);
-        self.segment.extend(&self.frame);
-        segment::begin_frame(&mut self.frame);
+        let mut sealed = Aligned::default();
+        self.header.seal(&self.frame, self.segment.len() as u64, &mut sealed);
+        self.segment.extend(&sealed);
+        self.frame.clear();
     }
 
-    fn write_segment(&mut self, synced: u64) -> io::Result<()> {
-        receipt::put(&self.header, synced, &mut self.segment);
+    fn write_segment(&mut self, last_sector: &[u8]) -> io::Result<()> {
+        self.segment.extend(last_sector);
         let file = self.disk.create(&self.directory.join(segment::fresh_name()))?;
         file.write_at(0, &self.segment).and_then(|()| file.sync())
     }

@@ -58,11 +58,11 @@ impl Sorted {
         let (header, mut contents) = (segment.header, Aligned::default());
         segment::read(&*disk.open(&segment.path)?, header.first_frame()..segment.end, &mut contents)?;
         let mut sorted = Self { header, verified: header.first_frame(), entries: HashMap::new() };
-        for (span, records) in header.frames(header.first_frame(), &contents) {
-            sorted.verified = span.bytes.end;
-            for (session, record) in records {
+        for frame in header.frames(header.first_frame(), &contents) {
+            sorted.verified = frame.span.bytes.end;
+            for (session, record) in frame.records() {
                 if let Record::Append(run) | Record::Carried(run) = record {
-                    let placed = run.to_entries().map(|entry| (span.bytes.start, entry));
+                    let placed = run.to_entries().map(|entry| (frame.span.bytes.start, entry));
                     sorted.entries.entry(session).or_default().extend(placed);
                 }
             }

@@ -12,7 +12,7 @@ use super::extents::Extents;
 use super::gaps::Doubts;
 use super::recent::{LastWrites, Recent};
 use super::record::{self, OVERHEAD, Record};
-use super::segment::{self, Header, Segment, SegmentNumber, Span};
+use super::segment::{Header, Segment, SegmentNumber, Span};
 
 #[derive(Default)]
 pub(super) struct Catalog {
@@ -55,8 +55,8 @@ impl Catalog {
     }
 
     /// Applies a frame that this process has just written, and returns the record by which the next describes it.
-    pub fn enter(&mut self, span: &Span, frame: &[u8]) -> Record<'static> {
-        let records = segment::body(frame).and_then(record::decode).expect("the frame was encoded here");
+    pub fn enter(&mut self, span: &Span, body: &[u8]) -> Record<'static> {
+        let records = record::decode(body).expect("the frame was encoded here");
         let previous = self.recent.add(span, &records);
         self.apply(span, records);
         previous

@@ -145,7 +145,11 @@ fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Resul
         if shared.damage.is_in(number) {
             spares::discard(shared, &oldest.path)?;
         } else {
-            spares::recycle(shared, &oldest.path)?;
+            spares::recycle(
+                shared,
+                &oldest.path,
+                if shared.damage.reaches(number) { 0 } else { oldest.end },
+            )?;
         }
         shared.catalog.lock().segments.pop_front();
     }

@@ -16,8 +16,8 @@ pub(super) fn extract(
     bytes: &[u8],
 ) -> Vec<Option<Entry>> {
     let mut written = Vec::new();
-    for (_, records) in header.surviving_frames(extent.span.bytes.start, bytes) {
-        for (_, record) in records.iter().filter(|(of, _)| *of == session) {
+    for frame in header.surviving_frames(extent.span.bytes.start, bytes) {
+        for (_, record) in frame.records().iter().filter(|(of, _)| *of == session) {
             if let Record::Append(run) | Record::Carried(run) = record {
                 written.extend(run.to_entries());
             }

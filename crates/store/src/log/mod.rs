@@ -1,8 +1,9 @@
 //! One write-ahead log for all of a host's sessions, so that they share each sync.
 //!
 //! A batch goes through the [`queue`] to the [`writer`], which puts it in a frame of a [`segment`],
-//! syncs it and then its [`receipt`], and enters it in the [`catalog`]. The [`reader`] finds entries through the
+//! syncs it, and enters it in the [`catalog`]. The [`reader`] finds entries through the
 //! catalog, the [`cleaner`] reclaims segments that it no longer mentions, and [`recovery`] rebuilds it.
+//! [`stamps`] tell a torn write from damage.
 //!
 //! On a full disk, the writes that free space ([`releases`]) go first, into the [`reserve`]. [`damage`] handles
 //! frames that become corrupt while the log is open, and [`set_aside`] keeps those that the disk refuses at a start.
@@ -31,7 +32,6 @@ mod head;
 mod parity;
 mod queue;
 mod reader;
-mod receipt;
 mod recent;
 mod record;
 mod recovery;
@@ -42,6 +42,7 @@ mod scrub;
 mod segment;
 pub(crate) mod set_aside;
 mod spares;
+mod stamps;
 mod writer;
 
 use std::io;
@@ -56,7 +57,7 @@ use parking_lot::{Mutex, RwLock};
 use statite_protocol::{Entry, Index, Position, SessionId, Ticket, Write};
 
 use crate::chore::Chore;
-use crate::disk::{ALIGNMENT, Aligned, Disk, FilePool, PIECE};
+use crate::disk::{ALIGNMENT, Disk, FilePool, PIECE};
 use crate::error::with_retries;
 use crate::{Settings, StoreError};
 use bounds::BoundsFile;
@@ -80,7 +81,7 @@ const MAX_SEGMENT_SETTING: u64 = segment::MAX_BYTES / 4;
 // Otherwise even an empty queue would refuse a batch of the largest size.
 const _: () = assert!(MAX_BATCH_BYTES <= MAX_BACKLOG_BYTES);
 // Recovery reads at most `MAX_BYTES` of a segment, and one large batch can overrun the configured size.
-const _: () = assert!(MAX_SEGMENT_SETTING + MAX_BATCH_BYTES as u64 <= segment::MAX_BYTES);
+const _: () = assert!(MAX_SEGMENT_SETTING + MAX_BATCH_BYTES as u64 / 4 * 5 <= segment::MAX_BYTES);
 const MAX_WAITING_READS: usize = 1024;
 
 /// What the log reports, from its own threads.
@@ -153,7 +154,7 @@ impl Shared {
     }
 
     /// Adds the last record of a frame.
-    fn end_frame(&self, frame: &mut Aligned) {
+    fn end_frame(&self, frame: &mut Vec<u8>) {
         self.previous.lock().encode(SessionId([0; 16]), frame);
     }
 

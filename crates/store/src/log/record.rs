@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use statite_protocol::{Entry, EntryKind, Index, Position, SessionId, Write};
 
 use super::recent::LastWrites;
-use crate::disk::Aligned;
 
 /// More than any record takes on top of its payload.
 pub(super) const OVERHEAD: usize = 64;
@@ -78,12 +77,12 @@ impl<'a> Run<'a> {
 }
 
 impl Record<'_> {
-    pub fn encode(&self, session: SessionId, frame: &mut Aligned) {
+    pub fn encode(&self, session: SessionId, frame: &mut Vec<u8>) {
         postcard::to_io(&(session, self), frame).expect("writing to memory cannot fail");
     }
 }
 
-pub(super) fn encode_write(session: SessionId, write: &Write, frame: &mut Aligned) {
+pub(super) fn encode_write(session: SessionId, write: &Write, frame: &mut Vec<u8>) {
     let mut put = |record: Record| record.encode(session, frame);
     match write {
         Write::Metadata(metadata) => put(Record::Metadata(metadata)),
@@ -147,7 +146,7 @@ mod tests {
             },
             Record::Start(first),
         ];
-        let mut frame = Aligned::default();
+        let mut frame = Vec::new();
         records.iter().for_each(|record| record.encode(SessionId([1; 16]), &mut frame));
         assert_eq!(
             (crate::LOG_VERSION, xxhash_rust::xxh3::xxh3_64(&frame)),

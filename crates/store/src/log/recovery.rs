@@ -1,8 +1,8 @@
 //! Reopening: applies every frame that can be read, oldest first, and tells damage from a torn write.
 //!
 //! Each frame is synced before the next is begun, so only the log's very last write can be torn. A frame that does
-//! not verify is damaged if anything shows that the log went on: a later frame, the next segment's header, the
-//! [`receipt`] or the [`bounds`](super::bounds). A few wrong bytes are [put right](super::parity). Any other loss
+//! not verify is damaged if anything shows that the log went on: a later frame, the next segment's header or the
+//! [`bounds`](super::bounds). So is a last one, unless its [`stamps`] show that it was never synced. A few wrong bytes are [put right](super::parity). Any other loss
 //! is a [gap](super::gaps).
 
 use std::path::{Path, PathBuf};
@@ -15,8 +15,8 @@ use super::bounds::Bounds;
 use super::catalog::Catalog;
 use super::files::Files;
 use super::record::{self, Record};
-use super::segment::{self, Segment, SegmentNumber, Span};
-use super::{damage, receipt, reserve};
+use super::segment::{self, Frame, Segment, SegmentNumber};
+use super::{damage, reserve, stamps};
 use crate::StoreError;
 use crate::disk::{ALIGNMENT, Aligned, Disk, File};
 use crate::error::At;
@@ -78,7 +78,11 @@ impl Recovered {
             log.has_refused_block |= contents.refused_until > 0;
             is_cut = (contents.bytes.len() as u64) < segment.header.allocated
                 || contents.refused_until > end
-                || receipt::find(&segment.header, &contents.bytes).is_none_or(|synced| synced > end);
+                || !stamps::is_unwritten(
+                    &segment.header,
+                    end,
+                    contents.bytes.get(end as usize..).unwrap_or_default(),
+                );
             match stated_end {
                 Some(stated) => gap = (stated != end).then_some((segment.header.number, end)),
                 None if next.is_some() => log.lose(&segment.path, "the next segment is missing"),
@@ -138,27 +142,22 @@ impl Recovered {
         self.catalog.segments.push_back(segment.clone());
         self.damaged |= !header.is_whole_in(bytes);
         let limit = stated_end.map_or(bytes.len(), |end| bytes.len().min(end as usize));
-        let (mut at, mut end, mut may_be_torn) = (header.first_frame(), header.first_frame(), false);
-        let synced = stated_end.or(receipt::find(header, bytes));
+        let (mut at, mut end) = (header.first_frame(), header.first_frame());
         while (at as usize) < limit {
-            // A torn write can be put right too, if it lacks only a few bytes. That is no sign of a bad disk.
-            let mut is_torn = false;
-            if at == end && header.verify(at, &bytes[at as usize..]).is_none() {
-                let wrong_bits = self.correct(segment, bytes, at);
-                is_torn = wrong_bits > 1 && synced.is_some_and(|synced| at >= synced);
-                self.damaged |= wrong_bits > 0 && !is_torn;
+            let mut frame = header.verify(at, &bytes[at as usize..]);
+            if frame.is_none() && at == end && self.correct(segment, bytes, at) {
+                frame = header.verify(at, &bytes[at as usize..]);
             }
-            let Some((len, body)) = header.verify(at, &bytes[at as usize..]) else {
+            let Some(Frame { span, body }) = frame else {
                 at += header.sector;
                 continue;
             };
-            self.damaged |= std::mem::replace(&mut may_be_torn, is_torn);
-            let records = record::decode(body).ok_or_else(|| StoreError::Record { path: path.clone() })?;
+            let records = record::decode(&body).ok_or_else(|| StoreError::Record { path: path.clone() })?;
             if let Some(from) = gap.take().or((at != end).then_some((header.number, end))) {
                 self.pass_gap(path, from, records.last().map(|(_, record)| record));
             }
-            self.catalog.apply(&Span { segment: header.number, bytes: at..at + len }, records);
-            (at, end) = (at + len, at + len);
+            self.catalog.apply(&span, records);
+            (at, end) = (span.bytes.end, span.bytes.end);
         }
         gap.into_iter().for_each(|from| self.pass_gap(path, from, None));
         Ok(end)
@@ -178,18 +177,20 @@ impl Recovered {
         }
     }
 
-    /// Puts the frame at `at` right, if it can. Returns how many of its bits were wrong.
-    fn correct(&mut self, Segment { header, path, .. }: &Segment, bytes: &mut [u8], at: u64) -> u32 {
-        let Some(frame) = header.correct(at, &bytes[at as usize..]) else { return 0 };
+    /// Puts the frame at `at` right, and returns whether it could.
+    fn correct(&mut self, Segment { header, path, .. }: &Segment, bytes: &mut [u8], at: u64) -> bool {
+        let Some(frame) = header.correct(at, &bytes[at as usize..]) else { return false };
         let place = at as usize..at as usize + frame.len();
-        let wrong_bits = iter::zip(&bytes[place.clone()], &frame).map(|(a, b)| (a ^ b).count_ones()).sum();
+        let wrong_bits: u32 =
+            iter::zip(&bytes[place.clone()], &*frame).map(|(a, b)| (a ^ b).count_ones()).sum();
         tracing::warn!(path = %path.display(), at, wrong_bits, "corrected a damaged frame of the log");
         bytes[place.clone()].copy_from_slice(&frame);
 
         let (offset, mut blocks) = (place.start / ALIGNMENT * ALIGNMENT, Aligned::default());
         blocks.extend(&bytes[offset..bytes.len().min(place.end.next_multiple_of(ALIGNMENT))]);
         self.corrections.push(Correction { path: path.clone(), offset: offset as u64, blocks });
-        wrong_bits
+        self.damaged = true;
+        true
     }
 
     fn lose(&mut self, path: &Path, what: &str) {
@@ -235,21 +236,18 @@ impl Recovered {
             // A killed process leaves frames that can be read but were never synced.
             disk.open(path).and_then(|file| file.sync()).at(path)?;
         }
-        self.write_receipts(disk)?;
+        self.mark_as_continued(disk)?;
         Ok(reserve)
     }
 
-    /// Frames that lacked only their receipt are about to be reported like any others. If the log's end is missing,
-    /// the receipts stay as they are, because they may be what shows it.
-    fn write_receipts(&self, disk: &dyn Disk) -> Result<(), StoreError> {
-        let mut segments = self.catalog.segments.iter().rev();
-        let Some(last) = segments.next().filter(|_| !self.lacks_end) else { return Ok(()) };
-        if let Some(before) = segments.next() {
-            // A damaged segment may never take a write, and is about to be cleared out.
-            let marked = receipt::write(disk, before, receipt::CONTINUED);
-            marked.or_else(|error| if self.damaged { Ok(()) } else { Err(error) }).at(&before.path)?;
-        }
-        receipt::write(disk, last, last.end).at(&last.path)
+    /// The last segment's frames are about to be reported, and a crash may have come before the one before was marked.
+    fn mark_as_continued(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        let Some(before) = self.catalog.segments.iter().nth_back(1).filter(|_| !self.lacks_end) else {
+            return Ok(());
+        };
+        // A damaged segment may never take a write, and is about to be cleared out.
+        let marked = stamps::mark_as_continued(disk, before);
+        marked.or_else(|error| if self.damaged { Ok(()) } else { Err(error) }).at(&before.path)
     }
 }
 

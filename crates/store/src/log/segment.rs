@@ -1,4 +1,4 @@
-//! A segment file: its header and [receipt](super::receipt), then frames. A frame is what one sync makes durable.
+//! A segment file: its header, then frames in [stamped](super::stamps) sectors. A frame is what one sync makes durable.
 //!
 //! Frames start on sector boundaries, so a torn write cannot damage an earlier frame. Each use of
 //! a file draws a new salt for the checksums, so frames from its earlier uses never verify.
@@ -11,7 +11,7 @@ use statite_protocol::SessionId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::record::{self, Record};
-use super::{parity, receipt};
+use super::{parity, stamps};
 use crate::disk::{ALIGNMENT, Aligned, File, PIECE, random_name};
 
 pub(super) const EXTENSION: &str = "log";
@@ -24,8 +24,6 @@ pub(super) const HEADER_BYTES: usize = 2 * HEADER_COPY;
 /// Where a third copy is, in the next segment's first sector or in the bounds. Without its header's salt, no frame of
 /// a segment can be verified.
 const BACKUP: usize = 128;
-/// Room for the header and both copies of the receipt.
-const LEAST_START: u64 = 1024;
 /// A frame's checksum, and the length of what follows that.
 const LABEL: usize = 12;
 /// The label, the records' parity, and the label again, [masked](Header::mask).
@@ -70,6 +68,19 @@ pub(super) struct Span {
     pub bytes: Range<u64>,
 }
 
+/// A frame that has been read and verified.
+pub(super) struct Frame {
+    pub span: Span,
+    pub body: Vec<u8>,
+}
+
+impl Frame {
+    /// Reopening has refused any log with a frame that does not decode.
+    pub fn records(&self) -> Vec<(SessionId, Record<'_>)> {
+        record::decode(&self.body).unwrap_or_default()
+    }
+}
+
 pub(super) fn fresh_name() -> String {
     random_name(EXTENSION)
 }
@@ -79,7 +90,7 @@ impl Segment {
     pub fn verifies_in(&self, file: &[u8]) -> bool {
         let first = self.header.first_frame();
         let frames = self.header.frames(first, file.get(first as usize..).unwrap_or_default());
-        frames.last().map_or(first, |(span, _)| span.bytes.end) >= self.end
+        frames.last().map_or(first, |frame| frame.span.bytes.end) >= self.end
     }
 }
 
@@ -91,14 +102,14 @@ impl Header {
     }
 
     pub fn first_frame(&self) -> u64 {
-        self.sector.max(LEAST_START)
+        self.sector
     }
 
-    /// All that precedes the first frame, with a receipt for no frames.
+    /// All that precedes the first frame.
     pub fn encode(&self) -> Aligned {
-        let (copy, mut start) = (self.encode_copy(), Aligned::zeroed(self.first_frame() as usize));
+        let (copy, mut start) = (self.encode_copy(), Aligned::zeroed(HEADER_BYTES));
         [0, HEADER_COPY].into_iter().for_each(|at| start[at..][..copy.len()].copy_from_slice(&copy));
-        receipt::put(self, self.first_frame(), &mut start);
+        start.extend(&stamps::blanks(HEADER_BYTES as u64..self.first_frame()));
         start
     }
 
@@ -155,16 +166,11 @@ impl Header {
         }
     }
 
-    /// Fills in the prefix of a frame that will be written at `offset`, and pads it.
-    pub fn seal(&self, frame: &mut Aligned, offset: u64) {
-        let (prefix, body) = frame.split_at_mut(FRAME_PREFIX);
-        prefix.copy_from_slice(&self.prefix(offset, body));
-        frame.resize(frame.len().next_multiple_of(self.sector as usize));
-    }
-
-    fn prefix(&self, offset: u64, body: &[u8]) -> Vec<u8> {
+    /// Replaces `out` with the frame that has these records, to be written at `offset`.
+    pub fn seal(&self, body: &[u8], offset: u64, out: &mut Aligned) {
         let label = self.label(offset, body);
-        [&label[..], &parity::of(body), &self.mask(offset, label)].concat()
+        let prefix = [&label[..], &parity::of(body), &self.mask(offset, label)].concat();
+        stamps::spread(self, offset, [&prefix, body], out);
     }
 
     /// Turns either of a frame's labels into the other.
@@ -181,68 +187,60 @@ impl Header {
         label
     }
 
-    /// The padded length and the records of the frame that `bytes` begin with, if it verifies at `offset`.
-    pub fn verify<'a>(&self, offset: u64, bytes: &'a [u8]) -> Option<(u64, &'a [u8])> {
-        let body = body(bytes)?;
-        let padded = (FRAME_PREFIX + body.len()).next_multiple_of(self.sector as usize);
-        (padded <= bytes.len() && bytes[..LABEL] == self.label(offset, body)).then_some((padded as u64, body))
+    /// The frame that `bytes` begin with, if it verifies at `offset`.
+    pub fn verify(&self, offset: u64, bytes: &[u8]) -> Option<Frame> {
+        let label = bytes.first_chunk()?;
+        let body = labelled(label, bytes)?;
+        let len = frame_len(body.len(), self.sector);
+        let span = Span { segment: self.number, bytes: offset..offset + len };
+        let is_whole = len <= bytes.len() as u64 && *label == self.label(offset, &body);
+        // A torn write may lack only a sector that had the same bytes before.
+        (is_whole && !stamps::is_unwritten(self, offset, bytes)).then_some(Frame { span, body })
     }
 
-    /// The frame that `bytes` began with before a few of them went wrong, without its padding.
-    pub fn correct(&self, offset: u64, bytes: &[u8]) -> Option<Vec<u8>> {
-        let (first, rest) = bytes.split_first_chunk()?;
+    /// The frame that `bytes` began with before a few of them went wrong.
+    pub fn correct(&self, offset: u64, bytes: &[u8]) -> Option<Aligned> {
+        let (first, rest) =
+            bytes.split_first_chunk().filter(|_| !stamps::is_unwritten(self, offset, bytes))?;
         let (sums, rest) = rest.split_first_chunk()?;
-        [first, &self.mask(offset, *rest.first_chunk()?)].into_iter().find_map(|label: &[u8; LABEL]| {
-            let found = labelled(label, bytes)?;
-            let is_right = |body: &Vec<u8>| self.label(offset, body) == *label;
-            let body = Some(found.to_vec())
-                .filter(is_right)
-                .or_else(|| parity::correct(found, sums).filter(is_right))?;
-            Some([self.prefix(offset, &body), body].concat()).filter(|frame| !bytes.starts_with(frame))
-        })
+        let body = [first, &self.mask(offset, *rest.first_chunk()?)].into_iter().find_map(
+            |label: &[u8; LABEL]| {
+                let (found, is_right) =
+                    (labelled(label, bytes)?, |body: &Vec<u8>| self.label(offset, body) == *label);
+                if is_right(&found) { Some(found) } else { parity::correct(&found, sums).filter(is_right) }
+            },
+        )?;
+        let mut frame = Aligned::default();
+        self.seal(&body, offset, &mut frame);
+        (frame.len() <= bytes.len()).then_some(frame)
     }
 
     /// Every frame in `bytes` that verifies, even beyond one that does not.
-    pub fn surviving_frames(self, offset: u64, bytes: &[u8]) -> Vec<(Span, Vec<(SessionId, Record<'_>)>)> {
+    pub fn surviving_frames(self, offset: u64, bytes: &[u8]) -> Vec<Frame> {
         let (mut frames, mut at) = (Vec::new(), offset);
         while let Some(rest) = bytes.get((at - offset) as usize..) {
             frames.extend(self.frames(at, rest));
-            at = frames.last().map_or(at, |(span, _)| span.bytes.end.max(at)) + self.sector;
+            at = frames.last().map_or(at, |frame| frame.span.bytes.end.max(at)) + self.sector;
         }
         frames
     }
 
     /// The frames in `bytes`, which were read at `offset`, up to the first that does not verify.
-    pub fn frames(
-        self,
-        mut offset: u64,
-        mut bytes: &[u8],
-    ) -> impl Iterator<Item = (Span, Vec<(SessionId, Record<'_>)>)> {
+    pub fn frames(self, offset: u64, bytes: &[u8]) -> impl Iterator<Item = Frame> {
+        let mut at = offset;
         std::iter::from_fn(move || {
-            let (len, body) = self.verify(offset, bytes)?;
-            let span = Span { segment: self.number, bytes: offset..offset + len };
-            (offset, bytes) = (span.bytes.end, &bytes[len as usize..]);
-            Some((span, record::decode(body)?))
+            self.verify(at, &bytes[(at - offset) as usize..]).inspect(|it| at = it.span.bytes.end)
         })
     }
 }
 
-/// Empties `frame`, leaving room for the prefix. Records are then added to it.
-pub(super) fn begin_frame(frame: &mut Aligned) {
-    frame.resize(FRAME_PREFIX);
+/// How much of a file a frame takes, if its records have this length.
+pub(super) fn frame_len(body: usize, sector: u64) -> u64 {
+    stamps::stamped_len(FRAME_PREFIX + body, sector)
 }
 
-pub(super) fn is_empty(frame: &Aligned) -> bool {
-    frame.len() == FRAME_PREFIX
-}
-
-/// The records of a sealed frame, unverified.
-pub(super) fn body(frame: &[u8]) -> Option<&[u8]> {
-    labelled(frame.first_chunk()?, frame)
-}
-
-fn labelled<'a>(label: &[u8; LABEL], frame: &'a [u8]) -> Option<&'a [u8]> {
-    frame.get(FRAME_PREFIX..LABEL + u32::from_le_bytes(*label.last_chunk()?) as usize)
+fn labelled(label: &[u8; LABEL], frame: &[u8]) -> Option<Vec<u8>> {
+    stamps::gather(frame, FRAME_PREFIX..LABEL + u32::from_le_bytes(*label.last_chunk()?) as usize)
 }
 
 /// Reads `range` into `buffer`, which comes out shorter if the file is.

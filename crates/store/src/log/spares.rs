@@ -1,13 +1,14 @@
-//! Files ready to become segments. Their blocks have all been written before, so a sync into them
-//! has no file system metadata to update.
+//! Files ready to become segments. Their blocks have all been written before, with [stamps](super::stamps). So a frame
+//! needs one sync, which has no file system metadata to update.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{Shared, reserve, segment};
+use super::{Shared, reserve, segment, stamps};
 use crate::disk::{Aligned, File, PIECE, with_backoff};
 
 /// A trim frees many segments at once, and the log then grows into them again.
@@ -43,19 +44,15 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
     if let Some((draft, file)) = shared.file_pool.take(size..=size) {
         // It may begin like a segment of some other log, so it is blanked before it is named as one of ours.
         return blank(&*file)
+            .and_then(|()| stamp(&*file, 0..size))
             .and_then(|()| shared.disk.rename(&draft, &path))
             .inspect_err(|_| drop(shared.disk.remove(&draft)))
             .and_then(|()| shared.disk.sync_directory(&shared.directory))
             .map(|()| shared.spares.put(path));
     }
     let file = shared.disk.create(&path)?;
-    let zeros = Aligned::zeroed(PIECE);
-    let fill =
-        |offset: u64| with_backoff(|| file.write_at(offset, &zeros[..PIECE.min((size - offset) as usize)]));
-    (0..size)
-        .step_by(PIECE)
-        .try_for_each(fill)
-        .and_then(|()| file.sync())
+    blank(&*file)
+        .and_then(|()| stamp(&*file, 0..size))
         .and_then(|()| shared.disk.sync_directory(&shared.directory))
         .inspect(|()| shared.spares.put(path.clone()))
         .inspect_err(|_| drop(shared.disk.remove(&path)))
@@ -67,14 +64,20 @@ pub(super) fn reusable(length: u64, size: u64) -> u64 {
 }
 
 /// Durably takes a file out of the chain of segments, and keeps it for the reserve or as a spare if it is of use.
-pub(super) fn recycle(shared: &Shared, path: &Path) -> io::Result<()> {
+/// Its sectors below `stamped` are known to have their stamps.
+pub(super) fn recycle(shared: &Shared, path: &Path, stamped: u64) -> io::Result<()> {
     let keep = || {
         let (file, size) = (shared.disk.open(path)?, shared.settings.segment_bytes);
         let has = file.size()?;
         if has == size && shared.reserve.missing() > 0 {
             blank(&*file).map(|()| shared.reserve.put(path))?;
-        } else if shared.spares.len() < MOST && reusable(has, size) > 0 {
-            blank(&*file).map(|()| shared.spares.put(path.to_owned()))?;
+        } else if shared.spares.len() < MOST
+            && reusable(has, size) > 0
+            && has.is_multiple_of(file.sector() as u64)
+        {
+            blank(&*file)
+                .and_then(|()| stamp(&*file, stamped..has))
+                .map(|()| shared.spares.put(path.to_owned()))?;
         } else {
             return Ok(false);
         }
@@ -103,6 +106,23 @@ fn blank(file: &dyn File) -> io::Result<()> {
     // behind it were destroyed.
     file.write_at(0, &Aligned::zeroed(file.sector()))?;
     file.sync()
+}
+
+/// Writes blanks over each piece of `range` that lacks a stamp, the header's sector aside.
+fn stamp(file: &dyn File, range: Range<u64>) -> io::Result<()> {
+    let (sector, mut bytes, mut has_written) = (file.sector() as u64, Aligned::default(), false);
+    for start in ((range.start / sector).max(1) * sector..range.end).step_by(PIECE) {
+        let piece = start..range.end.min(start + PIECE as u64);
+        with_backoff(|| {
+            segment::read(file, piece.clone(), &mut bytes)?;
+            if start + bytes.len() as u64 == piece.end && stamps::are_all_present(start, &bytes) {
+                return Ok(());
+            }
+            has_written = true;
+            stamps::write_blanks(file, piece)
+        })?;
+    }
+    if has_written { file.sync() } else { Ok(()) }
 }
 
 /// Recycles the spares that have gone unused for too long, except for the last `keep`.

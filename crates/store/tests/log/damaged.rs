@@ -32,6 +32,11 @@ fn word(bytes: &[u8], n: usize) -> u64 {
     u64::from_le_bytes(bytes.as_chunks().0[n])
 }
 
+/// A sector that has never had a frame is zeros and a stamp.
+fn has_frames(sectors: &[u8]) -> bool {
+    sectors.chunks(SECTOR).any(|sector| sector[..SECTOR - 8].iter().any(|&byte| byte != 0))
+}
+
 /// Oldest first.
 pub fn segments(disk: &MemoryDisk) -> Vec<PathBuf> {
     let mut paths = disk.list(Path::new("log")).unwrap();
@@ -88,8 +93,7 @@ fn after_a_quiet_moment(host: Host) -> MemoryDisk {
         let bounds = disk
             .open(Path::new("log/statite.bounds"))
             .map(|_| contents(disk, Path::new("log/statite.bounds")));
-        let frame_at =
-            |at: u64| last.get(at as usize..).is_some_and(|rest| rest.iter().any(|&byte| byte != 0));
+        let frame_at = |at: u64| last.get(at as usize..).is_some_and(has_frames);
         bounds.is_ok_and(|it| !it.is_empty() && word(&it, 1) == word(&last, 2) && !frame_at(word(&it, 2)))
     };
     eventually("the log's end is noted", || is_noted(&host.disk.after_power_loss(0)));
@@ -310,7 +314,7 @@ fn a_first_sector_that_the_disk_keeps_refusing_does_not_stop_a_start() {
     // It is written again, in case the oldest segment's first block is the one to go.
     host.write(session(0), Write::Metadata("header".into()));
     let disk = after_a_quiet_moment(host);
-    let fills_two_blocks = |path: &PathBuf| contents(&disk, path).iter().skip(4096).any(|&byte| byte != 0);
+    let fills_two_blocks = |path: &PathBuf| contents(&disk, path).get(4096..).is_some_and(has_frames);
     let segment = segments(&disk).into_iter().find(fills_two_blocks).unwrap();
     for path in [segment, "log/statite.bounds".into()] {
         let disk = disk.after_power_loss(0);
@@ -319,7 +323,7 @@ fn a_first_sector_that_the_disk_keeps_refusing_does_not_stop_a_start() {
     }
 }
 
-/// Neither has a backup that helps. The receipts show that only one of them held frames.
+/// Neither has a backup that helps. The segment before shows that only one of them held frames.
 #[test]
 fn nor_does_that_of_a_spare_or_of_a_newest_segment_with_one_frame() {
     let mut host = host_with(2).lose_power(0);
