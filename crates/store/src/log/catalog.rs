@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use statite_protocol::{Index, Position, SessionId, Stored, StoredLog};
 
+use super::compaction::Pins;
 use super::extents::Extents;
 use super::gaps::Doubts;
 use super::recent::{LastWrites, Recent};
@@ -37,6 +38,8 @@ pub(super) struct SessionState {
     /// Whether entries before the start are kept on purpose. This is stored with the start.
     pub keeps_earlier: bool,
     pub extents: Extents,
+    /// About how many bytes of entries it has just before a trim.
+    pub peak_bytes: u64,
     /// See [`Record::Break`].
     pub breaks: BTreeMap<Index, SegmentNumber>,
     pub doubts: Doubts,
@@ -133,6 +136,8 @@ impl SessionState {
                 self.start_after(position, span);
             }
             Record::Trim(position) if position.index >= self.start().index => {
+                self.peak_bytes =
+                    self.extents.iter().map(|it| it.bytes).sum::<u64>().max(self.peak_bytes / 2);
                 self.extents.remove(Index(0)..position.index.next());
                 self.breaks.retain(|&index, _| index > position.index);
                 self.start_after(position, span);
@@ -186,14 +191,17 @@ impl SessionState {
     }
 
     /// Everything that pins a segment, and about how many bytes it takes.
-    pub fn pins(&self) -> impl Iterator<Item = (SegmentNumber, u64)> {
+    pub fn pins(&self) -> impl Iterator<Item = (SegmentNumber, Pins)> {
         let facts = self.facts().map(|(record, at)| match record {
             Record::Metadata(bytes) | Record::Incomplete(bytes) | Record::Retire(bytes) => {
                 (at, (OVERHEAD + bytes.len()) as u64)
             }
             _ => (at, OVERHEAD as u64),
         });
-        facts.chain(self.extents.iter().map(|e| (e.span.segment, e.bytes)))
+        let pin = |bytes, extents| Pins { bytes, extents, reusable: 0 };
+        facts
+            .map(move |(at, bytes)| (at, pin(bytes, 0)))
+            .chain(self.extents.iter().map(move |e| (e.span.segment, pin(e.bytes, 1))))
     }
 
     pub fn stored(&self, session: SessionId) -> Option<Stored> {

@@ -10,22 +10,27 @@ use statite_protocol::{Entry, SessionId};
 
 use super::bounds::{self, BoundsFile};
 use super::catalog::SessionState;
-use super::compaction::{self, CARRIES_PER_SEGMENT, Pins};
+use super::compaction::{self, Allowance, CARRIES_PER_SEGMENT, Pins};
 use super::extract::extract;
 use super::queue::{Carry, Payload};
 use super::record::OVERHEAD;
 use super::scrub::Scrubber;
 use super::segment::{self, Segment, SegmentNumber};
 use super::{Shared, damage, reserve, room, spares};
-use crate::disk::{Aligned, with_backoff};
+use crate::disk::{Aligned, wanted_room, with_backoff};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How many sessions' metadata and tombstones go into one frame.
 const FACTS_AT_ONCE: usize = 64;
+/// A carry shares its frame with batches that clients wait for.
+const CARRY_BYTES: usize = 128 << 10;
+/// A spare can take longer to make than a busy log takes to fill one.
+const SPARES_AHEAD: usize = 3;
 
 pub(super) struct Cleaner {
     bounds: BoundsFile,
     scrubber: Scrubber,
+    allowance: Allowance,
     is_failing: bool,
     next_pass: Instant,
     follow_at: Instant,
@@ -34,7 +39,14 @@ pub(super) struct Cleaner {
 impl Cleaner {
     pub fn new(bounds: BoundsFile) -> Self {
         let now = Instant::now();
-        Self { bounds, scrubber: Scrubber::new(), is_failing: false, next_pass: now, follow_at: now }
+        Self {
+            bounds,
+            scrubber: Scrubber::new(),
+            allowance: Allowance::default(),
+            is_failing: false,
+            next_pass: now,
+            follow_at: now,
+        }
     }
 
     /// Does what is due, and returns when more will be.
@@ -61,7 +73,7 @@ impl Cleaner {
     fn pass(&mut self, shared: &Shared) {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::KEEP_FOR);
         self.bounds.create_if_missing(shared);
-        let outcome = run_pass(shared, in_use, &mut self.bounds);
+        let outcome = run_pass(shared, in_use, &mut self.bounds, &mut self.allowance);
         if let (Err(error), false) = (&outcome, self.is_failing) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
@@ -72,15 +84,27 @@ impl Cleaner {
     }
 }
 
-fn run_pass(shared: &Shared, in_use: bool, bounds: &mut BoundsFile) -> io::Result<()> {
+fn run_pass(
+    shared: &Shared,
+    in_use: bool,
+    bounds: &mut BoundsFile,
+    allowance: &mut Allowance,
+) -> io::Result<()> {
     let reserved = maintain_reserve(shared, in_use);
     // Segments that are recycled can refill the reserve even on a disk that has no room at all.
-    let is_full = reserved.is_err()
-        || shared.disk.room(&shared.directory).is_some_and(|room| room < shared.settings.segment_bytes);
-    let reclaimed = reclaim(shared, is_full, bounds);
-    let wants_spare = in_use && reserved.is_ok() && shared.spares.is_empty();
-    let prepared = if wants_spare { spares::make(shared) } else { Ok(()) };
-    spares::expire(shared, usize::from(in_use)).and(reclaimed).and(reserved).and(prepared)
+    let room = shared.disk.room(&shared.directory).unwrap_or(u64::MAX);
+    let is_full = reserved.is_err() || room < shared.settings.segment_bytes;
+    let usage = Usage::of(shared);
+    let allowance = allowance.update(Instant::now(), usage.live + usage.peak);
+    let may_grow =
+        in_use && !is_full && room > allowance + wanted_room(&*shared.disk, &shared.directory, true);
+    let (allowed, kept) = if may_grow { (allowance, usage.live + usage.peak) } else { (2 * usage.live, 0) };
+
+    let reclaimed = reclaim(shared, &usage, (!is_full).then_some(allowed), kept, bounds);
+    let ahead = if in_use { SPARES_AHEAD.min(1 + usage.segments.len() / 4) } else { 0 };
+    let prepared =
+        (shared.spares.len()..ahead).filter(|_| reserved.is_ok()).try_for_each(|_| spares::make(shared));
+    spares::expire(shared, ahead, kept).and(reclaimed).and(reserved).and(prepared)
 }
 
 /// A log gets its reserve with its first entries, and keeps it until it is idle and holds no session.
@@ -99,34 +123,68 @@ fn maintain_reserve(shared: &Shared, in_use: bool) -> io::Result<()> {
     }
 }
 
-/// Frees segments from the old end, as far as that is worth while or a damaged one remains.
-fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Result<()> {
+/// What the sessions need of the log's segments.
+struct Usage {
+    /// Each one's number, and how much of its file could be used again.
+    segments: Vec<(SegmentNumber, u64)>,
+    pinned: BTreeMap<SegmentNumber, Pins>,
+    live: u64,
+    /// What would be live if every session were about to trim its log.
+    peak: u64,
+}
+
+impl Usage {
+    fn of(shared: &Shared) -> Self {
+        let size = shared.settings.segment_bytes;
+        let describe =
+            |it: &Segment| (it.header.number, spares::reusable(it.header.allocated.max(it.end), size));
+        let segments = shared.catalog.lock().segments.iter().map(describe).collect();
+        let (mut usage, mut pins) =
+            (Self { segments, pinned: BTreeMap::new(), live: 0, peak: 0 }, Vec::new());
+        // A sealed segment only ever loses pins, so counting one session at a time can only overestimate.
+        visit(shared, |_, state| {
+            let mut live = 0;
+            for (at, pin) in state.pins() {
+                live += pin.bytes;
+                match pins.last_mut() {
+                    Some((last, sum)) if *last == at => Pins::add(sum, pin),
+                    _ => pins.push((at, pin)),
+                }
+            }
+            (usage.live, usage.peak) = (usage.live + live, usage.peak + live.max(state.peak_bytes));
+        });
+        pins.into_iter().for_each(|(at, pin)| usage.pinned.entry(at).or_default().add(pin));
+        usage
+    }
+}
+
+/// Frees segments from the old end, as far as that is worth while or a damaged one remains. The log may take `allowed`
+/// bytes, or the disk is full. Files are kept as spares while they and the segments take less than `kept`.
+fn reclaim(
+    shared: &Shared,
+    usage: &Usage,
+    allowed: Option<u64>,
+    kept: u64,
+    bounds: &mut BoundsFile,
+) -> io::Result<()> {
     let last = shared.catalog.lock().segments.back().map(|segment| segment.header.number);
     if let Some(last) = last.filter(|&last| shared.damage.reaches(last)) {
         carry(shared, last, Payload::Nothing)?;
     }
-    let size = shared.settings.segment_bytes;
-    let describe = |it: &Segment| (it.header.number, spares::reusable(it.header.allocated.max(it.end), size));
-    let (numbers, reusable): (Vec<_>, Vec<_>) = shared.catalog.lock().segments.iter().map(describe).unzip();
+    let (size, pinned, is_full) = (shared.settings.segment_bytes, &usage.pinned, allowed.is_none());
+    let (numbers, reusable): (Vec<_>, Vec<_>) = usage.segments.iter().copied().unzip();
     let Some((_head, sealed)) = numbers.split_last() else {
         return Ok(());
     };
-    // A sealed segment only ever loses pins, so counting one session at a time can only overestimate.
-    let mut pinned = BTreeMap::<SegmentNumber, Pins>::new();
-    visit(shared, |_, state| {
-        state.pins().for_each(|(at, bytes)| pinned.entry(at).or_default().bytes += bytes);
-        state.extents.iter().for_each(|extent| pinned.entry(extent.span.segment).or_default().extents += 1);
-    });
     let pins_of = |(number, reusable)| Pins { reusable, ..pinned.get(number).copied().unwrap_or_default() };
     let pins: Vec<_> = sealed.iter().zip(reusable).map(pins_of).collect();
-    let count = if is_full {
-        compaction::without_room(&pins, size)
-    } else {
-        let damaged = sealed.partition_point(|&number| shared.damage.reaches(number));
-        compaction::with_room(&pins, pinned.values().map(|pins| pins.bytes).sum(), size).max(damaged)
+    let damaged = sealed.partition_point(|&number| shared.damage.reaches(number));
+    let count = match allowed {
+        Some(allowed) => compaction::with_room(&pins, allowed, size).max(damaged),
+        None => compaction::without_room(&pins, size),
     };
 
-    let frame_bytes = if is_full { (size / CARRIES_PER_SEGMENT) as usize } else { usize::MAX };
+    let frame_bytes = if is_full { (size / CARRIES_PER_SEGMENT) as usize } else { CARRY_BYTES };
     for (&number, pins) in sealed.iter().zip(pins).take(count) {
         if is_full && !compaction::is_affordable(pins, shared.reserve.len() + shared.spares.len(), size) {
             break;
@@ -145,11 +203,8 @@ fn reclaim(shared: &Shared, is_full: bool, bounds: &mut BoundsFile) -> io::Resul
         if shared.damage.is_in(number) {
             spares::discard(shared, &oldest.path)?;
         } else {
-            spares::recycle(
-                shared,
-                &oldest.path,
-                if shared.damage.reaches(number) { 0 } else { oldest.end },
-            )?;
+            let stamped = if shared.damage.reaches(number) { 0 } else { oldest.end };
+            spares::recycle(shared, &oldest.path, stamped, kept)?;
         }
         shared.catalog.lock().segments.pop_front();
     }

@@ -1,5 +1,7 @@
 //! How many of the oldest segments are worth reclaiming.
 
+use std::time::{Duration, Instant};
+
 use crate::disk::ALIGNMENT;
 
 /// The live data in a segment.
@@ -12,15 +14,40 @@ pub(super) struct Pins {
     pub reusable: u64,
 }
 
+impl Pins {
+    pub fn add(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.extents += other.extents;
+    }
+}
+
 /// On a full disk, entries are carried in frames of at most this share of a segment, so that few bytes are wasted at its end.
 pub(super) const CARRIES_PER_SEGMENT: u64 = 16;
 
-/// How many segments to reclaim when the disk has room: those that are nearly empty, and more while the log is
-/// mostly garbage. `live` is the live bytes of the whole log.
-pub(super) fn with_room(sealed: &[Pins], live: u64, size: u64) -> usize {
-    // Twice the live data bounds the copying at about one byte for each byte logged.
-    let excess = sealed.len().saturating_sub((2 * live / size + 2) as usize);
-    excess + sealed[excess..].iter().take_while(|pins| pins.bytes <= size / 16).count()
+/// A host's sessions leave one after another, so entries that were carried to shrink its log would soon be dropped.
+const SHRINK_AFTER: Duration = Duration::from_secs(60);
+
+/// How large the log may become before entries are carried, on a disk with plenty of room.
+#[derive(Default)]
+pub(super) struct Allowance(Option<(u64, Instant)>);
+
+impl Allowance {
+    /// `wanted` counts each session's entries, and as much garbage as its log reaches between trims. Sessions that trim in
+    /// turn stay below that, so their entries are never carried. It is at least twice the live data, which bounds the
+    /// copying at about one byte for each byte logged.
+    pub fn update(&mut self, now: Instant, wanted: u64) -> u64 {
+        self.0.take_if(|&mut (bytes, since)| bytes <= wanted || now > since + SHRINK_AFTER);
+        self.0.get_or_insert((wanted, now)).0
+    }
+}
+
+/// How many segments to reclaim when the disk has room: those that are nearly empty, and more while the log takes over
+/// `allowed` bytes.
+pub(super) fn with_room(sealed: &[Pins], allowed: u64, size: u64) -> usize {
+    let excess = sealed.len().saturating_sub((allowed / size + 2) as usize);
+    // To carry any entry, the whole segment is read. Facts are in memory.
+    let is_nearly_empty = |pins: &&Pins| pins.bytes <= size / if pins.extents == 0 { 16 } else { 256 };
+    excess + sealed[excess..].iter().take_while(is_nearly_empty).count()
 }
 
 /// How many segments to reclaim on a full disk: the count that frees most space. Copying that freed nothing

@@ -92,9 +92,15 @@ impl Extents {
         if indexes.is_empty() {
             return;
         }
-        self.remove(indexes.clone());
-        match self.0.range_mut(..indexes.start).next_back() {
-            Some((_, before))
+        // Nearly every run goes at the end, where it needs no search.
+        let before = if self.0.last_key_value().is_some_and(|(_, last)| last.indexes.end <= indexes.start) {
+            self.0.last_entry().map(|last| last.into_mut())
+        } else {
+            self.remove(indexes.clone());
+            self.0.range_mut(..indexes.start).next_back().map(|(_, before)| before)
+        };
+        match before {
+            Some(before)
                 if (before.indexes.end, before.term) == (indexes.start, term)
                     && !before.unreadable
                     && before.gaps_since == 0

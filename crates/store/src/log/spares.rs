@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use super::{Shared, reserve, segment, stamps};
 use crate::disk::{Aligned, File, PIECE, with_backoff};
 
-/// A trim frees many segments at once, and the log then grows into them again.
+/// A trim frees many segments at once, and the log then grows into them again. This many are kept even if the
+/// disk is short of room, or the log is not expected to need them.
 const MOST: usize = 32 - reserve::SEGMENTS;
 /// A spare that nobody has wanted for this long is recycled.
 pub(super) const KEEP_FOR: Duration = Duration::from_secs(30);
@@ -65,13 +66,13 @@ pub(super) fn reusable(length: u64, size: u64) -> u64 {
 
 /// Durably takes a file out of the chain of segments, and keeps it for the reserve or as a spare if it is of use.
 /// Its sectors below `stamped` are known to have their stamps.
-pub(super) fn recycle(shared: &Shared, path: &Path, stamped: u64) -> io::Result<()> {
+pub(super) fn recycle(shared: &Shared, path: &Path, stamped: u64, kept: u64) -> io::Result<()> {
     let keep = || {
         let (file, size) = (shared.disk.open(path)?, shared.settings.segment_bytes);
         let has = file.size()?;
         if has == size && shared.reserve.missing() > 0 {
             blank(&*file).map(|()| shared.reserve.put(path))?;
-        } else if shared.spares.len() < MOST
+        } else if (shared.spares.len() < MOST || bytes_in_all(shared) <= kept)
             && reusable(has, size) > 0
             && has.is_multiple_of(file.sector() as u64)
         {
@@ -125,9 +126,10 @@ fn stamp(file: &dyn File, range: Range<u64>) -> io::Result<()> {
     if has_written { file.sync() } else { Ok(()) }
 }
 
-/// Recycles the spares that have gone unused for too long, except for the last `keep`.
-pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
-    loop {
+/// Recycles the spares that have gone unused for too long, except for the last `keep`, while they and the segments take more
+/// than `kept` bytes.
+pub(super) fn expire(shared: &Shared, keep: usize, kept: u64) -> io::Result<()> {
+    while bytes_in_all(shared) > kept {
         let mut spares = shared.spares.0.lock();
         if spares.len() <= keep || spares[0].1.elapsed() < KEEP_FOR {
             return Ok(());
@@ -136,4 +138,10 @@ pub(super) fn expire(shared: &Shared, keep: usize) -> io::Result<()> {
         drop(spares);
         with_backoff(|| shared.file_pool.put(&path))?;
     }
+    Ok(())
+}
+
+fn bytes_in_all(shared: &Shared) -> u64 {
+    let segments = shared.catalog.lock().segments.len();
+    (segments + shared.spares.len()) as u64 * shared.settings.segment_bytes
 }

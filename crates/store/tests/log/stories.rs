@@ -1,11 +1,13 @@
 //! Behaviour that a random history would not pin down.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::{Index, Stored, Ticket, Write};
-use statite_store::{LogEvent, MAX_BATCH_BYTES, MemoryDisk, Refused};
+use statite_protocol::{Entry, Index, Stored, Ticket, Write};
+use statite_store::{LogEvent, MAX_BATCH_BYTES, MemoryDisk, Refused, Settings};
 
+use crate::damaged::{contents, segments};
 use crate::{Host, LONG, SEGMENT, at, entry, eventually, session};
 
 fn host_with_sessions(count: u8) -> Host {
@@ -40,6 +42,36 @@ fn an_idle_session_and_a_tombstone_do_not_pin_the_space_of_a_busy_one() {
     let host = host.lose_power(0);
     assert_eq!(host.entries(session(0), 1), idle);
     assert_eq!(host.found[1], Stored::Retired { session: session(1), tombstone: "gone".into() });
+}
+
+/// Their logs fill a little over twice their live size, and every segment ends up holding entries of only one.
+#[test]
+fn sessions_that_trim_in_turn_have_no_entry_written_twice() {
+    const SESSIONS: u64 = 20;
+    let settings = Settings { segment_bytes: 64 << 10, ..Settings::default() };
+    let mut host = Host::start_with(MemoryDisk::default(), settings);
+    let marked = |index| Entry { data: format!("<{index}>{:400}", "").into(), ..entry(at(1, index), 1) };
+    let copies = |host: &Host, index| {
+        let (disk, marker) = (host.disk.after_power_loss(0), format!("<{index}>"));
+        let holds =
+            |path: &PathBuf| contents(&disk, path).windows(marker.len()).any(|it| it == marker.as_bytes());
+        Vec::from_iter(segments(&disk).into_iter().filter(holds))
+    };
+    let mut home = Vec::new();
+    for index in 1..15 * SESSIONS {
+        let append = |n| Write::Append(vec![if n == 0 { marked(index) } else { entry(at(1, index), 400) }]);
+        host.submit((0..SESSIONS as u8).map(|n| (session(n), append(n))).collect(), Duration::ZERO);
+        assert!(host.settle());
+        if index % 5 == 0 {
+            host.write(session((index / 5 % SESSIONS) as u8), Write::Trim(at(1, index)));
+            // The cleaner gets its chance.
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        if index == 10 * SESSIONS + 1 {
+            home = copies(&host, index);
+        }
+    }
+    assert_eq!((home.len(), copies(&host, 10 * SESSIONS + 1)), (1, home));
 }
 
 #[test]
