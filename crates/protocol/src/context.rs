@@ -10,7 +10,7 @@ use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage, Shown};
 use crate::{
     Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, MemberId, Needs, Notice, Order, Position,
-    SessionId, Settings, SiteName, SiteRoute, SpeedReport, StationList, Ticket, Time, Write,
+    Priority, SessionId, Settings, SiteName, SiteRoute, SpeedReport, StationList, Ticket, Time, Write,
 };
 
 /// A route through a site closes this long after it was last requested. That keeps it open after a fence for the
@@ -31,10 +31,7 @@ pub(crate) enum Need {
     },
     DropCopy(SessionId),
     FetchBase(Fetch),
-    SaveBase {
-        session: SessionId,
-        is_repair: bool,
-    },
+    SaveBase(SessionId, Priority),
     DropBase(SessionId, Position),
     /// The session has left, so its copy, its transfers and its bases go.
     Forget(SessionId),

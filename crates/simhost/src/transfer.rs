@@ -1,6 +1,8 @@
 //! States on their way between copies, disks and hosts.
 
-use statite_protocol::{App, CopyId, Fetch, HostId, Index, Machine, Position, SessionId, TransferId};
+use statite_protocol::{
+    App, BaseKind, CopyId, Fetch, HostId, Index, Machine, Position, SessionId, TransferId,
+};
 
 use crate::copy::LiveCopy;
 
@@ -59,7 +61,11 @@ impl Transfer {
         copy: Option<&LiveCopy<A>>,
         stored: impl FnOnce(Index) -> Option<B>,
     ) -> Option<B> {
-        self.fetch().and_then(|fetch| stored(fetch.stored_from?)).or_else(|| copy?.cut().map(B::of))
+        let stored = match self.fetch().map(|fetch| fetch.base) {
+            Some(BaseKind::StoredFrom(index)) => stored(index),
+            _ => None,
+        };
+        stored.or_else(|| copy?.cut().map(B::of))
     }
 }
 

@@ -46,6 +46,6 @@ pub trait Worker {
     /// The part of that which is not packed yet.
     fn remaining(&self) -> u64;
     /// Its work no longer gives way to apps'.
-    fn mark_repair(&self) {}
+    fn keep_core(&self) {}
     fn next_piece(&mut self) -> Result<Packed, TryRecvError>;
 }

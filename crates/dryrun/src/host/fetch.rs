@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_protocol::{Fetch, HostId, Input, SessionId};
+use statite_protocol::{BaseKind, Fetch, HostId, Input, Priority, SessionId, Urgency};
 use statite_simhost::{Arrival, Transfer, end_transfer};
 use statite_transfer::donating::{
     HEARTBEAT_INTERVAL, Message, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
@@ -20,8 +20,7 @@ const CREDIT_STEP: u64 = 2 << 20;
 pub(super) struct Incoming {
     transfer: Transfer,
     due: Duration,
-    vital: bool,
-    is_repair: bool,
+    priority: Priority,
     received: u64,
     /// The numbers of the striped pieces that have arrived.
     stripes: BTreeSet<u64>,
@@ -39,8 +38,7 @@ impl Process {
 
     pub(super) fn ask(&mut self, env: &mut Environment, transfer: Transfer) {
         let (Transfer { session, donor, .. }, fetch, now) = (transfer, transfer.fetch(), env.now());
-        let (within, vital, is_repair) =
-            fetch.map(|it| (it.within, it.vital, it.is_repair)).unwrap_or_default();
+        let urgency = fetch.map(|it| it.urgency).unwrap_or_default();
         let held = self.workers.copies.get(&session).and_then(|copy| copy.runner.machine());
         let receiver_turns = held.filter(|_| fetch.is_none()).map(|machine| machine.app.0);
         let id = TransferId(env.random.u64(..));
@@ -49,16 +47,16 @@ impl Process {
             id,
             Incoming {
                 transfer,
-                due: now + within,
-                vital,
-                is_repair,
+                due: now + urgency.within,
+                priority: urgency.priority,
                 received: 0,
                 stripes: BTreeSet::new(),
                 heard: now,
             },
         );
-        let want = if fetch.is_some() { Want::Base(session) } else { Want::DeltaSync(session) };
-        send(env, self.id, donor, Message::Donor(ToDonor::Ask { id, want, within }));
+        let want =
+            if fetch.is_some() { Want::Base(session, BaseKind::Cut) } else { Want::DeltaSync(session) };
+        send(env, self.id, donor, Message::Donor(ToDonor::Ask { id, want, urgency }));
         self.later(env, HEARTBEAT_INTERVAL, HostEvent::Pulse(id));
     }
 
@@ -66,12 +64,12 @@ impl Process {
         &mut self,
         env: &mut Environment,
         number: u64,
-        Fetch { within, vital, is_repair, .. }: Fetch,
+        Fetch { urgency: Urgency { priority, within }, .. }: Fetch,
     ) {
         let Some(id) = self.id_on_the_wire(number) else { return };
         self.fetches.entry(id).and_modify(|it| {
             it.due = it.due.min(env.now() + within);
-            (it.vital, it.is_repair) = (it.vital || vital, it.is_repair || is_repair);
+            it.priority = it.priority.min(priority);
         });
         self.say_waiting(env, id);
     }
@@ -97,14 +95,11 @@ impl Process {
     }
 
     fn say_waiting(&self, env: &mut Environment, id: TransferId) {
-        let Incoming { transfer: Transfer { donor, .. }, due, vital, is_repair, received, .. } =
-            self.fetches[&id];
+        let Incoming { transfer: Transfer { donor, .. }, due, priority, received, .. } = self.fetches[&id];
         let waiting = ToDonor::Waiting {
             id,
             consumed: received,
-            within: due.saturating_sub(env.now()),
-            vital,
-            is_repair,
+            urgency: Urgency { priority, within: due.saturating_sub(env.now()) },
         };
         send(env, self.id, donor, Message::Donor(waiting));
     }

@@ -108,7 +108,7 @@ impl Driver {
                 self.transfers.copy_dropped(session, actions);
             }
             Need::FetchBase(fetch) => self.transfers.fetch(fetch, actions),
-            Need::SaveBase { session, is_repair } => self.transfers.save(session, is_repair, actions),
+            Need::SaveBase(session, priority) => self.transfers.save(session, priority, actions),
             Need::DropBase(session, base) => self.transfers.drop_base(session, base),
             Need::Forget(session) => {
                 self.copies.drop(session, actions);

@@ -89,7 +89,7 @@ fn a_base_that_the_node_gives_up_is_deleted_before_the_next_is_saved() {
     let (mut driver, spec) = founded();
     let (session, mut actions) = (spec.id(), Vec::new());
     driver.meet(ms(0), Need::DropBase(session, Position::RESTORED), &mut actions);
-    driver.meet(ms(0), Need::SaveBase { session, is_repair: false }, &mut actions);
+    driver.meet(ms(0), Need::SaveBase(session, crate::Priority::Spare), &mut actions);
     assert_eq!(deleted(&actions), [Position::RESTORED]);
 }
 
@@ -99,7 +99,7 @@ fn a_base_that_was_cut_from_a_copy_which_has_been_replaced_is_deleted() {
     let (mut driver, spec) = founded();
     let (session, base) = (spec.id(), crate::fixtures::at(2, 9));
     let [Action::SaveBase { transfer, .. }] =
-        meet(&mut driver, Need::SaveBase { session, is_repair: false })[..]
+        meet(&mut driver, Need::SaveBase(session, crate::Priority::Spare))[..]
     else {
         panic!("nothing is saved");
     };
@@ -112,8 +112,12 @@ fn a_base_that_was_cut_from_a_copy_which_has_been_replaced_is_deleted() {
 fn a_fetch_is_ended_once_whether_it_arrives_is_replaced_or_loses_its_session() {
     let session = spec().id();
     let fetch = |donor| {
-        let (donor, within) = (HostId(donor), Duration::ZERO);
-        Need::FetchBase(Fetch { session, donor, within, vital: false, is_repair: false, stored_from: None })
+        Need::FetchBase(Fetch {
+            session,
+            donor: HostId(donor),
+            base: <_>::default(),
+            urgency: <_>::default(),
+        })
     };
     let ends =
         |actions: Vec<Action>| actions.iter().filter(|it| matches!(it, Action::EndFetch { .. })).count();

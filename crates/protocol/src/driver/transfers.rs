@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::{Action, Fetch, HostId, Position, SessionId, Stored, TransferId};
+use crate::{Action, Fetch, HostId, Position, Priority, SessionId, Stored, TransferId};
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -48,7 +48,7 @@ impl Transfers {
 
     /// Replaces a transfer in progress, unless that asked the same of the same donor: then it only hurries it.
     pub fn fetch(&mut self, fetch: Fetch, actions: &mut Vec<Action>) {
-        let request = Some(Request { donor: fetch.donor, takes_stored: fetch.stored_from.is_some() });
+        let request = Some(Request { donor: fetch.donor, takes_stored: fetch.base.may_be_stored() });
         if self.held(fetch.session).awaited.is_some_and(|(_, asked)| asked == request) {
             return actions.push(Action::HurryFetch(fetch));
         }
@@ -57,9 +57,9 @@ impl Transfers {
     }
 
     /// A session that has no base here goes first.
-    pub fn save(&mut self, session: SessionId, is_repair: bool, actions: &mut Vec<Action>) {
+    pub fn save(&mut self, session: SessionId, priority: Priority, actions: &mut Vec<Action>) {
         let transfer = self.begin(session, None, actions);
-        let place = if is_repair { 0 } else { self.waiting_saves.len() };
+        let place = if priority == Priority::Repair { 0 } else { self.waiting_saves.len() };
         self.waiting_saves.insert(place, (session, transfer));
     }
 
@@ -154,7 +154,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::{Index, Term};
+    use crate::{BaseKind, Index, Term, Urgency};
 
     const A: SessionId = SessionId([1; 16]);
     const B: SessionId = SessionId([2; 16]);
@@ -172,14 +172,7 @@ mod tests {
             let mut transfers = Transfers::default();
             for donor in [1, 2].map(HostId) {
                 transfers.fetch(
-                    Fetch {
-                        session: A,
-                        donor,
-                        within: Duration::ZERO,
-                        vital: false,
-                        is_repair: false,
-                        stored_from: None,
-                    },
+                    Fetch { session: A, donor, base: BaseKind::Cut, urgency: Urgency::default() },
                     &mut Vec::new(),
                 );
             }
@@ -195,8 +188,9 @@ mod tests {
     fn the_first_fetch_of_a_stored_base_is_hurried_and_not_begun_again() {
         let (mut transfers, mut actions) = (Transfers::default(), Vec::new());
         for within in [10, 0].map(Duration::from_secs) {
-            let (donor, stored_from) = (HostId(1), Some(BASE.index));
-            let fetch = Fetch { session: A, donor, within, vital: false, is_repair: true, stored_from };
+            let urgency = Urgency { priority: Priority::Repair, within };
+            let fetch =
+                Fetch { session: A, donor: HostId(1), base: BaseKind::StoredFrom(BASE.index), urgency };
             transfers.fetch(fetch, &mut actions);
         }
         assert!(matches!(actions[..], [Action::FetchBase(..), Action::HurryFetch(_)]), "{actions:?}");
@@ -205,15 +199,15 @@ mod tests {
     #[test]
     fn a_missing_base_is_saved_before_one_that_only_shortens_a_log() {
         let mut transfers = Transfers::default();
-        transfers.save(A, false, &mut Vec::new());
-        transfers.save(B, true, &mut Vec::new());
+        transfers.save(A, Priority::Spare, &mut Vec::new());
+        transfers.save(B, Priority::Repair, &mut Vec::new());
         assert!(matches!(poll(&mut transfers)[..], [Action::SaveBase { session: B, .. }]));
     }
 
     #[test]
     fn a_save_waits_for_the_one_before_even_if_that_was_given_up() {
         let mut transfers = Transfers::default();
-        [A, B].into_iter().for_each(|session| transfers.save(session, false, &mut Vec::new()));
+        [A, B].into_iter().for_each(|session| transfers.save(session, Priority::Spare, &mut Vec::new()));
         assert!(matches!(poll(&mut transfers)[..], [Action::SaveBase { session: A, .. }]));
         transfers.copy_dropped(A, &mut Vec::new());
         assert!(poll(&mut transfers).is_empty());
@@ -224,7 +218,7 @@ mod tests {
     #[test]
     fn a_save_that_is_given_up_while_it_waits_is_never_begun() {
         let mut transfers = Transfers::default();
-        transfers.save(A, false, &mut Vec::new());
+        transfers.save(A, Priority::Spare, &mut Vec::new());
         transfers.copy_dropped(A, &mut Vec::new());
         assert!(poll(&mut transfers).is_empty());
     }

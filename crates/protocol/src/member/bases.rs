@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use super::consensus::Consensus;
 use super::outline::Verdict;
-use super::requirements::Urgency;
+use super::requirements::Requirements;
 use crate::context::{Context, Need};
-use crate::{Fetch, HostId, Notice, Origin, Position, Time};
+use crate::{BaseKind, Fetch, HostId, Notice, Origin, Position, Priority, Time, Urgency};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 enum BaseJob {
-    Fetch { donor: HostId, due: Time, urgency: Urgency },
+    Fetch { fetch: Fetch, due: Time },
     Save,
 }
 
@@ -111,14 +111,18 @@ impl Bases {
 
     /// The donor to ask. After each failed fetch, the next one is tried. One that could not cut a base may well
     /// send a stored one.
-    pub fn donor(&self, donors: &[HostId], urgency: Urgency) -> Option<HostId> {
-        let failures =
-            if urgency.stored_from.is_some() && !self.failed_for_stored { 0 } else { self.failures };
+    pub fn donor(&self, donors: &[HostId], base: BaseKind) -> Option<HostId> {
+        let failures = if base.may_be_stored() && !self.failed_for_stored { 0 } else { self.failures };
         donors.get(failures.checked_rem(donors.len())?).copied()
     }
 
-    pub fn fetch(&mut self, ctx: &mut Context, donor: HostId, urgency: Urgency) {
-        self.ask(ctx, donor, urgency);
+    pub fn fetch(
+        &mut self,
+        ctx: &mut Context,
+        donor: HostId,
+        &Requirements { base, urgency, .. }: &Requirements,
+    ) {
+        self.ask(ctx, Fetch { session: ctx.session, donor, base, urgency });
         self.bytes_left = None;
         ctx.notice(Notice::Seeding { donor, within: urgency.within });
     }
@@ -128,34 +132,38 @@ impl Bases {
     }
 
     pub fn fetch_progress(&self) -> Option<(HostId, Option<u64>)> {
-        if let BaseJob::Fetch { donor, .. } = self.job? { Some((donor, self.bytes_left)) } else { None }
+        if let BaseJob::Fetch { fetch, .. } = self.job? { Some((fetch.donor, self.bytes_left)) } else { None }
     }
 
     /// Whether a fetch is still waiting for a cut, although a stored base would now do.
-    pub fn awaits_needless_cut(&self, urgency: Urgency) -> bool {
+    pub fn awaits_needless_cut(&self, &Requirements { base, urgency, .. }: &Requirements) -> bool {
         let is_for_cut =
-            matches!(self.job, Some(BaseJob::Fetch { urgency, .. }) if urgency.stored_from.is_none());
-        is_for_cut && self.bytes_left.is_none() && urgency.stored_from.is_some() && urgency.is_repair
+            matches!(self.job, Some(BaseJob::Fetch { fetch, .. }) if !fetch.base.may_be_stored());
+        is_for_cut
+            && self.bytes_left.is_none()
+            && base.may_be_stored()
+            && urgency.priority == Priority::Repair
     }
 
-    /// Brings a fetch forward, if it is now needed much sooner than it was, or has become vital or a repair.
-    pub fn hurry(&mut self, ctx: &mut Context, urgency: Urgency) {
-        let Some(BaseJob::Fetch { donor, due, urgency: asked }) = self.job else { return };
-        let goes_sooner = (urgency.vital && !asked.vital) || (urgency.is_repair && !asked.is_repair);
-        if goes_sooner || due.since(ctx.now) > urgency.within * 3 / 2 + RETRY_AFTER {
-            let within = urgency.within.min(due.since(ctx.now));
-            self.ask(ctx, donor, Urgency { within, stored_from: asked.stored_from, ..urgency });
+    /// Brings a fetch forward, if it is now needed much sooner than it was, or its priority has risen.
+    pub fn hurry(&mut self, ctx: &mut Context, &Requirements { urgency, .. }: &Requirements) {
+        let Some(BaseJob::Fetch { fetch, due }) = self.job else { return };
+        if urgency.priority < fetch.urgency.priority
+            || due.since(ctx.now) > urgency.within * 3 / 2 + RETRY_AFTER
+        {
+            let priority = urgency.priority.min(fetch.urgency.priority);
+            let urgency = Urgency { priority, within: urgency.within.min(due.since(ctx.now)) };
+            self.ask(ctx, Fetch { urgency, ..fetch });
         }
     }
 
-    fn ask(&mut self, ctx: &mut Context, donor: HostId, urgency: Urgency) {
-        let (Urgency { within, vital, is_repair, stored_from }, session) = (urgency, ctx.session);
-        self.job = Some(BaseJob::Fetch { donor, due: ctx.now + within, urgency });
-        ctx.need(Need::FetchBase(Fetch { session, donor, within, vital, is_repair, stored_from }));
+    fn ask(&mut self, ctx: &mut Context, fetch: Fetch) {
+        self.job = Some(BaseJob::Fetch { fetch, due: ctx.now + fetch.urgency.within });
+        ctx.need(Need::FetchBase(fetch));
     }
 
-    pub fn save(&mut self, ctx: &mut Context, is_repair: bool) {
-        ctx.need(Need::SaveBase { session: ctx.session, is_repair });
+    pub fn save(&mut self, ctx: &mut Context, priority: Priority) {
+        ctx.need(Need::SaveBase(ctx.session, priority));
         self.job = Some(BaseJob::Save);
     }
 
@@ -167,8 +175,7 @@ impl Bases {
     pub fn on_stored(&mut self, now: Time, consensus: &Consensus, base: Option<Position>) {
         let job = self.job.take();
         let Some(base) = base else {
-            let for_stored =
-                matches!(job, Some(BaseJob::Fetch { urgency, .. }) if urgency.stored_from.is_some());
+            let for_stored = matches!(job, Some(BaseJob::Fetch { fetch, .. }) if fetch.base.may_be_stored());
             let earlier = if for_stored && !self.failed_for_stored { 0 } else { self.failures };
             (self.failures, self.failed_for_stored) = (earlier + 1, for_stored);
             self.retry_at = now + RETRY_AFTER;

@@ -573,7 +573,7 @@ fn a_learner_that_becomes_a_replacement_asks_a_follower_for_a_stored_base_at_onc
     stage.kill(2);
     stage.run(2000);
     let fetch = stage.hosts[3].fetch().unwrap();
-    assert_eq!((fetch.donor, fetch.stored_from.is_some()), (HostId(1), true));
+    assert_eq!((fetch.donor, fetch.base.may_be_stored()), (HostId(1), true));
 }
 
 /// Runs two turns a second, while `host` has this many cores.

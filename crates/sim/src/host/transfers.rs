@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::{Fetch, HostId, SessionId};
+use statite_protocol::{Fetch, HostId, SessionId, Urgency};
 use statite_simhost::{Arrival, Step, Transfer, end_transfer, take_step};
 
 use crate::event::{HostEvent, PendingOperation};
@@ -30,7 +30,12 @@ impl World {
         transfer.fetch().into_iter().for_each(|fetch| self.hurry(id, transfer.number, fetch));
     }
 
-    pub(super) fn hurry(&mut self, id: HostId, number: u64, Fetch { session, within, .. }: Fetch) {
+    pub(super) fn hurry(
+        &mut self,
+        id: HostId,
+        number: u64,
+        Fetch { session, urgency: Urgency { within, .. }, .. }: Fetch,
+    ) {
         let takes =
             2 * self.network.hop() + self.plan.transfer.max(self.rng.span(within / 4, within * 3 / 4));
         self.after(id, takes, session, PendingOperation::Arrive(number));

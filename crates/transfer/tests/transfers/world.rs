@@ -11,7 +11,7 @@ use rand::{RngCore, SeedableRng};
 use statite_emulator::{Emulator, Lane};
 use statite_membrane::Image;
 use statite_net::{AddressBook, Authority, ClusterKey, Config, Credential, HostAddress, Plane};
-use statite_protocol::{HostId, Index, Position, SessionId, Term};
+use statite_protocol::{BaseKind, HostId, Index, Position, SessionId, Term, Urgency};
 use statite_sky::{Link, Route, Sky, SkyConfig, WrittenPass};
 use statite_store::{Disk, Store};
 use statite_transfer::{Base, Donor, Error, Fetched, Settings, Transfer, TransferManager};
@@ -121,12 +121,15 @@ impl Host {
     }
 
     pub fn fetch(&self, session: SessionId, donor: u32, within: Duration) -> Fetch {
+        self.fetch_as(BaseKind::Cut, session, donor, within)
+    }
+
+    pub fn fetch_as(&self, base: BaseKind, session: SessionId, donor: u32, within: Duration) -> Fetch {
+        let urgency = Urgency { within, ..Urgency::default() };
+        let fetch = statite_protocol::Fetch { session, donor: HostId(donor), base, urgency };
         let (sender, outcome) = crossbeam_channel::bounded(1);
         let done = move |outcome| drop(sender.send((outcome, Instant::now())));
-        Fetch {
-            transfer: self.transfer_manager.fetch_base(session, HostId(donor), within, done).unwrap(),
-            outcome,
-        }
+        Fetch { transfer: self.transfer_manager.fetch_base(fetch, done).unwrap(), outcome }
     }
 }
 

@@ -227,7 +227,7 @@ impl statite_simhost::Host for Surroundings<'_> {
     }
 
     fn hurry_transfer(&mut self, _: u64, fetch: Fetch) {
-        self.host().fetch_within = fetch.within;
+        self.host().fetch_within = fetch.urgency.within;
     }
 
     fn cancel_transfer(&mut self, _: u64) {
