@@ -20,17 +20,20 @@
 //! # }
 //! ```
 //!
-//! A [`Driver`] is the same client without the thread, for a caller that has a loop already.
+//! A [`Driver`] is the same client without the thread, for a caller that has a loop already. A [`Hub`] drives many.
 
+mod attachment;
 mod driver;
+mod hub;
 mod local_station;
 mod session;
 mod transport;
 mod updates;
 
 pub use driver::{Driver, wait_any};
+pub use hub::Hub;
 pub use local_station::LocalStation;
-pub use transport::{Arrival, OpenError, Options, OtherGrant};
+pub use transport::{Arrival, OpenError, Options, OtherGrant, locate};
 
 pub use session::{Refused, Session};
 pub use statite_cluster::{Cluster, FileError, read_secret};

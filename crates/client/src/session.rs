@@ -11,7 +11,8 @@ use statite_protocol::wire::Refusal;
 use statite_protocol::{Client, ClientEvent, OfferError, Seal, Seq};
 
 use crate::Cluster;
-use crate::transport::{OpenError, Options, OtherGrant, Renewer, Transport};
+use crate::attachment::Attachment;
+use crate::transport::{OpenError, Options, OtherGrant, Renewer};
 
 /// One client of one session. It follows the session from host to host by itself.
 ///
@@ -46,13 +47,15 @@ impl Session {
     ///
     /// Only if `cluster` lacks the token's site or cell does it wait, for up to 1.5 s, to get a newer version from a host.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
-        let (transport, client) = Transport::open(cluster, token, options, None)?;
+        let (attachment, client) = Attachment::open(cluster, token, options)?;
         let state = Mutex::new(State { client, rejection: None, closing: false });
-        let (shared, waker) =
-            (Arc::new(Shared { state, changed: Condvar::new() }), transport.endpoint.waker());
-        let (theirs, renewer) = (shared.clone(), transport.renewer.clone());
+        let (shared, waker) = (
+            Arc::new(Shared { state, changed: Condvar::new() }),
+            attachment.transport.lock().endpoint.waker(),
+        );
+        let (theirs, renewer) = (shared.clone(), attachment.transport.lock().renewer.clone());
         let thread =
-            thread::Builder::new().name("statite-client".into()).spawn(move || run(transport, &theirs));
+            thread::Builder::new().name("statite-client".into()).spawn(move || run(attachment, &theirs));
         Ok(Self { shared, waker, renewer, thread: Some(thread.map_err(OpenError::Thread)?) })
     }
 
@@ -147,18 +150,18 @@ impl Drop for Session {
     }
 }
 
-fn run(mut transport: Transport, shared: &Shared) {
+fn run(mut attachment: Attachment, shared: &Shared) {
     loop {
         let mut state = shared.state.lock();
-        transport.receive(&mut state.client, |_, _| ());
-        transport.flush(&mut state.client);
-        state.rejection.clone_from(&transport.rejection);
+        attachment.receive(&mut state.client, |_, _| ());
+        attachment.flush(&mut state.client);
+        state.rejection.clone_from(&attachment.rejection);
         if state.closing {
             return;
         }
-        let deadline = transport.deadline(&state.client);
+        let deadline = attachment.deadline(&state.client);
         drop(state);
         shared.changed.notify_all();
-        transport.endpoint.wait(Some(deadline));
+        attachment.transport.lock().endpoint.wait(Some(deadline));
     }
 }

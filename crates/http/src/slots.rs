@@ -105,7 +105,8 @@ impl Slot {
         Protection(self)
     }
 
-    fn set_protected(&self, protected: bool) {
+    /// As [`protect`](Self::protect), for a caller that passes the slot on.
+    pub fn set_protected(&self, protected: bool) {
         self.slots.table.lock().open.entry(self.number).and_modify(|it| it.protected = protected);
     }
 }

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, ProcessId, SiteName, StationId};
 
 use crate::identity::Grant;
@@ -24,6 +25,17 @@ pub enum Peer {
     Forwarder(SiteName),
     /// It dials hosts, and forwards as well. Datagrams go to all of its connections, and lanes to the latest.
     Station(StationId),
+    /// A connection that a station's clients share. Their messages arrive as each client's own. The number is never reused.
+    Shared(u64),
+}
+
+/// Names one of the tokens that share an endpoint. See [`Endpoint::add_token`](crate::Endpoint::add_token).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub(crate) u32);
+
+impl Slot {
+    /// The endpoint's own credential.
+    pub const OWN: Self = Self(0);
 }
 
 impl From<HostId> for Peer {
@@ -55,4 +67,18 @@ pub enum Event {
         host: ProcessId,
         reason: Rejection,
     },
+    /// For one of the tokens that share this endpoint.
+    Token {
+        slot: Slot,
+        host: ProcessId,
+        event: TokenEvent,
+    },
+}
+
+/// Each means for one token what the [`Event`] of its name means for an endpoint.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TokenEvent {
+    Connected,
+    Rejected(Rejection),
+    Datagram { bytes: Bytes, stamp: Option<SystemTime> },
 }

@@ -10,32 +10,52 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 /// The largest unreliable message. It has room for the largest output, and all the failures that a client can be owed.
 pub const MAX_DATAGRAM: usize = 270 << 10;
 
+const MAX_WITH_SLOT: usize = MAX_DATAGRAM + size_of::<u32>();
+/// What a shared connection's datagram takes beside one piece.
+pub(crate) const PACKING_OVERHEAD: usize = 3;
 const FRAGMENT_HEADER: usize = 6;
 /// QUIC's least packet, less the overhead of one that holds a single datagram.
 pub(crate) const LEAST_DATAGRAM_ROOM: usize = 1100;
-// The number of fragments is sent in one byte.
-const _: () = assert!(MAX_DATAGRAM.div_ceil(LEAST_DATAGRAM_ROOM - FRAGMENT_HEADER) <= u8::MAX as usize);
+/// The first byte of a message that is in one datagram.
+pub(crate) const WHOLE: u8 = 1;
+// The number of fragments is sent in one byte, and the first may be short.
+const _: () = assert!(
+    MAX_WITH_SLOT.div_ceil(LEAST_DATAGRAM_ROOM - PACKING_OVERHEAD - FRAGMENT_HEADER) < u8::MAX as usize
+);
 /// Messages that lost a fragment are pushed out by newer ones.
 const MAX_PARTIAL: usize = 16;
+/// On a connection that clients share, nearly every packet ends within a message.
+const MAX_PARTIAL_IF_SHARED: usize = 64;
 
 /// Cuts `message` into datagrams of at most `room` bytes. `room` must be at least [`LEAST_DATAGRAM_ROOM`].
 pub(crate) fn split(message: &[u8], number: u32, room: usize, mut emit: impl FnMut(Bytes)) {
     if message.len() < room {
-        return emit([&[1], message].concat().into());
+        return emit([&[WHOLE], message].concat().into());
     }
-    let fragments = message.chunks(room - FRAGMENT_HEADER);
-    let count = fragments.len();
-    let mut buffer = BytesMut::with_capacity(message.len() + count * FRAGMENT_HEADER);
-    for (index, fragment) in fragments.enumerate() {
-        buffer.put_slice(&[count as u8, index as u8]);
-        buffer.put_u32_le(number);
+    let mut buffer = BytesMut::with_capacity(message.len().div_ceil(room - FRAGMENT_HEADER) * room);
+    for (header, fragment) in cut(message, number, room, room) {
+        buffer.put_slice(&header);
         buffer.put_slice(fragment);
         emit(buffer.split().freeze());
     }
 }
 
+/// The headers and fragments of a message that does not fit in `first` bytes. Each later fragment takes `room` at most.
+pub(crate) fn cut(
+    message: &[u8],
+    number: u32,
+    first: usize,
+    room: usize,
+) -> impl Iterator<Item = ([u8; FRAGMENT_HEADER], &[u8])> {
+    let (first, rest) = message.split_at(first - FRAGMENT_HEADER);
+    let (rest, [a, b, c, d]) = (rest.chunks(room - FRAGMENT_HEADER), number.to_le_bytes());
+    let count = 1 + rest.len() as u8;
+    (0..count).zip([first].into_iter().chain(rest)).map(move |(index, it)| ([count, index, a, b, c, d], it))
+}
+
 #[derive(Default)]
 pub(crate) struct Reassembly {
+    pub is_shared: bool,
     partial: VecDeque<Partial>,
 }
 
@@ -57,7 +77,7 @@ impl Reassembly {
         let at = self.position(datagram.try_get_u32_le().ok()?, count);
         let partial = &mut self.partial[at];
         let slot = partial.fragments.get_mut(index).filter(|slot| slot.is_none())?;
-        if partial.bytes + datagram.len() > MAX_DATAGRAM {
+        if partial.bytes + datagram.len() > MAX_WITH_SLOT {
             return None;
         }
         partial.bytes += datagram.len();
@@ -75,7 +95,7 @@ impl Reassembly {
 
     fn position(&mut self, number: u32, count: usize) -> usize {
         self.partial.iter().rposition(|partial| partial.number == number).unwrap_or_else(|| {
-            if self.partial.len() == MAX_PARTIAL {
+            if self.partial.len() == if self.is_shared { MAX_PARTIAL_IF_SHARED } else { MAX_PARTIAL } {
                 self.partial.pop_front();
             }
             self.partial.push_back(Partial {

@@ -11,12 +11,14 @@ use statite_sky::ProcessId;
 use crate::certificate::Certificate;
 use crate::congestion::{self, AckState};
 use crate::envelope::{EnvelopeKeys, Header};
-use crate::event::{Event, Peer};
+use crate::event::{Event, Peer, Slot};
 use crate::flows::Flows;
 use crate::fragments::{self, LEAST_DATAGRAM_ROOM, Reassembly};
 use crate::lanes::{Deframer, Lane, Malformed, Queue};
 use crate::merge::Merge;
+use crate::packing::Pieces;
 use crate::socket::Socket;
+use crate::tokens::SharedLink;
 
 /// QUIC doubles its wait after every unanswered probe, so a peer that was away for two seconds would
 /// go unnoticed for up to two more. These probes come at a fixed interval instead.
@@ -25,7 +27,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBES: u32 = 60;
 /// Begins a datagram that is for the endpoint itself. No message has this many fragments.
 const CONTROL: u8 = 0;
-const MOST_CONTROL_WAITING: usize = 8;
+const MOST_CONTROL_WAITING: usize = 32;
 
 /// What a connection has measured of its path.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -66,16 +68,14 @@ pub(crate) struct PeerInfo {
     pub version: u16,
     pub has_told_time: bool,
     pub renewal_checked_at: Option<Instant>,
-    /// The certificate of the station that holds this client's end of the connection, once it has proved that.
-    pub station: Option<Certificate>,
-    /// Whether such a proof has been checked, by whichever end is the host. A connection gets one try.
-    pub is_station_checked: bool,
 }
 
 pub(crate) struct Link {
     pub quic: Connection,
     pub stage: Stage,
     pub peer_info: Option<PeerInfo>,
+    /// Present if a station's clients share the connection.
+    pub shared: Option<Box<SharedLink>>,
     /// Whether our credential has been renewed since the peer last saw it.
     pub renewal_pending: bool,
     /// Datagrams for the endpoint itself, which it has yet to handle.
@@ -122,6 +122,7 @@ impl Link {
             quic,
             stage,
             peer_info: None,
+            shared: None,
             renewal_pending: false,
             control: Vec::new(),
             since: now,
@@ -211,8 +212,12 @@ impl Link {
         merge_of(&mut self.merges, header.lane).on_copy(header.number, header.after, message, deliver);
     }
 
-    /// Returns whether all of `message` was taken.
-    pub fn send_datagram(&mut self, message: &[u8]) -> bool {
+    pub fn share(&mut self, now: Instant) {
+        (self.shared, self.reassembly.is_shared) = (Some(SharedLink::new(now).into()), true);
+    }
+
+    /// Returns whether all of `message` was taken. Only a shared connection has other slots than its own.
+    pub fn send_datagram_as(&mut self, slot: Slot, message: &[u8]) -> bool {
         let mut datagrams = self.quic.datagrams();
         let Some(room) = datagrams.max_size().filter(|room| *room >= LEAST_DATAGRAM_ROOM) else {
             return false;
@@ -221,15 +226,29 @@ impl Link {
             return false;
         }
         let mut taken = true;
-        self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
-        for copy in 0..congestion::copies(message.len().div_ceil(room), self.ack_state.loss()) {
-            fragments::split(message, self.datagrams_sent, room, |datagram| {
-                taken &= datagrams.send(datagram, false).is_ok() || copy > 0;
-            });
+        let copies = congestion::copies(message.len().div_ceil(room), self.ack_state.loss());
+        if let Some(shared) = &mut self.shared {
+            shared
+                .packer
+                .push(slot, message, room, copies, |full| taken &= datagrams.send(full, false).is_ok());
+        } else {
+            self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
+            for copy in 0..copies {
+                fragments::split(message, self.datagrams_sent, room, |datagram| {
+                    taken &= datagrams.send(datagram, false).is_ok() || copy > 0;
+                });
+            }
         }
         (self.used, self.urgent) = (true, true);
         self.ack_state.expect_answer();
         taken
+    }
+
+    /// Queues the datagram that clients' messages have partly filled.
+    pub fn end_packet(&mut self) {
+        if let Some(datagram) = self.shared.as_mut().and_then(|it| it.packer.finish()) {
+            self.urgent |= self.quic.datagrams().send(datagram, false).is_ok();
+        }
     }
 
     pub fn send_control(&mut self, message: &[u8]) {
@@ -240,10 +259,17 @@ impl Link {
 
     pub fn next_datagram(&mut self) -> Option<Bytes> {
         loop {
+            let mut unread = self.shared.iter_mut().flat_map(|it| &mut it.unread);
+            if let Some(message) = unread.find_map(|piece| self.reassembly.accept(piece)) {
+                self.used = true;
+                return Some(message);
+            }
             let datagram = self.quic.datagrams().recv()?;
             if datagram.first() == Some(&CONTROL) {
                 self.control.truncate(MOST_CONTROL_WAITING - 1);
                 self.control.push(datagram.slice(1..));
+            } else if let Some(shared) = &mut self.shared {
+                shared.unread = Pieces::of(datagram);
             } else if let Some(message) = self.reassembly.accept(datagram) {
                 self.used = true;
                 return Some(message);

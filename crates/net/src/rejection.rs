@@ -62,10 +62,15 @@ impl Rejection {
         }
     }
 
+    pub(crate) fn of_own_credential(why: &str, is_final: bool) -> Self {
+        let why = why.replace(char::is_control, " ");
+        if is_final { Self::OwnCredentialRevoked(why) } else { Self::OwnCredential(why) }
+    }
+
     /// What the other end is told, if this end made the decision.
     pub(crate) fn close_frame(&self) -> Option<(VarInt, String)> {
         match self {
-            Self::PeerCredential(invalid @ (Invalid::Revoked | Invalid::Retired)) => {
+            Self::PeerCredential(invalid) if invalid.is_final() => {
                 Some((REVOKED_CREDENTIAL, invalid.to_string()))
             }
             Self::PeerCredential(invalid) => Some((BAD_CREDENTIAL, invalid.to_string())),

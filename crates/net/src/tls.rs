@@ -39,6 +39,7 @@ pub(crate) fn dialling(
     own: &Credential,
     trust: &Arc<Trust>,
     versions: Versions,
+    is_shared: bool,
 ) -> Result<Arc<QuicClientConfig>, Error> {
     let (Credential { seed, certificate, .. }, roots) = (own, roots(&trust.authorities)?);
     let standard = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
@@ -47,7 +48,7 @@ pub(crate) fn dialling(
         .dangerous()
         .with_custom_certificate_verifier(Verifier::new(standard, trust))
         .with_client_auth_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
-    config.alpn_protocols = versions.alpn();
+    config.alpn_protocols = versions.alpn(&[if is_shared { version::SHARED } else { "" }]);
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config.try_into()?))
 }
@@ -63,7 +64,7 @@ pub(crate) fn accepting(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(Verifier::new(standard, trust))
         .with_single_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
-    config.alpn_protocols = versions.alpn();
+    config.alpn_protocols = versions.alpn(&["", version::SHARED]);
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config.try_into()?))
 }
@@ -87,8 +88,15 @@ pub(crate) fn peer_certificate(connection: &Connection) -> Option<Certificate> {
 
 /// `None` if the two ends have no version in common.
 pub(crate) fn agreed_version(connection: &Connection) -> Option<u16> {
-    let data = connection.crypto_session().handshake_data()?;
-    version::named_by(data.downcast_ref::<HandshakeData>()?.protocol.as_ref()?)
+    version::named_by(&agreed_name(connection)?)
+}
+
+pub(crate) fn is_shared(connection: &Connection) -> bool {
+    agreed_name(connection).is_some_and(|name| name.ends_with(version::SHARED.as_bytes()))
+}
+
+fn agreed_name(connection: &Connection) -> Option<Vec<u8>> {
+    connection.crypto_session().handshake_data()?.downcast::<HandshakeData>().ok()?.protocol
 }
 
 /// What a renewed credential signs, to show that its holder is at one end of this very connection (as in RFC 9261).

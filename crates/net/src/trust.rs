@@ -35,6 +35,13 @@ pub enum Invalid {
     Expired(SystemTime),
 }
 
+impl Invalid {
+    /// Whether no later configuration or other clock can make the credential good again.
+    pub(crate) fn is_final(self) -> bool {
+        matches!(self, Self::Revoked | Self::Retired)
+    }
+}
+
 impl From<Authority> for Trust {
     fn from(authority: Authority) -> Self {
         let (revoked_hosts, revoked_stations, revoked_keys, retired) = <_>::default();

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// it closes.
 pub(crate) const NONE_IN_COMMON: &[u8] = b"statite/none";
 
+/// Ends the name of a connection that a station's clients share.
+pub(crate) const SHARED: &str = "/shared";
+
 /// An inclusive range of protocol versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
@@ -23,16 +26,17 @@ impl Versions {
 
     pub(crate) const NONE: Self = Self { oldest: 1, newest: 0 };
 
-    /// In order of preference.
-    pub(crate) fn alpn(self) -> Vec<Vec<u8>> {
-        let names =
-            (self.oldest..=self.newest).rev().map(|version| format!("statite/{version}").into_bytes());
+    /// In order of preference. Each version is offered with each of the `endings`.
+    pub(crate) fn alpn(self, endings: &[&str]) -> Vec<Vec<u8>> {
+        let names_of =
+            |version| endings.iter().map(move |end| format!("statite/{version}{end}").into_bytes());
+        let names = (self.oldest..=self.newest).rev().flat_map(names_of);
         names.chain([NONE_IN_COMMON.to_vec()]).collect()
     }
 }
 
 pub(crate) fn named_by(alpn: &[u8]) -> Option<u16> {
-    str::from_utf8(alpn.strip_prefix(b"statite/")?).ok()?.parse().ok()
+    str::from_utf8(alpn.strip_prefix(b"statite/")?).ok()?.trim_end_matches(SHARED).parse().ok()
 }
 
 impl fmt::Display for Versions {

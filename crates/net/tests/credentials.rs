@@ -186,30 +186,89 @@ fn a_bulk_port_that_is_held_admits_nobody_and_closes_its_connections() {
     run(pair.both(), |[_, host]| !host.endpoint.is_connected(A));
 }
 
+fn shared_by(world: &World, own: Credential) -> Party {
+    Party::new(Config { is_shared: true, ..world.caller(own) })
+}
+
+/// As `call`, for one of the tokens of a shared endpoint.
+fn call_as(slot: Slot, caller: &mut Party, host: &mut Party) -> Result<(), Rejection> {
+    run_for([caller, host], Duration::from_millis(20));
+    let rejection = |party: &Party| {
+        party.events.iter().find_map(|event| match event {
+            Event::Token { slot: of, event: TokenEvent::Rejected(why), .. } if *of == slot => {
+                Some(why.clone())
+            }
+            _ => None,
+        })
+    };
+    (caller.events, host.events) = Default::default();
+    run([caller, host], |[caller, host]| {
+        let _ = caller.endpoint.send_datagram_as(slot, B, b"hello");
+        !host.datagrams().is_empty() || rejection(caller).is_some()
+    });
+    rejection(caller).map_or(Ok(()), Err)
+}
+
 #[test]
 fn a_client_is_at_a_station_only_on_a_connection_that_the_stations_key_has_signed() {
     let (world, station) = (World::new(), "farm/1".parse().unwrap());
     let (host_config, token) = (world.host(B), world.key.token(grant()));
     let mut host = Party::new(host_config.clone());
-    let client = |station| Party::new(Config { station, ..world.caller(token.clone()) });
     let held_by = |host: &Party| host.endpoint.station_of(Peer::Client(grant()));
-    let speak_at_station = |at_station: &mut Party, host: &mut Party| {
-        call(at_station, host).unwrap();
-        run([at_station, host], |[_, host]| held_by(host) == Some(station));
-    };
 
-    let mut at_station = client(Some(world.key.station(station)));
-    for claim in [None, Some(token.clone()), Some(ClusterKey::generate().station(station))] {
-        speak_at_station(&mut at_station, &mut host);
-        let mut plain = client(claim);
-        call(&mut plain, &mut host).unwrap();
-        run_for([&mut plain, &mut host], Duration::from_millis(100));
-        call(&mut plain, &mut host).unwrap();
-        assert_eq!(held_by(&host), None);
+    for claim in [token.clone(), world.key.operator(), ClusterKey::generate().station(station)] {
+        let mut pretender = shared_by(&world, claim);
+        let slot = pretender.endpoint.add_token(token.clone());
+        run([&mut pretender, &mut host], |[pretender, _]| {
+            let _ = pretender.endpoint.send_datagram_as(slot, B, b"hello");
+            pretender.was_disconnected() || rejection(pretender).is_some()
+        });
+        assert!(host.datagrams().is_empty());
     }
 
-    speak_at_station(&mut at_station, &mut host);
+    let mut shared = shared_by(&world, world.key.station(station));
+    let (slot, mut plain) = (shared.endpoint.add_token(token.clone()), Party::new(world.caller(token)));
+    for _ in 0..2 {
+        run_for([&mut shared, &mut host], Duration::from_millis(20));
+        call(&mut plain, &mut host).unwrap();
+        assert_eq!(held_by(&host), None);
+        call_as(slot, &mut shared, &mut host).unwrap();
+        assert_eq!(held_by(&host), Some(station));
+    }
     let revoking = Trust { revoked_stations: [station].into(), ..world.key.authority().into() };
     host_config.shared.set_cluster(AddressBook::default(), revoking);
     run([&mut host], |[host]| held_by(host).is_none());
+}
+
+#[test]
+fn each_token_on_a_shared_connection_is_judged_by_itself() {
+    let world = World::new();
+    let host_config = world.host(B);
+    let mut host = Party::new(host_config.clone());
+    let mut shared = shared_by(&world, world.key.station("farm/1".parse().unwrap()));
+    let bystander = shared.endpoint.add_token(world.key.token(Grant { client: 9, ..grant() }));
+    let forged = shared.endpoint.add_token(ClusterKey::generate().token(grant()));
+    assert!(matches!(call_as(forged, &mut shared, &mut host), Err(Rejection::OwnCredential(_))));
+
+    let lasting = world.token(SystemTime::now() + DAY);
+    let slot = shared.endpoint.add_token(lasting.clone());
+    call_as(slot, &mut shared, &mut host).unwrap();
+    assert!(
+        matches!(host.events.last(), Some(Event::Datagram { from, .. }) if *from == Peer::Client(grant()))
+    );
+    shared.endpoint.renew_token(slot, world.token(SystemTime::now() + Duration::from_secs(2)));
+    run([&mut shared, &mut host], |[_, host]| host.was_disconnected());
+    assert!(call_as(slot, &mut shared, &mut host).unwrap_err().to_string().contains("which expired at"));
+    shared.endpoint.renew_token(slot, lasting.clone());
+    call_as(slot, &mut shared, &mut host).unwrap();
+
+    let revoked_keys = [lasting.certificate().fingerprint].into();
+    host_config
+        .shared
+        .set_cluster(AddressBook::default(), Trust { revoked_keys, ..world.key.authority().into() });
+    assert!(matches!(call_as(slot, &mut shared, &mut host), Err(Rejection::OwnCredentialRevoked(_))));
+    call_as(bystander, &mut shared, &mut host).unwrap();
+    shared.endpoint.remove_token(bystander);
+    run([&mut shared, &mut host], |[_, host]| host.was_disconnected());
+    assert_eq!(host.endpoint.connections(), 1);
 }

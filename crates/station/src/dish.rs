@@ -1,6 +1,7 @@
 //! The thread that talks to the hosts in range, in every cell.
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
@@ -88,6 +89,7 @@ impl Dish {
     fn on_event(&mut self, cell: CellId, event: Event, witness: &Witness) -> Option<StationInput<Sender>> {
         match event {
             Event::Datagram { from: Peer::Host(host), bytes, .. } => {
+                witness.is_rejected.store(false, Relaxed);
                 let from = Sender { process: host.in_cell(cell), operator: None };
                 Some(StationInput::Host { from, message: wire::decode(&bytes).ok()? })
             }
@@ -106,6 +108,11 @@ impl Dish {
                         None
                     }
                 }
+            }
+            Event::Rejected { .. } => {
+                let is_alone = self.uplinks.iter().all(|it| it.endpoint.peers().next().is_none());
+                witness.is_rejected.fetch_or(is_alone, Relaxed);
+                None
             }
             Event::Connected(Peer::Host(_)) => {
                 self.report_reach_at = Instant::now();
@@ -139,7 +146,7 @@ impl Dish {
             stamp: self.cluster.configuration.stamp,
             certificate: self.credential.certificate().bytes().to_vec(),
             sessions: witness.sessions() as u64,
-            is_disk_stalled: !witness.can_note(),
+            is_disk_stalled: witness.is_disk_stalled(),
             is_duplicated: false,
             has_kept_damage: witness.has_kept_damage(),
         }

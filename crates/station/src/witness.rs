@@ -4,6 +4,8 @@
 //! not with the operating system yet, and a client's message never has to wait for another thread.
 
 use std::ops::Bound;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -36,6 +38,8 @@ pub struct Witness {
     credential: Mutex<Credential>,
     cluster: Cluster,
     origin: Instant,
+    /// A host has rejected the station's credential, and none is connected.
+    pub(crate) is_rejected: AtomicBool,
 }
 
 struct State {
@@ -76,6 +80,7 @@ impl Witness {
             credential: credential.into(),
             cluster,
             origin: Instant::now(),
+            is_rejected: false.into(),
         }
     }
 
@@ -176,6 +181,11 @@ impl Witness {
         self.state.lock().station.records().len()
     }
 
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        let state = self.state.lock();
+        !state.is_running || state.station.is_disk_stalled(self.now())
+    }
+
     pub(crate) fn has_kept_damage(&self) -> bool {
         self.state.lock().has_kept_damage
     }
@@ -222,14 +232,17 @@ impl LocalStation for Witness {
         self.credential.lock().clone()
     }
 
-    fn pass(&self, session: SessionId, message: HostMessage) -> Option<HostMessage> {
-        let mut state = self.state.lock();
-        let message = state.station.pass(self.now(), session, message);
-        self.act(&mut state).then_some(message)?
+    fn pass(&self, messages: &mut [(SessionId, Option<HostMessage>)]) {
+        let (mut state, now) = (self.state.lock(), self.now());
+        for (session, message) in &mut *messages {
+            *message = message.take().and_then(|it| state.station.pass(now, *session, it));
+        }
+        if !self.act(&mut state) {
+            messages.iter_mut().for_each(|(_, message)| *message = None);
+        }
     }
 
     fn can_note(&self) -> bool {
-        let state = self.state.lock();
-        state.is_running && !state.station.is_disk_stalled(self.now())
+        !self.is_disk_stalled() && !self.is_rejected.load(Relaxed)
     }
 }

@@ -1,6 +1,7 @@
 //! The terminal's addresses: the headset page, and the upgrade to a WebSocket.
 
 use std::io;
+use std::sync::Arc;
 
 use data_encoding::BASE64;
 use statite_http::{Request, Response, StatusCode, Upgraded};
@@ -11,13 +12,15 @@ use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::server::create_response;
 use tungstenite::protocol::{Role, WebSocketConfig};
 
-use crate::{Shared, bridge, origin};
+use crate::{Shared, opening, origin};
 
 const SOCKET_PATH: &str = "/v1/session";
 const HEADERS: &[(&str, &str)] =
     &[("Content-Security-Policy", "default-src 'self'; img-src data:"), ("Cache-Control", "no-cache")];
 /// A headset that leaves this much unread is cut off. It loses nothing, since it has not confirmed it.
 const MAX_UNREAD: usize = 32 << 20;
+/// The buffer is filled with zeros before each read, so the default of 128 KiB would be most of the work.
+const READ_BYTES: usize = 16 << 10;
 
 macro_rules! page_files {
     ($($name:literal),*) => {
@@ -37,7 +40,7 @@ const FILES: &[(&str, &str)] = &page_files![
     "visor.js"
 ];
 
-pub(crate) fn answer(request: Request, shared: &Shared) -> io::Result<()> {
+pub(crate) fn answer(request: Request, shared: &Arc<Shared>) -> io::Result<()> {
     let response = match (request.method(), request.path()) {
         ("GET", SOCKET_PATH) => match accept_key(&request, shared) {
             Ok(key) => {
@@ -89,15 +92,16 @@ fn upgrade_required() -> Response {
         .with_headers(&headers)
 }
 
-fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Shared) -> io::Result<()> {
+fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Arc<Shared>) -> io::Result<()> {
     stream.set_nonblocking(true)?;
     // Room for an input that is too large, so that the headset can be told so.
     let limit = Some(2 * MAX_PAYLOAD);
     let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BYTES)
         .max_message_size(limit)
         .max_frame_size(limit)
         .max_write_buffer_size(MAX_UNREAD);
-    bridge::serve(WebSocket::from_partially_read(stream, early, Role::Server, Some(config)), &slot, shared);
+    opening::admit(WebSocket::from_partially_read(stream, early, Role::Server, Some(config)), slot, shared);
     Ok(())
 }
 

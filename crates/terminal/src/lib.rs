@@ -1,16 +1,19 @@
 //! The ground terminal: a site's sessions at one fixed WebSocket address, for headsets and browsers.
 //!
-//! Each connection gets a thread and a client of its own. The terminal stores nothing and confirms
+//! Each connection gets a client of its own, in an event loop. The terminal stores nothing and confirms
 //! nothing by itself, so killing it costs only time. `docs/terminal-protocol.md` has the protocol.
 //!
 //! A [`Forwarder`] may run beside it. A station includes both.
 
 mod bridge;
+mod event_loop;
 mod forwarder;
 mod http;
 mod messages;
+mod opening;
 mod origin;
 mod registry;
+mod socket;
 mod uplink;
 
 use std::io;
@@ -22,6 +25,7 @@ use statite_client::{Cluster, LocalStation};
 use statite_http::Server;
 use statite_protocol::SiteName;
 
+use crate::event_loop::Loops;
 pub use crate::forwarder::{Forwarder, ForwarderError};
 pub use crate::origin::{BadOrigin, Origin};
 use crate::registry::Registry;
@@ -58,6 +62,7 @@ struct Shared {
     cluster: Cluster,
     settings: Settings,
     registry: Registry,
+    loops: Loops,
     station: Option<Arc<dyn LocalStation>>,
     catching_up: parking_lot::Mutex<()>,
 }
@@ -73,6 +78,7 @@ impl Terminal {
                 cluster,
                 settings,
                 registry: Registry::default(),
+                loops: Loops::default(),
                 station: None,
                 catching_up: <_>::default(),
             },
@@ -94,7 +100,8 @@ impl Terminal {
         // A full terminal needs more than the usual 1,024 descriptors. With fewer it takes fewer headsets.
         let _ = getrlimit(Resource::RLIMIT_NOFILE)
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
-        self.server.serve(move |request| http::answer(request, &self.shared));
+        let shared = Arc::new(self.shared);
+        self.server.serve(move |request| http::answer(request, &shared));
         unreachable!("nothing stops the server");
     }
 }

@@ -3,6 +3,7 @@
 //! Only the session can say whether a new connection fits, so the one that is served stays until then.
 
 use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use statite_client::Credential;
@@ -11,71 +12,54 @@ use crate::messages::{Code, Fault};
 
 const MAX_HEADSETS: usize = 256;
 
+/// Keyed by the whole token, secret included, so that a forgery disturbs nobody.
 #[derive(Default)]
-pub(crate) struct Registry(Mutex<Tokens>);
+pub(crate) struct Registry(Mutex<HashMap<String, Weak<Mutex<Connections>>>>);
 
 #[derive(Default)]
-struct Tokens {
-    /// Keyed by the whole token, secret included, so that a forgery disturbs nobody.
-    connections: HashMap<String, Connections>,
-    last_number: u64,
-}
-
-#[derive(Default, PartialEq)]
 struct Connections {
     served: Option<u64>,
     waiting: Option<u64>,
+    last_number: u64,
 }
 
-pub(crate) struct Registration<'a> {
-    registry: &'a Registry,
-    token: String,
+pub(crate) struct Registration {
+    connections: Arc<Mutex<Connections>>,
     number: u64,
     was_served: bool,
 }
 
 impl Registry {
     /// Returns nothing if the terminal is full.
-    pub fn take(&self, token: &Credential) -> Option<Registration<'_>> {
+    pub fn take(&self, token: &Credential) -> Option<Registration> {
         let (token, mut tokens) = (token.to_string(), self.0.lock());
-        if tokens.connections.len() >= MAX_HEADSETS && !tokens.connections.contains_key(&token) {
+        tokens.retain(|_, connections| connections.strong_count() > 0);
+        if tokens.len() >= MAX_HEADSETS && !tokens.contains_key(&token) {
             return None;
         }
-        tokens.last_number += 1;
-        let number = tokens.last_number;
-        tokens.connections.entry(token.clone()).or_default().waiting = Some(number);
-        Some(Registration { registry: self, token, number, was_served: false })
+        let connections = tokens.get(&token).and_then(Weak::upgrade).unwrap_or_default();
+        tokens.insert(token, Arc::downgrade(&connections));
+        let mut held = connections.lock();
+        held.last_number += 1;
+        held.waiting = Some(held.last_number);
+        Some(Registration { connections: connections.clone(), number: held.last_number, was_served: false })
     }
 }
 
-impl Registration<'_> {
+impl Registration {
     pub fn mark_served(&mut self) {
-        if let Some(connections) = self.registry.0.lock().connections.get_mut(&self.token)
-            && connections.waiting == Some(self.number)
-        {
+        let mut connections = self.connections.lock();
+        if connections.waiting == Some(self.number) {
             (connections.served, self.was_served) = (connections.waiting.take(), true);
         }
     }
 
     /// Fails once another connection has taken this one's place.
     pub fn check(&self) -> Result<(), Fault> {
-        let tokens = self.registry.0.lock();
-        match tokens.connections.get(&self.token) {
-            Some(it) if [it.served, it.waiting].contains(&Some(self.number)) => Ok(()),
+        match &*self.connections.lock() {
+            it if [it.served, it.waiting].contains(&Some(self.number)) => Ok(()),
             _ if self.was_served => Err(Code::Displaced.because("a newer connection holds this token")),
             _ => Err(Code::Unavailable.because("another connection is opening with this token")),
-        }
-    }
-}
-
-impl Drop for Registration<'_> {
-    fn drop(&mut self) {
-        let mut tokens = self.registry.0.lock();
-        let Some(connections) = tokens.connections.get_mut(&self.token) else { return };
-        connections.served.take_if(|number| *number == self.number);
-        connections.waiting.take_if(|number| *number == self.number);
-        if *connections == Connections::default() {
-            tokens.connections.remove(&self.token);
         }
     }
 }

@@ -14,10 +14,6 @@ pub(super) enum Channel {
 }
 
 impl Channel {
-    pub fn driver(&mut self) -> Option<&mut Driver> {
-        if let Self::Library(driver) = self { Some(driver) } else { None }
-    }
-
     pub fn headset(&self) -> Option<&Headset> {
         if let Self::WebSocket(headset) = self { Some(headset) } else { None }
     }

@@ -4,6 +4,7 @@
 mod channel;
 mod checker;
 mod client;
+mod connector;
 mod headset;
 mod oracle;
 mod schedule;

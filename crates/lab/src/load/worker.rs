@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use nix::poll::{PollFd, PollFlags, ppoll};
 use statite_check::Distribution;
-use statite_client::wait_any;
+use statite_client::Hub;
 use statite_emulator::IdleMeter;
 
+use super::connector::Connector;
 use super::session_clients::SessionClients;
 use crate::cores;
 use crate::error::Error;
@@ -42,22 +43,38 @@ pub(crate) fn offer(world: &World, sessions: &[&Session], thread: usize) -> Resu
     // The default would let every sleep run 50 µs over.
     let _ = nix::sys::prctl::set_timerslack(1);
     let polls = world.testbed.cores.load.get(thread).is_some_and(|&core| cores::keep_to(&[core]).is_ok());
-    let mut all: Vec<_> =
-        sessions.iter().map(|session| SessionClients::new(world, session, thread)).collect();
-    let outcome = serve(&mut all, polls.then(|| world.testbed.emulator.idle_times().meter()));
+    let mut all: Vec<_> = sessions.iter().map(|session| SessionClients::new(world, session)).collect();
+    let outcome = serve(
+        &mut all,
+        Connector::new(world, thread),
+        polls.then(|| world.testbed.emulator.idle_times().meter()),
+    );
     all.iter_mut().for_each(SessionClients::close);
     outcome
 }
 
 /// Closes and removes each session as it finishes. After an error the unfinished ones remain in `all`.
-fn serve(all: &mut Vec<SessionClients>, mut polling: Option<IdleMeter>) -> Result<Distribution, Error> {
+fn serve(
+    all: &mut Vec<SessionClients>,
+    mut connector: Connector,
+    mut polling: Option<IdleMeter>,
+) -> Result<Distribution, Error> {
     let mut lateness = Distribution::default();
-    all.iter_mut().try_for_each(SessionClients::open)?;
+    all.iter_mut().try_for_each(|it| it.open(&mut connector))?;
     while let Some(next) = all.iter().map(SessionClients::next_turn).min() {
-        wait(all, if polling.is_some() { Instant::now() } else { next });
-        let mut worked = false;
-        for session_clients in all.iter_mut().filter(|session_clients| session_clients.has_work()) {
-            worked |= session_clients.take_turn(&mut lateness)?;
+        let tick = connector.hub.next_tick();
+        wait(all, &mut connector.hub, if polling.is_some() { Instant::now() } else { next.max(tick) });
+        let (mut worked, now) = (false, Instant::now());
+        for session_clients in all.iter_mut() {
+            if now >= tick && (session_clients.next_turn() <= now || session_clients.may_have_arrivals()) {
+                worked |= session_clients.take_turn(&mut connector, &mut lateness)?;
+            } else if now < tick && session_clients.may_have_arrivals() {
+                session_clients.receive()?;
+                worked = true;
+            }
+        }
+        if now >= tick {
+            connector.hub.flush();
         }
         polling.iter_mut().for_each(|meter| meter.end_round(worked));
         all.extract_if(.., |session_clients| session_clients.is_finished())
@@ -67,11 +84,11 @@ fn serve(all: &mut Vec<SessionClients>, mut polling: Option<IdleMeter>) -> Resul
 }
 
 /// Sleeps until something arrives, or `until`. It may return early.
-fn wait(all: &mut [SessionClients], until: Instant) {
+fn wait(all: &[SessionClients], hub: &mut Hub, until: Instant) {
     let websockets = all.iter().flat_map(SessionClients::websockets);
     let mut websockets: Vec<_> = websockets.map(|it| PollFd::new(it.as_fd(), PollFlags::POLLIN)).collect();
     if websockets.is_empty() {
-        wait_any(&mut Vec::from_iter(all.iter_mut().flat_map(SessionClients::drivers)), Some(until));
+        hub.wait(Some(until), None);
     } else {
         let _ = ppoll(&mut websockets, Some(until.saturating_duration_since(Instant::now()).into()), None);
     }

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::Scenario;
+use super::{Kind, Role, Scenario, Target};
 
 /// Every site's stations. Sessions that are in neither share run in a station's process, which notes their emissions
 /// in passing.
@@ -60,6 +60,14 @@ fn place_in_share(number: u32, share: f64) -> Option<u32> {
 }
 
 impl Scenario {
+    /// If so, each client in the lab's stations needs a socket of its own.
+    pub(crate) fn harms_one_clients_packets(&self) -> bool {
+        let is_for_packets = |kind: Kind| kind.is_for_packets() || matches!(kind, Kind::ClientMove {});
+        self.faults
+            .iter()
+            .any(|it| is_for_packets(it.kind) && matches!(it.target(), Target::Role(Role::Client)))
+    }
+
     pub(crate) fn has_separate_stations(&self) -> bool {
         let is_wanted = self.stations.separate
             || self.stations.websocket_share > 0.0

@@ -1,5 +1,5 @@
-//! Control messages between endpoints, for comparing clocks, renewing credentials, and showing that a client runs in a
-//! station. They are datagrams, so a request is repeated until it is answered.
+//! Control messages between endpoints, for comparing clocks, renewing credentials, and proving tokens on a shared
+//! connection. They are datagrams, so a request is repeated until it is answered.
 
 use std::cmp::Reverse;
 use std::time::{Duration, Instant, SystemTime};
@@ -11,16 +11,17 @@ use super::Endpoint;
 use super::timing::{LEAST_RENEWAL_INTERVAL, LONGEST_ROUND_TRIP, RECHECK_TIME_EVERY};
 use crate::certificate::Certificate;
 use crate::clocks::{Reading, Report};
+use crate::event::Slot;
 use crate::identity::Identity;
 use crate::keys::Credential;
-use crate::link::PeerInfo;
+use crate::link::{PeerInfo, Stage};
 use crate::tls;
-use crate::trust::Trust;
+use crate::tokens::AboutToken;
 
 const CLOCKS_RECHECKED: usize = 4;
 
 #[derive(Serialize, Deserialize)]
-enum Control {
+pub(super) enum Control {
     WhatTime {
         /// The asker's uptime, which is sent back.
         asked: Duration,
@@ -38,12 +39,7 @@ enum Control {
     },
     /// With the hash of the certificate that was accepted.
     Renewed([u8; 32]),
-    /// The certificate of the station that the sender runs in, and its key's signature of this connection's challenge.
-    Station {
-        certificate: Vec<u8>,
-        signature: Vec<u8>,
-    },
-    StationChecked,
+    Token(Slot, AboutToken),
 }
 
 impl Endpoint {
@@ -75,13 +71,6 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn prove_station(&mut self, handle: ConnectionHandle) {
-        let quic = &self.links.get(handle).quic;
-        if let Some((certificate, signature)) = self.config.station.as_ref().and_then(|it| prove(it, quic)) {
-            self.send_control(handle, &Control::Station { certificate, signature });
-        }
-    }
-
     pub(super) fn handle_control(&mut self, handle: ConnectionHandle, now: Instant) {
         for bytes in std::mem::take(&mut self.links.get_mut(handle).control) {
             match postcard::from_bytes(&bytes) {
@@ -108,15 +97,7 @@ impl Endpoint {
                 {
                     self.links.get_mut(handle).renewal_pending = false;
                 }
-                Ok(Control::Station { certificate, signature }) => {
-                    self.on_station(handle, &certificate, &signature)
-                }
-                Ok(Control::StationChecked) => self
-                    .links
-                    .get_mut(handle)
-                    .peer_info
-                    .iter_mut()
-                    .for_each(|it| it.is_station_checked = true),
+                Ok(Control::Token(slot, about)) => self.on_token(handle, slot, about, now),
                 Ok(Control::Renewed(_)) | Err(_) => {}
             }
         }
@@ -160,7 +141,8 @@ impl Endpoint {
             return;
         }
         peer_info.renewal_checked_at = Some(now);
-        let proved = check_proof(certificate, signature, &link.quic, trust);
+        let proved = Certificate::parse(certificate)
+            .filter(|it| trust.has_issued(it) && has_proved(it, signature, &link.quic));
         if let Some(new) = proved.filter(|new| new.identity == peer_info.certificate.identity) {
             peer_info.certificate = new;
             self.review_by(now);
@@ -168,14 +150,12 @@ impl Endpoint {
         }
     }
 
-    fn on_station(&mut self, handle: ConnectionHandle, certificate: &[u8], signature: &[u8]) {
-        let link = self.links.get_mut(handle);
-        let Some(peer_info) = &mut link.peer_info else { return };
-        if !std::mem::replace(&mut peer_info.is_station_checked, true) {
-            let proved = check_proof(certificate, signature, &link.quic, &self.config.trust);
-            peer_info.station = proved.filter(|it| !it.has_expired(self.config.shared.time()));
+    fn on_token(&mut self, handle: ConnectionHandle, slot: Slot, about: AboutToken, now: Instant) {
+        let Stage::Open(peer) = self.links.get(handle).stage else { return };
+        match self.process_of(peer) {
+            Some(host) => self.on_answer_about_token(handle, host, slot, about),
+            None => self.on_request_about_token((handle, slot), about, now),
         }
-        self.send_control(handle, &Control::StationChecked);
     }
 
     /// Sends any bytes to a host as a control message, if it is connected. Only the fuzzer has a use for this.
@@ -186,7 +166,7 @@ impl Endpoint {
         }
     }
 
-    fn send_control(&mut self, handle: ConnectionHandle, message: &Control) {
+    pub(super) fn send_control(&mut self, handle: ConnectionHandle, message: &Control) {
         // Encoding fails only for a clock that is set before 1970, and such a reading is useless anyway.
         if let Ok(bytes) = postcard::to_stdvec(message) {
             self.links.touch(handle).send_control(&bytes);
@@ -195,19 +175,13 @@ impl Endpoint {
 }
 
 /// A certificate and a signature which show that this end of this connection has the credential.
-fn prove(credential: &Credential, quic: &Connection) -> Option<(Vec<u8>, Vec<u8>)> {
+pub(super) fn prove(credential: &Credential, quic: &Connection) -> Option<(Vec<u8>, Vec<u8>)> {
     let challenge = tls::renewal_challenge(quic, quic.side())?;
     Some((credential.certificate.bytes().to_vec(), credential.seed.sign(&challenge)))
 }
 
-fn check_proof(
-    certificate: &[u8],
-    signature: &[u8],
-    quic: &Connection,
-    trust: &Trust,
-) -> Option<Certificate> {
-    let challenge = tls::renewal_challenge(quic, !quic.side())?;
-    Certificate::parse(certificate).filter(|it| trust.has_issued(it) && it.has_signed(&challenge, signature))
+pub(super) fn has_proved(certificate: &Certificate, signature: &[u8], quic: &Connection) -> bool {
+    tls::renewal_challenge(quic, !quic.side()).is_some_and(|it| certificate.has_signed(&it, signature))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@
 //! are sent every datagram too. Only the latest is sent lanes.
 
 use super::Endpoint;
-use crate::event::Peer;
+use crate::event::{Peer, Slot};
 
 /// An earlier connection that has answered none of this many probes, which take half a second, is of a process that ended.
 const PROBES_OF_A_RESTART: u32 = 10;
@@ -32,7 +32,11 @@ impl Endpoint {
 
     pub(super) fn send_to_duplicates(&mut self, to: Peer, bytes: &[u8]) {
         if let (Peer::Station(_), Some(route)) = (to, self.routes.get(&to)) {
-            route.open.iter().skip(1).for_each(|&handle| _ = self.links.touch(handle).send_datagram(bytes));
+            route
+                .open
+                .iter()
+                .skip(1)
+                .for_each(|&handle| _ = self.links.touch(handle).send_datagram_as(Slot::OWN, bytes));
         }
     }
 }

@@ -36,6 +36,7 @@ impl Endpoint {
         if handshake.is_some_and(|deadline| deadline <= now) || !link.probe_if_due(now) {
             return self.end(handle, CloseReason::Lost, now);
         }
+        link.end_packet();
         link.follow_peer(&mut self.socket, now);
         if link.quic.poll_timeout().is_some_and(|deadline| deadline <= now) {
             link.quic.handle_timeout(now);

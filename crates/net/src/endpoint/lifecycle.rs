@@ -135,7 +135,7 @@ impl Endpoint {
         if route.open.iter().any(|&handle| Some(self.links.get(handle).quic.remote_address()) == address) {
             return;
         }
-        if let Ok(tls) = tls::dialling(&self.config.credential, &self.config.trust, Versions::NONE) {
+        if let Ok(tls) = tls::dialling(&self.config.credential, &self.config.trust, Versions::NONE, false) {
             self.begin_handshake(host, tls, Stage::Checking { host, is_known: false }, Instant::now());
         }
     }
@@ -162,15 +162,16 @@ impl Endpoint {
     pub(super) fn open(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), CloseReason> {
         let peer_info = self.links.get(handle).peer_info.as_ref();
         let identity = peer_info.map(|it| it.certificate.identity).filter(|&it| self.admits(it));
+        let is_shared = self.links.get(handle).shared.is_some() && self.acceptor.is_some();
+        self.numbered += 1;
         let peer = match identity.ok_or(CloseReason::Lost)? {
+            Identity::Station(_) if is_shared => Peer::Shared(self.numbered),
+            _ if is_shared => return Err(CloseReason::Lost),
             Identity::Host(process) => self.peer_for(process),
             Identity::Client(grant) => Peer::Client(grant),
             Identity::Forwarder { site, .. } => Peer::Forwarder(site),
             Identity::Station(station) => Peer::Station(station),
-            Identity::Operator => {
-                self.operators += 1;
-                Peer::Operator(self.operators)
-            }
+            Identity::Operator => Peer::Operator(self.numbered),
         };
         let link = self.links.get_mut(handle);
         match link.stage {
@@ -261,7 +262,7 @@ impl Endpoint {
         // A client's other connections belong to other processes or are stale. It stays connected while any of
         // them is open.
         let carries_on = matches!(peer, Peer::Client(_) | Peer::Station(_)) && !route.open.is_empty();
-        if (used || at == 0) && !carries_on {
+        if (used || at == 0) && !carries_on && !self.shared_clients.contains(peer) {
             self.events.push(Event::Disconnected(peer));
         }
         match process {
@@ -278,6 +279,7 @@ impl Endpoint {
     /// Sends one close frame and forgets the connection. If that packet is lost, the peer's next one is
     /// answered by a stateless reset, so there is no need to linger.
     pub(super) fn discard(&mut self, handle: ConnectionHandle, now: Instant) {
+        self.release_all(handle);
         let mut link = self.links.remove(handle);
         if link.stage == Stage::Accepting {
             self.acceptor.iter_mut().for_each(|it| it.forget(handle));

@@ -6,15 +6,18 @@ mod duplicates;
 mod flush;
 mod forwarding;
 mod lifecycle;
+mod own_tokens;
 mod receive;
 mod review;
 mod route;
+mod shared_clients;
 mod table;
 mod timing;
 mod wait;
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
@@ -22,18 +25,20 @@ use bytes::Bytes;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ConnectionHandle, ServerConfig};
 use rustc_hash::FxHashMap;
-use statite_sky::{CellId, HostId, ProcessId, StationId};
+use statite_sky::{CellId, HostId, ProcessId};
 
 use self::acceptor::Acceptor;
 pub use self::duplicates::Duplicate;
 pub use self::forwarding::Forwarding;
 use self::lifecycle::PendingDials;
+use self::own_tokens::OwnTokens;
 use self::route::Route;
+use self::shared_clients::SharedClients;
 use self::table::Table;
 pub use self::wait::wait_any;
 use crate::certificate::Certificate;
 use crate::config::{Config, LEAST_PACKET_SIZE};
-use crate::event::{Event, Peer};
+use crate::event::{Event, Peer, Slot};
 use crate::fragments::MAX_DATAGRAM;
 use crate::identity::Identity;
 use crate::lanes::{Lane, MAX_MESSAGE};
@@ -83,7 +88,10 @@ pub struct Endpoint {
     recheck_time_at: Instant,
     changes_seen: u64,
     authority_removed_at: Instant,
-    operators: u64,
+    /// The last number that a connection was given.
+    numbered: u64,
+    own_tokens: OwnTokens,
+    shared_clients: SharedClients,
     events: Vec<Event>,
     batches: Vec<Batch>,
     /// `wait` has just seen the socket empty, so `receive` can save its system call.
@@ -130,7 +138,9 @@ impl Endpoint {
             recheck_time_at: bound_at,
             changes_seen: 0,
             authority_removed_at: bound_at,
-            operators: 0,
+            numbered: 0,
+            own_tokens: OwnTokens::default(),
+            shared_clients: SharedClients::default(),
             events: Vec::new(),
             batches: Vec::new(),
             known_empty: false,
@@ -171,7 +181,9 @@ impl Endpoint {
         match peer {
             Peer::Host(host) => Some(host.in_cell(self.cell())),
             Peer::OtherCell(process) => Some(process),
-            Peer::Client(_) | Peer::Operator(_) | Peer::Forwarder(_) | Peer::Station(_) => None,
+            Peer::Client(_) | Peer::Operator(_) | Peer::Forwarder(_) | Peer::Station(_) | Peer::Shared(_) => {
+                None
+            }
         }
     }
 
@@ -215,13 +227,14 @@ impl Endpoint {
     /// not connected is dialled, and the message is dropped. Neither window nor pacing applies, so the caller
     /// must bound its own rate.
     pub fn send_datagram(&mut self, to: impl Into<Peer>, bytes: &[u8]) -> Result<(), SendError> {
-        if bytes.len() > MAX_DATAGRAM {
-            return Err(SendError::TooLarge { size: bytes.len(), limit: MAX_DATAGRAM });
-        }
+        check_datagram(bytes)?;
         let to = to.into();
-        let handle = self.route(to)?.current().ok_or(SendError::NotConnected)?;
+        let (handle, slot) = match self.place_of(to) {
+            Some(place) => place,
+            None => (self.route(to)?.current().ok_or(SendError::NotConnected)?, Slot::OWN),
+        };
         self.send_to_duplicates(to, bytes);
-        if self.links.touch(handle).send_datagram(bytes) { Ok(()) } else { Err(SendError::Full) }
+        self.links.touch(handle).send_datagram_as(slot, bytes).then_some(()).ok_or(SendError::Full)
     }
 
     /// The largest datagram that is sure to travel as one packet.
@@ -277,14 +290,9 @@ impl Endpoint {
         Some(self.current(peer.into())?.peer_info.as_ref()?.version)
     }
 
-    /// The station that holds the connection on which this client is now answered. It has proved that with its own key,
-    /// for that connection alone, so a token is not enough to claim it.
-    pub fn station_of(&self, client: Peer) -> Option<StationId> {
-        let certificate = self.current(client)?.peer_info.as_ref()?.station.as_ref()?;
-        match certificate.identity {
-            Identity::Station(station) if !self.config.trust.has_revoked(certificate) => Some(station),
-            _ => None,
-        }
+    /// Whether `receive` has something to report even if no packet has come.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
     }
 
     /// Everybody who is connected.
@@ -292,11 +300,12 @@ impl Endpoint {
         self.routes.iter().filter(|(_, route)| route.current().is_some()).map(|(&peer, _)| peer)
     }
 
-    /// The certificate that each connection's peer has last shown.
+    /// The certificate that each connection's peer has last shown, and those of the clients that share a connection.
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
-        let peers =
-            self.links.handles().into_iter().filter_map(|handle| self.links.get(handle).peer_info.as_ref());
-        peers.map(|peer_info| &peer_info.certificate)
+        self.links.handles().into_iter().map(|handle| self.links.get(handle)).flat_map(|link| {
+            let tokens = link.shared.iter().flat_map(|it| it.admitted.values()).map(|it| &it.certificate);
+            link.peer_info.iter().map(|it| &it.certificate).chain(tokens)
+        })
     }
 
     /// How many connections exist, including those that are still in their handshake.
@@ -314,6 +323,18 @@ impl Endpoint {
     fn current(&self, peer: Peer) -> Option<&Link> {
         let handle: ConnectionHandle = self.routes.get(&peer)?.current()?;
         Some(self.links.get(handle))
+    }
+}
+
+fn check_datagram(bytes: &[u8]) -> Result<(), SendError> {
+    let (size, limit) = (bytes.len(), MAX_DATAGRAM);
+    if size > limit { Err(SendError::TooLarge { size, limit }) } else { Ok(()) }
+}
+
+/// The socket, for an owner that has a wait of its own.
+impl AsFd for Endpoint {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

@@ -12,6 +12,7 @@ use super::Endpoint;
 use super::lifecycle::CloseReason;
 use super::timing::{AGREEMENT_TIMEOUT, ASK_AGAIN_AFTER};
 use crate::address::Plane;
+use crate::certificate::Certificate;
 use crate::config::Config;
 use crate::link::{Link, PeerInfo, Stage};
 use crate::rejection::Rejection;
@@ -45,14 +46,11 @@ impl Endpoint {
         if link.since <= self.authority_removed_at {
             self.config.trust.check_issuer(&certificate).map_err(invalid)?;
         }
-        link.peer_info = Some(PeerInfo {
-            certificate,
-            version,
-            has_told_time: false,
-            renewal_checked_at: None,
-            station: None,
-            is_station_checked: false,
-        });
+        link.peer_info =
+            Some(PeerInfo { certificate, version, has_told_time: false, renewal_checked_at: None });
+        if tls::is_shared(&link.quic) {
+            link.share(now);
+        }
         self.review_link(handle, now)
     }
 
@@ -79,13 +77,10 @@ impl Endpoint {
         let Some(peer_info) = &link.peer_info else { return Ok(()) };
         let (verdict, asks_time) = (self.judge(link, peer_info, now)?, self.wants_time_from(peer_info));
         let (is_open, renews) = (matches!(link.stage, Stage::Open(_)), link.renewal_pending);
-        let proves_station = self.config.station.is_some() && !peer_info.is_station_checked;
-        let left =
-            peer_info.certificate.expires.and_then(|end| end.duration_since(self.config.shared.time()).ok());
-        if let Some(end) = left.and_then(|left| now.checked_add(left)) {
+        if let Some(end) = self.expiry(&peer_info.certificate, now) {
             self.review_by(end);
         }
-        if asks_time || renews || proves_station || verdict == Verdict::Wait {
+        if asks_time || renews || verdict == Verdict::Wait {
             self.review_by(now + ASK_AGAIN_AFTER);
         }
         if asks_time {
@@ -94,10 +89,13 @@ impl Endpoint {
         if renews {
             self.present_renewal(handle);
         }
-        if proves_station {
-            self.prove_station(handle);
-        }
+        self.prove_next_token(handle, now);
+        self.review_admitted(handle, now);
         if verdict == Verdict::Admit && !is_open { self.open(handle, now) } else { Ok(()) }
+    }
+
+    pub(super) fn expiry(&self, certificate: &Certificate, now: Instant) -> Option<Instant> {
+        now.checked_add(certificate.expires?.duration_since(self.config.shared.time()).ok()?)
     }
 
     fn judge(&self, link: &Link, peer_info: &PeerInfo, now: Instant) -> Result<Verdict, CloseReason> {

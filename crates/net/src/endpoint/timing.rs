@@ -30,6 +30,10 @@ pub(super) const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A renewal takes two signature checks on the owner's thread, so each peer is rate-limited.
 pub(super) const LEAST_RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
+/// A station proves one token this often on a connection that its clients share. A host takes twice as many.
+pub(super) const PROOF_INTERVAL: Duration = Duration::from_millis(2);
+/// How far proofs may run ahead of that rate, as they do when they have waited in a queue.
+pub(super) const PROOF_BURST: Duration = Duration::from_millis(16);
 
 // Attempts overlap, so that a path whose round trip exceeds the interval still connects.
 const _: () = assert!(DIAL_INTERVAL.as_micros() < ANSWER_TIMEOUT.as_micros());

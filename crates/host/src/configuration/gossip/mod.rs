@@ -447,9 +447,11 @@ impl Gossip {
     fn tell(&self, peer: Peer, endpoint: &mut Endpoint) {
         let is_concerned = match peer {
             Peer::Host(_) => true,
-            Peer::OtherCell(_) | Peer::Client(_) | Peer::Forwarder(_) | Peer::Station(_) => {
-                self.stamp().is_versioned()
-            }
+            Peer::OtherCell(_)
+            | Peer::Client(_)
+            | Peer::Shared(_)
+            | Peer::Forwarder(_)
+            | Peer::Station(_) => self.stamp().is_versioned(),
             Peer::Operator(_) => false,
         };
         if is_concerned && endpoint.is_connected(peer) {

@@ -1,0 +1,144 @@
+//! The threads that serve headsets. Each has many, whose inputs it sends on one tick.
+//!
+//! While it is busy, a loop is not woken by its headsets: their inputs would only wait for the tick, and the kernel can
+//! hold them as well as it can. It is woken by hosts, whose messages it passes on at once.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use parking_lot::Mutex;
+use slab::Slab;
+use statite_client::{ClientSettings, Hub};
+use statite_sys::{Slices, prefer};
+
+use crate::Shared;
+use crate::bridge::Bridge;
+use crate::messages::Code;
+use crate::opening::{Headset, Opening};
+use crate::socket::End;
+
+/// A loop is filled before another is started, since each costs the hosts a packet in every tick. This many headsets
+/// of the reference load take about half of a core. With a loop on each core, they are filled further.
+const HEADSETS_PER_LOOP: usize = 24;
+const EVENTS_AT_ONCE: usize = 512;
+const NEW_HEADSET: Token = Token(usize::MAX);
+
+#[derive(Default)]
+pub(crate) struct Loops(Mutex<Vec<Handle>>);
+
+struct Handle {
+    arrivals: Sender<(Headset, Opening)>,
+    waker: Waker,
+    headsets: Arc<AtomicUsize>,
+    thread: JoinHandle<()>,
+}
+
+struct EventLoop {
+    shared: Arc<Shared>,
+    arrivals: Receiver<(Headset, Opening)>,
+    headsets: Arc<AtomicUsize>,
+    poll: Poll,
+    hub: Hub,
+    bridges: Slab<Bridge>,
+}
+
+impl Loops {
+    pub fn take(&self, headset: Headset, opening: Opening, shared: &Arc<Shared>) {
+        let mut loops = self.0.lock();
+        loops.retain(|it| !it.thread.is_finished());
+        let has_room = |it: &&Handle| it.headsets.load(Relaxed) < HEADSETS_PER_LOOP;
+        if !loops.iter().any(|it| has_room(&it))
+            && loops.len() < thread::available_parallelism().map_or(1, usize::from)
+        {
+            match EventLoop::start(shared.clone()) {
+                Ok(handle) => loops.push(handle),
+                Err(error) => return headset.close(Code::Unavailable.because(error).into()),
+            }
+        }
+        let chosen = loops.iter().find(has_room).or(loops.iter().min_by_key(|it| it.headsets.load(Relaxed)));
+        let chosen = chosen.expect("one has been started if there was none");
+        chosen.headsets.fetch_add(1, Relaxed);
+        // These fail only if the loop has panicked. The headset then connects again.
+        let _ = (chosen.arrivals.send((headset, opening)), chosen.waker.wake());
+    }
+}
+
+impl EventLoop {
+    fn start(shared: Arc<Shared>) -> io::Result<Handle> {
+        let (poll, (sender, arrivals), headsets) =
+            (Poll::new()?, mpsc::channel(), Arc::<AtomicUsize>::default());
+        let waker = Waker::new(poll.registry(), NEW_HEADSET)?;
+        let hub = Hub::new(shared.cluster.clone(), ClientSettings::default().batch_interval);
+        let event_loop =
+            Self { shared, arrivals, headsets: headsets.clone(), poll, hub, bridges: Slab::new() };
+        let thread = thread::Builder::new().name("headsets".into()).spawn(|| event_loop.run())?;
+        Ok(Handle { arrivals: sender, waker, headsets, thread })
+    }
+
+    fn run(mut self) {
+        prefer(Slices::Short);
+        // The default would let every tick be 50 µs late.
+        let _ = nix::sys::prctl::set_timerslack(1);
+        let mut events = Events::with_capacity(EVENTS_AT_ONCE);
+        loop {
+            self.wait();
+            self.for_each(Bridge::receive);
+            let now = Instant::now();
+            if now >= self.hub.next_tick() {
+                self.look_at_sockets(&mut events);
+                self.for_each(|bridge| bridge.send_to_hosts(now));
+                self.hub.flush();
+            }
+            self.for_each(Bridge::send_to_headset);
+        }
+    }
+
+    fn wait(&mut self) {
+        let (now, tick) = (Instant::now(), self.hub.next_tick());
+        if now < tick {
+            self.hub.wait(Some(tick), None);
+        } else {
+            let until = self.bridges.iter().map(|(_, bridge)| bridge.deadline(now)).min();
+            self.hub.wait(until, Some(self.poll.registry().as_fd()));
+        }
+    }
+
+    fn look_at_sockets(&mut self, events: &mut Events) {
+        // The one error to expect is a signal, and the events are then there next time.
+        let _ = self.poll.poll(events, Some(Duration::ZERO));
+        for event in &*events {
+            self.bridges.get_mut(event.token().0).into_iter().for_each(|bridge| bridge.is_ready = true);
+        }
+        while let Ok((headset, opening)) = self.arrivals.try_recv() {
+            let Some(bridge) = Bridge::open(headset, opening, &mut self.hub, self.shared.clone()) else {
+                self.headsets.fetch_sub(1, Relaxed);
+                continue;
+            };
+            let (socket, key) = (bridge.headset.socket.get_ref().as_raw_fd(), self.bridges.insert(bridge));
+            let both = Interest::READABLE | Interest::WRITABLE;
+            if let Err(error) = self.poll.registry().register(&mut SourceFd(&socket), Token(key), both) {
+                self.close(key, Code::Unavailable.because(error).into());
+            }
+        }
+    }
+
+    fn for_each(&mut self, mut step: impl FnMut(&mut Bridge) -> Result<(), End>) {
+        let ended = self.bridges.iter_mut().filter_map(|(key, bridge)| Some((key, step(bridge).err()?)));
+        Vec::from_iter(ended).into_iter().for_each(|(key, end)| self.close(key, end));
+    }
+
+    fn close(&mut self, key: usize, end: End) {
+        let headset = self.bridges.remove(key).headset;
+        let _ = self.poll.registry().deregister(&mut SourceFd(&headset.socket.get_ref().as_raw_fd()));
+        self.headsets.fetch_sub(1, Relaxed);
+        headset.close(end);
+    }
+}
