@@ -21,7 +21,7 @@ from changes import Changes
 from deployment import Deployment, Program
 from faults import LARGE_MIB
 from forwarder import FIRST_HOST, FIRST_STATION, FIRST_TERMINAL, Forwarder
-from load import Ground, clock_for
+from load import Ground, cache_for, clock_for
 from machines import MachineFaults
 from paths import PathFaults, start_forwarder
 from stations import StationFaults
@@ -50,7 +50,9 @@ def start_host(deployment, process, options):
         command = ["taskset", "-c", cores[(options.net * 7 + process) % len(cores)], *command]
     # The first sources are hosts 0 and 1, so this one soon leads.
     wrong_by = random.Random(options.seed).choice([-3600, 2 * 86400 + 20]) if process == 2 else 0
-    return Program(command, options.out / f"host-{process}.log", clock_for(deployment, options, f"host-{process}", wrong_by))
+    clock = clock_for(deployment, options, f"host-{process}", wrong_by)
+    cache = cache_for(deployment, options, options.out.resolve() / f"data/{process}")
+    return Program(command, options.out / f"host-{process}.log", clock, cache)
 
 
 def faults_for(options):
@@ -110,6 +112,8 @@ def local(options):
             ground.finish()
     finally:
         for index, host in enumerate(hosts):
+            if host.cache and host.cache.sectors_lost:
+                ground.faults.add("reached", "a host that lost unsynced writes")
             host.kill()
             for status in host.crashes:
                 ground.faults.add("crashed", f"host {index}", status)
@@ -170,7 +174,7 @@ def main():
         if action is not check:
             command.add_argument("--statite", default=Path(__file__).parent / "../target/release/statite")
             command.add_argument("--seed", type=int, required=True)
-            command.add_argument("--amid", nargs="+", default=[], choices=["upgrades", "changes", "clocks"])
+            command.add_argument("--amid", nargs="+", default=[], choices=["upgrades", "changes", "clocks", "power", "conflicts"])
             command.add_argument("--state-mib", type=int, default=8)
         if action in (local, prepare):
             command.add_argument("--speedup", type=float, default=10, help="of the sky; a host rises every 70 s of its time")
@@ -201,6 +205,8 @@ def main():
     options = parser.parse_args()
     if options.action is local and options.plan == "satellites" and options.cells < 2:
         parser.error("--plan satellites needs --cells 2 or more")
+    if options.action is local and "power" in options.amid and ("clocks" in options.amid or options.plan in ("jumps", "disasters")):
+        parser.error("--amid power cannot be combined with wrong clocks")
     sys.exit(options.action(options))
 
 

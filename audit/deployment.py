@@ -49,11 +49,11 @@ class Deployment:
         shutil.copy(self.cluster, self.directory / "installing.toml")
         (self.directory / "installing.toml").rename(self.installed)
 
-    def start_station(self, number, listen, bind, out, directory, environment):
+    def start_station(self, number, listen, bind, out, directory, environment, cache=None):
         """One of the two that `keys new` has made. Its log goes in `out`."""
         command = [self.statite, "station", self.directory / f"station-farm-{number}.credential", "--cluster", self.installed]
         command += ["--directory", directory, "--listen", "%s:%d" % listen, *["--bind", bind] * bool(bind)]
-        return Program(command, out / f"station-{number}.log", environment)
+        return Program(command, out / f"station-{number}.log", environment, cache)
 
     def use_large_packets(self):
         """The audit's network cannot carry full-size bases in small ones. A file of version 0 needs no signature."""
@@ -131,8 +131,8 @@ def in_range(windows, at, slack=0):
 class Program:
     """A host or a terminal, which can be killed and started again."""
 
-    def __init__(self, command, log, environment=None):
-        self.environment = os.environ | (environment or {})
+    def __init__(self, command, log, environment=None, cache=None):
+        self.environment, self.cache = os.environ | (environment or {}) | (cache.environment if cache else {}), cache
         self.command, self.log, self.crashes = [str(word) for word in command], open(log, "a"), []
         self.start()
 
@@ -158,5 +158,7 @@ class Program:
         if self.process.poll() is not None and not (may_refuse and self.has_refused()):
             self.crashes.append(self.process.returncode)
         self.process.kill()
-        if wait:
+        if wait or self.cache:
             self.process.wait()
+        if self.cache:
+            self.cache.lose()

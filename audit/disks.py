@@ -53,6 +53,15 @@ def damage_input(disk, payload, draw):
             return True
 
 
+def damage_last_change(path, before, draw):
+    """Strikes one of the last three sectors in which a file differs from what it held before, or all of them."""
+    after = path.read_bytes() if path.exists() else b""
+    changed = [at for at in range(0, len(after), 512) if after[at : at + 512] != before[at : at + 512]][-3:]
+    for offset in draw.choice([changed, draw.sample(changed, bool(changed))]):
+        damage(path, offset + draw.randrange(32), draw)
+    return bool(changed)
+
+
 def rot(disk, place, draw):
     """Damages one thing on a disk. False if the disk has no such thing."""
     log = segments(disk)

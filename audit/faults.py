@@ -78,6 +78,9 @@ class Faults:
 
     def restart(self, severity, disks, seconds=(0, 0.3, 1, 2.5)):
         self.note(severity, "kill " + ", ".join(f"{host} ({disk})" for host, disk in disks.items()))
+        # They stop in one instant, however long each kill takes.
+        for host in disks:
+            self.hosts[host].process.send_signal(signal.SIGSTOP)
         for host in disks:
             self.hosts[host].kill()
         for host, disk in disks.items():

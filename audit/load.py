@@ -8,10 +8,11 @@ import time
 
 import editions
 import model
+from caches import Cache
 from client import Client
 from deployment import Program
 from record import Record
-from sink import Sink
+from sink import Sink, SlowSink
 from station_client import StationClient
 
 SETTLE_S, GUEST_SHARE, LOOK_FOR_TOKENS_S = 25, 0.2, 0.2
@@ -36,13 +37,17 @@ def clock_for(deployment, options, name, wrong_by):
     return deployment.wrong_clock(wrong_by) if wrong_by and "clocks" in options.amid else None
 
 
+def cache_for(deployment, options, directory):
+    return Cache(directory, deployment.directory, options.seed) if "power" in options.amid else None
+
+
 class Ground:
     def __init__(self, deployment, out, options, terminal_binds, station_binds=(None, None)):
         """`terminal_binds` are the addresses of two terminals, and one to spare."""
         self.deployment, self.out, self.options = deployment, out, options
         self.spare_bind, self.pages, self.service = terminal_binds[2], options.state_mib * 16, "http://%s:%d" % options.sink
         self.hosts, self.programs = [], {}
-        self.sink = Sink(options.sink, Record(out / "sink.jsonl"), options.seed)
+        self.sink = (SlowSink if "conflicts" in options.amid else Sink)(options.sink, Record(out / "sink.jsonl"), options.seed)
         self.faults = Record(out / "faults.jsonl")
         self.addresses = [(options.listen[0], options.listen[1] + index) for index in range(2)]
         self.terminals = [
@@ -60,6 +65,7 @@ class Ground:
             deployment.start_station(
                 number, listen, bind, out, self.station_disks / f"station-{number}/records",
                 clock_for(deployment, options, f"station-{number}", -1800 * (number == 1)),
+                cache_for(deployment, options, self.station_disks / f"station-{number}"),
             )
             for number, listen, bind in zip((1, 2), self.station_addresses, station_binds)
         ]
@@ -147,6 +153,7 @@ class Ground:
         record.close()
 
     def finish(self):
+        self.sink.has_load_ended = True
         for driver in self.drivers:
             driver.join()
 
@@ -161,5 +168,7 @@ class Ground:
             program.kill()
             for status in program.crashes:
                 self.faults.add("crashed", name, status)
+        for _ in range(self.sink.conflicts):
+            self.faults.add("reached", "a conflict")
         self.sink.record.close()
         self.faults.close()

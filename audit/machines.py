@@ -2,11 +2,13 @@
 
 import re
 import resource
+import signal
 import time
 from pathlib import Path
 
 import disks
 from faults import Faults
+from forwarder import FIRST_HOST
 
 HOUR_S, YEAR_S, DYING_S = 3600, 365 * 86400, 3
 # One clock may say anything. Clocks that agree are believed, so those stop short of a credential's expiry.
@@ -15,7 +17,7 @@ TOGETHER_S = [5, -5, HOUR_S, -HOUR_S, 24 * HOUR_S, -YEAR_S]
 
 
 class MachineFaults(Faults):
-    PLANS = ["rot", "mounts", "jumps", "memory"]
+    PLANS = ["rot", "mounts", "jumps", "memory", "tails"]
 
     def disk(self, host):
         return self.data / str(host)
@@ -31,6 +33,27 @@ class MachineFaults(Faults):
             self.ground.faults.add("reached", f"damage to {place}")
         for each in stopped:
             self.hosts[each].start()
+
+    def spoil_a_tail(self):
+        """Only a source and one other host take the last inputs. Both stop, and the other returns first, with those damaged."""
+        source = self.source()
+        other = self.neighbour(source, self.draw.choice([1, -1]))
+        rest = [host for host in self.everyone if host not in (source, other)]
+        self.note("multiple", f"cut off {rest}, kill {source}, and kill {other} with damage to its last writes")
+        before = {path: path.read_bytes() for path in disks.segments(self.disk(other))[-1:]}
+        links = [(FIRST_HOST + one, FIRST_HOST + host) for one in (source, other) for host in rest]
+        self.forwarder.impose(links, loss=1)
+        self.lasting(0.03, 0.1, 0.3)
+        for host in (source, other):
+            self.hosts[host].process.send_signal(signal.SIGSTOP)
+        for host in (source, other):
+            self.hosts[host].kill()
+        if any(disks.damage_last_change(path, old, self.draw) for path, old in before.items()):
+            self.ground.faults.add("reached", "damage to the last writes")
+        self.hosts[other].start()
+        self.forwarder.impose(links)
+        self.lasting(1, 4)
+        self.hosts[source].start()
 
     def start_unmounted(self, hosts, directory):
         """They are started once without one of their directories, and then with it. They may refuse the first start."""
@@ -100,6 +123,7 @@ class MachineFaults(Faults):
     def plans(self):
         return {
             "rot": [lambda: self.rot([]), lambda: self.rot(self.everyone)],
+            "tails": [self.spoil_a_tail],
             "mounts": [
                 lambda some=some, directory=directory: self.start_unmounted(some(), directory)
                 for some in (lambda: [self.victim()], lambda: self.everyone)

@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+SLOW_SHARE, SLOW_S = 0.02, [0.3, 1, 2, 6]
 MASK = 2**64 - 1
 XXH3_SECRET = bytes.fromhex("7240a4a4b7b3671fcb79e64eccc0e578825ad07dccff7221b8084674f743248e")
 
@@ -55,7 +56,7 @@ class Sink(ThreadingHTTPServer):
         super().__init__(address, Handler)
         self.record, self.random, self.lock = record, random.Random(seed), threading.Lock()
         self.accounts, self.without_position = defaultdict(Account), {}
-        self.is_down = False
+        self.is_down, self.has_load_ended, self.conflicts = False, False, 0
         self.reachable = SharedFlag()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -90,6 +91,27 @@ class Sink(ThreadingHTTPServer):
         account.term = max(account.term, int(headers["Statite-Term"]))
         position = {"effects": len(account.answers), "digest": f"{account.digest:016x}", "term": account.term}
         return 200, json.dumps(position).encode(), {}
+
+
+class SlowSink(Sink):
+    """Some requests take a while. A repeat that comes meanwhile gets a bare 409, which must never reach the app."""
+
+    def __init__(self, *arguments):
+        self.running = set()
+        super().__init__(*arguments)
+
+    def apply(self, headers, body):
+        key = headers["Idempotency-Key"]
+        if key in self.running:
+            self.conflicts += 1
+            return 409, b"", {}
+        if not self.has_load_ended and self.random.random() < SLOW_SHARE:
+            self.running.add(key)
+            self.lock.release()
+            time.sleep(self.random.choice(SLOW_S))
+            self.lock.acquire()
+            self.running.remove(key)
+        return super().apply(headers, body)
 
 
 class Handler(BaseHTTPRequestHandler):

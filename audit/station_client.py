@@ -14,6 +14,7 @@ class StationClient(Client):
     def __init__(self, number: int, token: str, stations: list[Address], record: Record) -> None:
         super().__init__(number, token, stations[number % 2], record)
         self.stations, self.changed_at, self.is_served_here = stations, time.time(), False
+        self.seal: str | None = None
         self.served_at: float | None = None
 
     def step(self) -> None:
@@ -39,7 +40,13 @@ class StationClient(Client):
             raise TimeoutError("the station reaches no host")
         super().transmit(now)
 
+    def say(self, **message: Any) -> None:
+        if message.get("resume") and self.seal:
+            message["resume"]["seal"] = self.seal
+        super().say(**message)
+
     def on_control(self, message: dict[str, Any]) -> None:
+        self.seal = message.get("seal", self.seal)
         super().on_control(message)
         if message["type"] == "acknowledged":
             self.is_served_here, self.served_at = True, time.time()

@@ -1,14 +1,13 @@
 """Power cuts that drop what hosts and stations have written and not synced."""
 
 import signal
-import struct
 from collections.abc import Sequence
 from pathlib import Path
 
+from caches import writes_in
+
 from . import machine
 from .cluster import Cluster
-
-HEAD = struct.Struct("qqq")
 
 
 class Power:
@@ -40,12 +39,3 @@ class Power:
                         dropped += 1
                 undo.unlink()
         return dropped
-
-
-def writes_in(records: bytes) -> list[tuple[int, int, bytes]]:
-    writes, at = [], 0
-    while at + HEAD.size <= len(records):
-        offset, size, length = HEAD.unpack_from(records, at)
-        at += HEAD.size + length
-        writes.append((offset, size, records[at - length : at]))
-    return writes
