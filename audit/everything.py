@@ -70,6 +70,13 @@ RUNS += [
     ("audit", "crews", 1, "--at-stations 2"),
     ("attacks", "stations-and-hosts", 1, "--duration 70"),
 ]
+RUNS += [
+    ("audit", "tails", 1, "--at-stations 1 --hosts 3 --still --amid power"),
+    ("audit", "crews", 1, "--at-stations 1 --duration 70 --amid power conflicts"),
+    ("audit", "rebounds", 1, "--at-stations 1 --amid power"),
+    ("audit", "stations-and-hosts", 1, "--at-stations 2 --duration 100 --amid power"),
+    ("audit", "restless", 1, "--at-stations 1 --amid conflicts"),
+]
 
 
 def run(options, index):

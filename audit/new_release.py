@@ -7,7 +7,6 @@ The clients carry on throughout, so their records show whether the migration kep
 
 import os
 import shutil
-import subprocess
 import time
 from pathlib import Path
 from typing import Any
@@ -101,9 +100,10 @@ class Change(Faults):
 
     def add_stations(self) -> None:
         ground, deployment = self.ground, self.ground.deployment
+        key = deployment.directory / "cluster.key"
         for number in (1, 2):
             credential = deployment.directory / f"station-farm-{number}.credential"
-            deployment.run("keys", "station", f"farm/{number}", "--out", credential, "--key", deployment.directory / "cluster.key")
+            deployment.run("keys", "station", f"farm/{number}", "--out", credential, "--key", key)
         ground.stations = deployment.start_stations()
         ground.programs |= {f"station {number}": station for number, station in enumerate(ground.stations, 1)}
         # A file with other addresses could not be signed as the next version.
