@@ -14,7 +14,6 @@
 //! | two for `bundles` | Fetch, compile and delete bundles; replace one that has rotted |
 //! | `planner` | Asks the sky where sessions should be |
 //! | `configuration` | Checks, applies and stores new versions of the cluster's configuration |
-//! | `core_affinity` | Finds the live thread a core of its own |
 //!
 //! A host knows nothing of emulation. All that it takes from its machine is an [`Environment`].
 
@@ -26,7 +25,6 @@ mod clock;
 pub mod config;
 mod configuration;
 mod copy;
-mod core_affinity;
 mod dependencies;
 mod directories;
 mod environment;
@@ -43,7 +41,6 @@ mod telemetry;
 mod transfers;
 
 pub use config::HostConfig;
-pub use core_affinity::keep_off_live_cores;
 pub use environment::{Environment, RealEnvironment};
 pub use error::HostError;
 pub use host::{Host, Stopper};

@@ -60,7 +60,7 @@ impl CoreCounter {
 
 /// Sums the idle time of some cores in the text of `/proc/stat`. Waiting for a disk counts as idle. Work at a low
 /// priority does not, because it gets a share of even a fully loaded machine.
-pub(crate) fn idle_ticks(statistics: &str, is_allowed: impl Fn(usize) -> bool) -> u64 {
+fn idle_ticks(statistics: &str, is_allowed: impl Fn(usize) -> bool) -> u64 {
     let of_core = |line: &str| {
         let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
         let idle = times.split_whitespace().skip(3).take(2).filter_map(|it| it.parse::<u64>().ok());

@@ -87,8 +87,7 @@ impl Testbed {
         let without_headsets =
             stations.iter().filter(|it| !it.is_separate || scenario.stations.websocket_share == 0.0);
         settings.forwarders = without_headsets.flat_map(StationPlace::terminals).collect();
-        let emulator =
-            off_live_cores(|| Emulator::start(sky.clone(), settings)).doing("start the link emulator")?;
+        let emulator = Emulator::start(sky.clone(), settings).doing("start the link emulator")?;
         let key = cluster_spec.fleet.key.clone();
         let mut book = address_book(&emulator, sky, scenario.hosts.cells);
         book.stations = stations.iter().map(|station| station.id).collect();
@@ -119,7 +118,7 @@ impl Testbed {
         if let Some(host) = testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
             return Err(Error::failed(format_args!("start {}", host.id), host.log_tail()));
         }
-        testbed.ground = off_live_cores(|| Ground::start(stations, &testbed, cluster_spec))?;
+        testbed.ground = Ground::start(stations, &testbed, cluster_spec)?;
         Ok(testbed)
     }
 
@@ -184,15 +183,6 @@ impl Drop for Testbed {
     fn drop(&mut self) {
         self.stop_hosts();
     }
-}
-
-/// Threads inherit the core affinity of the thread that starts them.
-fn off_live_cores<T: Send>(start: impl FnOnce() -> T + Send) -> T {
-    let start = || {
-        statite_host::keep_off_live_cores();
-        start()
-    };
-    std::thread::scope(|scope| scope.spawn(start).join().expect("starting does not panic"))
 }
 
 fn emulation(
