@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crossbeam_channel::{Receiver, Sender};
 use statite_membrane::{Cut, Image};
-use statite_protocol::{BaseMetadata, CopySpec, Job, Order, Position};
+use statite_protocol::{BaseMetadata, Batch, CopySpec, Job, Order, Position};
 use statite_transfer::Fetched;
 
 use super::cut::LateCut;
@@ -26,7 +26,15 @@ impl Work {
         if let Self::Job(job) = self { Some(&job.order) } else { None }
     }
 
-    /// For turns: which element of `WorkQueue::time_per_item` applies, and how many times.
+    /// Whether these are turns that a client or a fence is waiting for.
+    pub fn is_awaited(&self) -> bool {
+        matches!(
+            self.order(),
+            Some(Order::Replay { eager: true, .. } | Order::Run(Batch { is_backlog: false, .. }))
+        )
+    }
+
+    /// For turns: 0 and the number of events to run, or 1 and the number of entries to replay.
     pub fn size(&self) -> Option<(usize, u32)> {
         match self.order()? {
             Order::Run(batch) => Some((0, batch.events.len().max(1) as u32)),

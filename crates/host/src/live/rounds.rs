@@ -1,0 +1,88 @@
+//! The live thread's loop: it sleeps, does a round, and runs the short turns that the round has ordered.
+
+use std::io;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use statite_net::Event;
+use statite_protocol::Action;
+use statite_store::Refused;
+use statite_sys::{Slices, prefer};
+
+use super::Live;
+use super::cadence::Cadence;
+use super::standby::Standby;
+
+/// Turns may keep the live thread for this long, before another thread takes its place.
+const LONGEST_ABSENCE: Duration = Duration::from_millis(1);
+/// While packets come this often, mail that is not urgent waits for the next round, for at most this long.
+const BUSY_WITHIN: Duration = Duration::from_millis(3);
+
+pub(crate) struct Rounds {
+    live: Live,
+    cadence: Cadence,
+    standby: Arc<Standby<Box<Self>>>,
+    /// When packets last came, and when they did before that.
+    arrivals: [Instant; 2],
+    /// These two are kept for their allocations.
+    events: Vec<Event>,
+    actions: Vec<Action>,
+    ended: Sender<Result<(), Refused>>,
+}
+
+impl Rounds {
+    /// The answer comes once the host has stopped, and all of `live` has been dropped.
+    pub fn start(live: Live, least_interval: Duration) -> io::Result<Receiver<Result<(), Refused>>> {
+        let (ended, end) = bounded(1);
+        let rounds = Box::new(Self {
+            live,
+            cadence: Cadence::new(least_interval),
+            standby: Standby::new(Self::take_over)?,
+            arrivals: [Instant::now(); 2],
+            events: Vec::new(),
+            actions: Vec::new(),
+            ended,
+        });
+        thread::Builder::new().name("live".into()).spawn(move || rounds.run())?;
+        Ok(end)
+    }
+
+    fn take_over(mut self: Box<Self>) {
+        self.live.copies.stop_awaiting_turns();
+        self.run();
+    }
+
+    fn run(mut self: Box<Self>) {
+        prefer(Slices::Short);
+        let (standby, mut outcome) = (self.standby.clone(), Ok(()));
+        while outcome.is_ok() && !self.live.has_left() {
+            let began = self.wait();
+            outcome = self.live.round(began, &mut self.events, &mut self.actions);
+            match self.live.copies.start_short_turns(|| outcome.is_ok() && standby.is_ready()) {
+                Some(turns) => match standby.cover(self, LONGEST_ABSENCE, || turns.run()) {
+                    Some(rounds) => self = rounds,
+                    None => return,
+                },
+                None => self.cadence.sleep_until_next_round(began),
+            }
+        }
+        let ended = self.ended.clone();
+        drop(self);
+        let _ = ended.send(outcome);
+    }
+
+    /// Returns when it woke.
+    fn wait(&mut self) -> Instant {
+        let now = Instant::now();
+        let is_busy = now < self.arrivals[1] + BUSY_WITHIN;
+        let mail = self.live.inbox.deadline(now, is_busy.then(|| now + BUSY_WITHIN));
+        self.live.endpoint.wait(self.live.deadline().into_iter().chain(mail).min());
+        let woke = Instant::now();
+        if self.live.endpoint.may_have_arrivals() {
+            self.arrivals = [woke, self.arrivals[0]];
+        }
+        woke
+    }
+}
