@@ -70,10 +70,18 @@ impl<'a> Outputs<'a> {
 
     pub fn get(self, number: Seq) -> Option<&'a [u8]> {
         let Outbox { settled, own, numbers, past_broadcast, .. } = self.outbox;
-        match numbers.binary_search(&number) {
-            Ok(place) => own.get(own.settled().next() + place as u64),
-            Err(_) if number <= *settled => None,
-            Err(earlier) => self.broadcasts.get(*past_broadcast + number.beyond(*settled) - earlier as u64),
+        let earlier = number.0.checked_sub(settled.next().0).filter(|_| number <= self.last())? as usize;
+        // At most all of the broadcasts come earlier. There are usually few, which leaves little to search.
+        let shared = self.broadcasts.last().beyond(*past_broadcast) as usize;
+        let (mut place, mut end) = (earlier.saturating_sub(shared), earlier.min(numbers.len()));
+        while place < end {
+            let middle = place.midpoint(end);
+            if numbers[middle] < number { place = middle + 1 } else { end = middle }
+        }
+        if numbers.get(place) == Some(&number) {
+            own.get(own.settled().next() + place as u64)
+        } else {
+            self.broadcasts.get(past_broadcast.next() + (earlier - place) as u64)
         }
     }
 
