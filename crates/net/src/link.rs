@@ -88,6 +88,8 @@ pub(crate) struct Link {
     pub has_outlived_replacement: bool,
     /// Whether it is on the endpoint's list for the next flush.
     pub dirty: bool,
+    /// Until then it sends nothing unless it has a message.
+    pub quiet_until: Instant,
     pub flows: Flows,
     envelope_keys: Option<Box<EnvelopeKeys>>,
     /// Indexed by lane, up to the highest lane that has been used.
@@ -129,6 +131,7 @@ impl Link {
             used: false,
             has_outlived_replacement: false,
             dirty: false,
+            quiet_until: now,
             flows: Flows::default(),
             envelope_keys: None,
             merges: Vec::new(),
@@ -345,6 +348,10 @@ impl Link {
             .into_iter()
             .chain(self.ack_wait.as_ref().map(|ack_wait| ack_wait.until))
             .min()
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.urgent
     }
 
     pub fn unanswered_probes(&self) -> u32 {

@@ -1,12 +1,17 @@
 //! Runs timers, and turns queued messages into packets.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quinn_proto::ConnectionHandle;
 
 use super::Endpoint;
 use super::lifecycle::{CloseReason, handshake_deadline};
+use crate::address::Plane;
 use crate::link::Stage;
+
+/// A busy live connection carries a message every millisecond. A packet of QUIC's own, such as an acknowledgement,
+/// would cost as much as that and wake the peer. So for this long after a message, those wait for the next.
+const NEXT_MESSAGE_WITHIN: Duration = Duration::from_micros(1500);
 
 impl Endpoint {
     /// Runs the timers that are due and sends what may be sent. No datagram outlives this call.
@@ -32,6 +37,15 @@ impl Endpoint {
 
     fn flush_link(&mut self, handle: ConnectionHandle, now: Instant) {
         let link = self.links.get_mut(handle);
+        let has_message = link.is_urgent()
+            || matches!(link.stage, Stage::Open(peer) if self.routes.get(&peer).is_some_and(|it| !it.is_empty()));
+        if has_message && self.config.plane == Plane::Live {
+            link.quiet_until = now + NEXT_MESSAGE_WITHIN;
+        }
+        let quiet_until = link.quiet_until;
+        if !has_message && now < quiet_until {
+            return self.links.set_deadline(handle, Some(quiet_until));
+        }
         let handshake = handshake_deadline(link);
         if handshake.is_some_and(|deadline| deadline <= now) || !link.probe_if_due(now) {
             return self.end(handle, CloseReason::Lost, now);
@@ -51,7 +65,10 @@ impl Endpoint {
         };
         let paced = route.and_then(|route| route.feed(link, now));
         link.transmit(&mut self.socket, now);
-        let deadline = [link.next_deadline(now), handshake, paced].into_iter().flatten().min();
+        let deadline = [link.next_deadline(now).map(|it| it.max(quiet_until)), handshake, paced]
+            .into_iter()
+            .flatten()
+            .min();
         self.links.set_deadline(handle, deadline);
     }
 }
