@@ -17,7 +17,8 @@ fn longest_log_mib(state_mib: u64, sessions: usize) -> u64 {
         assert_eq!(node.operate(ms(0), Request::Found(spec)), Response::Done);
     }
     node.poll(ms(0), &mut Vec::new());
-    let (&session, replica) = node.replicas.iter_mut().next().unwrap();
+    let session = *node.replicas.keys().next().unwrap();
+    let replica = node.replicas.get_mut(&session).unwrap();
     let (ctx, member) = (node.host.at(ms(0), session), &mut replica.member);
     let is_outgrown_after = |mib: &u64| {
         member.consensus.log_mut().appended_bytes = mib * MIB + 1;
