@@ -9,7 +9,9 @@ use statite_sky::forecast::SessionDemand;
 use statite_sky::{Engine, HostId, Sky};
 
 const MIB: f64 = (1 << 20) as f64;
-const PAGE: f64 = 4096.0;
+pub(crate) const PAGE: f64 = 4096.0;
+/// What one of the reference app's writes adds to a transfer of lines.
+pub(crate) const LINE: f64 = 36.0;
 
 /// One modelled input stands for all the real inputs in this much time. It must stay well under the largest lag at
 /// which a copy counts as hot.
@@ -134,12 +136,12 @@ impl Costs {
         Duration::from_secs_f64(self.state_bytes() as f64 / COPY_RATE)
     }
 
-    /// The pages that the reference app changes in so many turns, packed as a base is.
-    pub fn changed_bytes(&self, turns: u64) -> u64 {
+    /// The pages or lines that the reference app changes in so many turns, packed as a base is.
+    pub fn changed_bytes(&self, turns: u64, unit: f64) -> u64 {
         let (load, state) = (&self.load, self.state_bytes() as f64);
         let seconds = self.step.as_secs_f64() * turns as f64;
         let region = |mib: u32| (f64::from(mib) * MIB).min(state / 4.0);
-        let written = load.input_rate() * f64::from(load.writes) * seconds * PAGE;
+        let written = load.input_rate() * f64::from(load.writes) * seconds * unit;
         let hit = |written: f64, region: f64| region * (1.0 - (-written / region.max(PAGE)).exp());
         let ring = (load.bytes_per_second() * seconds).min(region(load.ring_mib));
         let near = ring + hit(written * load.hot_share, region(load.hot_mib));

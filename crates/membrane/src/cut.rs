@@ -5,16 +5,20 @@
 //! the other thread copies those pages again, and if few, they are copied on the spot and the image is
 //! exact. Cards are only ever read between turns on the app's own thread, so no ordering between the two
 //! threads matters beyond that of handing the cut back and forth.
+//!
+//! A cut can also [update](Cut::update) an earlier image, and say in which [`Lines`] it did. It finds them by comparing,
+//! so the app pays nothing between the two cuts, and nothing that happened between them can be missed.
 
 use std::{
     mem,
+    ops::Range,
     sync::{Arc, Weak},
 };
 
 use statite_sys::give_way;
 
 use crate::{
-    Image, ImageError, PAGE,
+    Image, ImageError, Lines, PAGE,
     load::OVERHANG,
     region::{Lent, Region, release},
 };
@@ -33,13 +37,16 @@ pub struct Cut {
     copy: Option<Region>,
     /// Pages whose copy is out of date.
     stale: Vec<u32>,
+    /// Where the copy has been changed, if that is wanted.
+    changed: Option<Lines>,
     rounds: u32,
     token: Arc<()>,
 }
 
 #[must_use]
 pub enum Finish {
-    Done(Image),
+    /// The lines are those of an [update](Cut::update).
+    Done(Image, Option<Lines>),
     /// Call [`Cut::copy`] and try again.
     Again(Cut),
     /// Another instance began the cut, perhaps one that this has since replaced. It is abandoned.
@@ -56,6 +63,13 @@ impl Cut {
         self.copy = Some(spare.memory);
     }
 
+    /// The same, but it writes only what differs from `earlier`, and notes where. That may be any image, even one from
+    /// before an upgrade.
+    pub fn update(&mut self, earlier: Image) {
+        self.overwrite(earlier);
+        self.changed = Some(Lines::default());
+    }
+
     /// One round of copying, for any thread but the app's. The first takes all of memory.
     pub fn copy(&mut self) -> Result<(), ImageError> {
         let copy = match &mut self.copy {
@@ -66,11 +80,11 @@ impl Cut {
         let added = if self.rounds == 0 { 0 } else { copy.len() }..self.source.size();
         copy.resize(added.end)?;
         for start in added.clone().step_by(PAGES_IN_STOP * PAGE) {
-            self.source.copy_to(copy, start..added.end.min(start + PAGES_IN_STOP * PAGE));
+            take(&self.source, copy, start..added.end.min(start + PAGES_IN_STOP * PAGE), &mut self.changed);
             give_way();
         }
         for pages in mem::take(&mut self.stale).chunks(PAGES_IN_STOP) {
-            refresh(&self.source, copy, pages);
+            refresh(&self.source, copy, pages, &mut self.changed);
             give_way();
         }
         self.rounds += 1;
@@ -78,10 +92,25 @@ impl Cut {
     }
 }
 
-fn refresh(source: &Lent, copy: &mut Region, pages: &[u32]) {
+fn refresh(source: &Lent, copy: &mut Region, pages: &[u32], changed: &mut Option<Lines>) {
     for &page in pages {
         let start = page as usize * PAGE;
-        source.copy_to(copy, start..copy.len().min(start + PAGE + OVERHANG));
+        take(source, copy, start..copy.len().min(start + PAGE + OVERHANG), changed);
+    }
+}
+
+fn take(source: &Lent, copy: &mut Region, range: Range<usize>, changed: &mut Option<Lines>) {
+    let Some(changed) = changed else { return source.copy_to(copy, range) };
+    let mut old = [0; PAGE];
+    for start in range.clone().step_by(PAGE) {
+        let page = start..range.end.min(start + PAGE);
+        // The source may change at any moment, so the lines are found in what was really copied.
+        if !source.matches(start, &copy[page.clone()]) {
+            let old = &mut old[..page.len()];
+            old.copy_from_slice(&copy[page.clone()]);
+            source.copy_to(copy, page.clone());
+            changed.compare(start, old, &copy[page]);
+        }
     }
 }
 
@@ -105,7 +134,7 @@ impl Cuts {
         self.collect(cards);
         let token = Arc::new(());
         self.0.push(Watch { cut: Arc::downgrade(&token), written: Vec::new() });
-        Cut { source: source.clone(), copy: None, stale: Vec::new(), rounds: 0, token }
+        Cut { source: source.clone(), copy: None, stale: Vec::new(), changed: None, rounds: 0, token }
     }
 
     pub fn finish(&mut self, cards: &mut [u8], mut cut: Cut, header: Vec<u8>) -> Finish {
@@ -118,8 +147,8 @@ impl Cuts {
         // Memory that has grown needs fresh pages, and the kernel can take milliseconds to supply them.
         match cut.copy.take_if(|copy| is_quick && copy.len() == cut.source.size()) {
             Some(mut memory) => {
-                refresh(&cut.source, &mut memory, &cut.stale);
-                Finish::Done(Image { header, memory })
+                refresh(&cut.source, &mut memory, &cut.stale, &mut cut.changed);
+                Finish::Done(Image { header, memory }, cut.changed)
             }
             None => Finish::Again(cut),
         }

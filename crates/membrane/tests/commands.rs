@@ -58,7 +58,7 @@ impl Moving {
         let turn = record(&mut self.source, event).unwrap();
         let base = loop {
             match self.source.finish_cut(cut) {
-                Finish::Done(image) => break image,
+                Finish::Done(image, _) => break image,
                 Finish::Again(again) => cut = again,
                 Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
             }

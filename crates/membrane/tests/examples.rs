@@ -53,14 +53,16 @@ impl Crew {
         work(self);
         let base = loop {
             match self.source.finish_cut(cut) {
-                Finish::Done(image) => break image,
+                Finish::Done(image, _) => break image,
                 Finish::Again(again) => cut = again,
                 Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
             }
             cut.copy().unwrap();
         };
         self.log.clear();
+        let mut learner = Learner::of(&self.source);
         work(self);
+        learner.catch_up(&mut self.source);
         self.source = restored(&self.bundle, engine, &base);
         for (event, turn) in &self.log {
             assert_eq!(replay(&mut self.source, event, &turn.tape).unwrap(), turn.emitted);

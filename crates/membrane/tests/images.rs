@@ -7,19 +7,12 @@ use std::thread;
 use common::*;
 use proptest::prelude::*;
 use statite_membrane::{
-    Bundle, Cut, Engine, Finish, Image, ImageError, PAGE, Program, SystemBindings, Wasm, page_hash,
+    Bundle, Cut, Engine, Finish, Image, ImageError, LINE, PAGE, Program, SystemBindings, Wasm, page_hash,
 };
 use statite_protocol::App;
 
-fn finish(wasm: &mut Wasm, mut cut: Cut) -> Image {
-    loop {
-        match wasm.finish_cut(cut) {
-            Finish::Done(image) => return image,
-            Finish::Again(again) => cut = again,
-            Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
-        }
-        cut.copy().unwrap();
-    }
+fn finish(wasm: &mut Wasm, cut: Cut) -> Image {
+    complete(wasm, cut).0
 }
 
 /// The copy is made before the write, so the image is right only if the write was marked.
@@ -56,6 +49,15 @@ fn a_cut_sees_every_kind_of_write_even_across_a_page_boundary() {
             cut.copy().unwrap();
             said(&mut wasm, address as u64);
             assert_eq!(finish(&mut wasm, cut).hash(), state_hash(&wasm), "{engine} at {address}: {write}");
+
+            // The same goes for lines, whether the write comes before they are looked for or meanwhile.
+            let mut learner = Learner::of(&wasm);
+            said(&mut wasm, (address + PAGE) as u64);
+            assert!(learner.catch_up(&mut wasm) > LINE, "{write}");
+            let mut cut = learner.ask(&mut wasm);
+            cut.copy().unwrap();
+            said(&mut wasm, (address + 2 * PAGE) as u64);
+            assert!(learner.take(complete(&mut wasm, cut), &wasm) > LINE, "{write}");
         }
     }
 }
@@ -107,7 +109,7 @@ fn a_cut_taken_while_turns_run_equals_a_copy_that_was_never_cut() {
                     !copier.is_finished()
                 } {}
                 match wasm.finish_cut(copier.join().unwrap()) {
-                    Finish::Done(image) => break image,
+                    Finish::Done(image, _) => break image,
                     Finish::Again(again) => cut = again,
                     Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
                 }
@@ -117,6 +119,68 @@ fn a_cut_taken_while_turns_run_equals_a_copy_that_was_never_cut() {
             assert_eq!(said(&mut wasm, writes), said(&mut twin, writes));
         }
     }
+}
+
+#[test]
+fn lines_found_while_turns_run_give_what_replay_gives() {
+    for (engine, writes) in Engine::ALL.into_iter().flat_map(|engine| [(engine, 3), (engine, 600)]) {
+        let (mut donor, mut replayed) =
+            (started(&scribbler(), engine), started(&scribbler(), Engine::Cranelift));
+        let mut learner = Learner::of(&donor);
+        let mut turn = |donor: &mut Wasm| {
+            let tape = record(donor, &input(writes)).unwrap().tape;
+            replay(&mut replayed, &input(writes), &tape).unwrap();
+        };
+        for _ in 0..3 {
+            (0..60).for_each(|_| turn(&mut donor));
+            let mut cut = learner.ask(&mut donor);
+            let done = loop {
+                let copier = thread::spawn(move || cut.copy().map(|()| cut).unwrap());
+                while !copier.is_finished() {
+                    turn(&mut donor);
+                }
+                match donor.finish_cut(copier.join().unwrap()) {
+                    Finish::Done(image, lines) => break (image, lines),
+                    Finish::Again(again) => cut = again,
+                    Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
+                }
+            };
+            learner.take(done, &donor);
+        }
+        let mut caught_up = restored(&scribbler(), Engine::Winch, &learner.image);
+        assert_eq!(said(&mut caught_up, 5), said(&mut replayed, 5));
+        assert_eq!(state_hash(&caught_up), state_hash(&replayed));
+    }
+}
+
+#[test]
+fn only_lines_that_differ_are_sent_and_none_from_a_turn_that_was_undone() {
+    let on_input = "(i32.store8 (i32.wrap_i64 (call $argument)) (i32.const 1)) (drop (memory.grow (i32.const 1)))
+        (if (i64.eq (call $argument) (i64.const 999)) (then unreachable)) (i64.store (i32.const 8) (i64.const 0))";
+    let mut donor = started(&app("", "(memory 1)", on_input), Engine::default());
+    let mut learner = Learner::of(&donor);
+    for (address, bytes) in [(100, LINE), (100, 0), (70_000, LINE)] {
+        said(&mut donor, address);
+        assert_eq!(learner.catch_up(&mut donor), bytes);
+    }
+    assert!(donor.checkpoint());
+    let doomed = Learner::of(&donor).ask(&mut donor);
+    record(&mut donor, &input(999)).unwrap_err();
+    assert!(matches!(donor.finish_cut(doomed), Finish::Failed));
+    assert!(donor.roll_back());
+    assert_eq!(learner.catch_up(&mut donor), 0);
+}
+
+/// An upgrade replaces the instance, and may leave less memory, which then grows over where the old data was.
+#[test]
+fn lines_follow_a_memory_that_shrinks_and_grows_again() {
+    let mut old = started(&scribbler(), Engine::default());
+    said(&mut old, 5000);
+    let mut learner = Learner::of(&old);
+    let mut new = started(&app("", "(memory 1)", "(drop (memory.grow (i32.const 9)))"), Engine::default());
+    assert!(learner.catch_up(&mut new) > 0);
+    said(&mut new, 0);
+    assert_eq!(learner.catch_up(&mut new), 0);
 }
 
 #[test]

@@ -62,7 +62,10 @@ fn running(old: &Bundle, new: &Bundle, engine: Engine) -> (Wasm, Event) {
 fn the_data_the_timers_and_the_count_of_effects_pass_to_the_new_version_on_every_engine() {
     let (old, new) = (version("", EXPORT), version("", &importing(TAKE)));
     let (mut source, upgrade) = running(&old, &new, Engine::Cranelift);
+    let mut learner = Learner::of(&source);
     let turn = record(&mut source, &upgrade).unwrap();
+    learner.catch_up(&mut source);
+    assert_eq!(said(&mut restored(&new, Engine::Winch, &learner.image), 2), [42, 2]);
     assert!(matches!(turn.emitted[..], [Emission::Output { .. }]));
     for engine in Engine::ALL {
         let (mut follower, _) = running(&old, &new, engine);

@@ -85,10 +85,12 @@ fn an_open_asset_keeps_its_place_across_a_move() {
         &[OPEN, read, "(call $seek (i32.const 4) (i64.const -2) (i32.const 2) (i32.const 512))"],
     );
     let mut wasm = started(&app, Engine::Cranelift);
+    let mut learner = Learner::of(&wasm);
     assert_eq!(said(&mut wasm, 0), [0, 4]);
     assert_eq!(said(&mut wasm, 1), [0, i64::from_le_bytes(*b"0123\x04\0\0\0")]);
 
-    let mut wasm = restored(&app, Engine::Winch, &wasm.image().unwrap());
+    learner.catch_up(&mut wasm);
+    let mut wasm = restored(&app, Engine::Winch, &learner.image);
     assert_eq!(said(&mut wasm, 1), [0, i64::from_le_bytes(*b"4567\x04\0\0\0")]);
     assert_eq!(said(&mut wasm, 2), [0, 14]);
     assert_eq!(said(&mut wasm, 1), [0, i64::from_le_bytes(*b"ef\0\0\x02\0\0\0")]);

@@ -19,6 +19,8 @@ pub enum BaseKind {
     /// From the donor's copy, between two turns.
     #[default]
     Cut,
+    /// The same, and the donor keeps the cut for a while, to be asked for [lines](crate::Delta::Lines).
+    KeptCut,
     /// From the donor's disk, if it has one from this index on. Otherwise a cut.
     StoredFrom(Index),
 }

@@ -72,7 +72,7 @@ impl Session {
             match finish {
                 Finish::Again(again) => cut = again,
                 Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
-                Finish::Done(image) => {
+                Finish::Done(image, _) => {
                     let total = began.elapsed();
                     assert!(image.memory() == self.wasm.image().unwrap().memory());
                     return (longest, total, round, slowest);

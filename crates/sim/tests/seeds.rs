@@ -39,6 +39,9 @@ fn so_does_a_set_with_every_kind_of_incident() {
     assert_eq!(incidents, 11, "\n{}", sweep.tally);
     for what in [
         "closes",
+        "rounds of lines",
+        "rounds of lines that broke off",
+        "rounds of lines that never began",
         "fences through the site",
         "copies lost",
         "copies repeated",

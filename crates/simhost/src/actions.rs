@@ -73,8 +73,8 @@ pub fn work(host: &mut impl Host, session: SessionId) {
     while let Some(worked) = host.run_job(session) {
         match worked {
             Worked::Done(report) => host.report(*report),
-            Worked::AwaitsDonor(copy, donor) => {
-                begin_transfer(host, session, donor, Purpose::DeltaSync(copy))
+            Worked::AwaitsDonor(copy, donor, by) => {
+                begin_transfer(host, session, donor, Purpose::DeltaSync(copy, by))
             }
         }
     }
@@ -106,13 +106,13 @@ pub fn end_transfer<H: Host>(host: &mut H, number: u64, arrival: Arrival<H::Base
             }
             host.schedule(session, Step::Keep(id, base));
         }
-        Purpose::DeltaSync(id) if !is_copy(host, session, id) => {}
-        Purpose::DeltaSync(_) if is_untouched => {
+        Purpose::DeltaSync(id, _) if !is_copy(host, session, id) => {}
+        Purpose::DeltaSync(..) if is_untouched => {
             let machine = copy(host, session).and_then(|copy| copy.runner.take_machine());
             install(host, session, machine);
         }
         // One that fails part of the way leaves the copy half patched.
-        Purpose::DeltaSync(_) => restore(host, session, base),
+        Purpose::DeltaSync(..) => restore(host, session, base),
     }
 }
 

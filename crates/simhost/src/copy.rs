@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use statite_protocol::{
-    App, CopyId, CopyReport, CopySpec, HostId, Job, JobReport, Machine, Order, Origin, Runner, Usage,
+    App, CopyId, CopyReport, CopySpec, Delta, HostId, Job, JobReport, Machine, Order, Origin, Runner, Usage,
 };
 
 /// Where the state that a copy waits for comes from. It takes no job until then.
@@ -22,7 +22,7 @@ pub enum Await {
 pub enum Worked {
     Done(Box<JobReport>),
     /// The copy waits for this host's state, which [`LiveCopy::install`] gives it.
-    AwaitsDonor(CopyId, HostId),
+    AwaitsDonor(CopyId, HostId, Delta),
 }
 
 pub struct LiveCopy<A> {
@@ -36,6 +36,8 @@ pub struct LiveCopy<A> {
     awaits: Option<Await>,
     /// The job that it is doing or waiting in.
     job: u64,
+    /// It has done no job since it was given its state.
+    is_untouched: bool,
 }
 
 impl<A: App> LiveCopy<A> {
@@ -48,6 +50,7 @@ impl<A: App> LiveCopy<A> {
             jobs: VecDeque::new(),
             awaits: Some(if spec.from == Origin::Fetch { Await::Fetch } else { Await::Disk }),
             job: 0,
+            is_untouched: false,
         }
     }
 
@@ -62,7 +65,7 @@ impl<A: App> LiveCopy<A> {
 
     /// Ends a build or a delta sync.
     pub fn install(&mut self, machine: Result<Machine<A>, String>) -> JobReport {
-        self.awaits = None;
+        (self.awaits, self.is_untouched) = (None, true);
         self.runner.install(self.job, machine)
     }
 
@@ -75,12 +78,17 @@ impl<A: App> LiveCopy<A> {
     /// `measure` says what a number of turns has cost.
     pub fn work(&mut self, Job { number, order }: Job, measure: impl FnOnce(&A, u32) -> Usage) -> Worked {
         self.job = number;
+        let is_untouched = std::mem::take(&mut self.is_untouched);
         let report = match order {
             Order::Run(batch) => self.runner.run(number, batch, || true, measure),
             Order::Replay { entries, .. } => self.runner.replay(number, entries.iter(), measure),
-            Order::DeltaSync { donor } => {
+            Order::DeltaSync { donor, by } => {
+                assert!(
+                    is_untouched || by == Delta::Pages,
+                    "lines fit only the cut that they were found against"
+                );
                 self.awaits = Some(Await::DeltaSync);
-                return Worked::AwaitsDonor(self.id, donor);
+                return Worked::AwaitsDonor(self.id, donor, by);
             }
         };
         Worked::Done(Box::new(report.expect("a copy that is free for a job has an instance")))

@@ -1,7 +1,7 @@
 //! States on their way between copies, disks and hosts.
 
 use statite_protocol::{
-    App, BaseKind, CopyId, Fetch, HostId, Index, Machine, Position, SessionId, TransferId,
+    App, BaseKind, CopyId, Delta, Fetch, HostId, Index, Machine, Position, SessionId, TransferId,
 };
 
 use crate::copy::LiveCopy;
@@ -38,7 +38,7 @@ pub struct Transfer {
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Base(TransferId, Fetch),
-    DeltaSync(CopyId),
+    DeltaSync(CopyId, Delta),
 }
 
 /// What has reached the receiver when a transfer ends.

@@ -61,10 +61,15 @@ impl Base {
     }
 }
 
+/// Names the very bytes that a donor sent, so that it can be asked what has changed since.
+#[derive(Clone, Copy, Debug)]
+pub struct CutId(pub(crate) crate::wire::TransferId);
+
 /// A base that is verified and durable on this host.
 #[derive(Debug)]
 pub struct Fetched {
     pub position: Position,
     /// The same base in memory, if [`Transfer::keep`](crate::Transfer::keep) came in time. Otherwise use [`Base::load`].
     pub kept: Option<Base>,
+    pub cut: CutId,
 }

@@ -1,6 +1,6 @@
 //! Where a donor gets the state that it sends.
 
-use statite_membrane::Image;
+use statite_membrane::{Image, Lines};
 use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
 
@@ -13,6 +13,9 @@ pub trait Donor: Send + Sync {
     ///
     /// The cut may overwrite `spare`, an image that has been sent.
     fn cut(&self, session: SessionId, spare: Option<Image>) -> Result<Base, String>;
+
+    /// As `cut`, into the memory of an earlier one. Returns where the two differ, too.
+    fn cut_again(&self, session: SessionId, earlier: Image) -> Result<(Base, Lines), String>;
 
     /// About how many bytes a cut of the session would have. It must answer at once.
     fn size(&self, session: SessionId) -> u64;

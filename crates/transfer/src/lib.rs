@@ -13,6 +13,7 @@ mod base;
 mod donor;
 mod error;
 mod fetches;
+mod lines;
 mod manager;
 mod path;
 mod payload;
@@ -20,6 +21,7 @@ mod pipe;
 mod pump;
 mod relay;
 mod schedule;
+mod sent_cuts;
 mod settings;
 mod shipments;
 mod socket;
@@ -40,7 +42,7 @@ pub mod donating {
     };
 }
 
-pub use base::{Base, Fetched};
+pub use base::{Base, CutId, Fetched};
 pub use donor::Donor;
 pub use error::{DeltaSyncError, Error, StartError};
 pub use manager::{Transfer, TransferManager};

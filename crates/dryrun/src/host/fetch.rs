@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_protocol::{BaseKind, Fetch, HostId, Input, Priority, SessionId, Urgency};
-use statite_simhost::{Arrival, Transfer, end_transfer};
+use statite_protocol::{BaseKind, Delta, Fetch, HostId, Input, Priority, SessionId, Urgency};
+use statite_simhost::{Arrival, Purpose, Transfer, end_transfer};
 use statite_transfer::donating::{
     HEARTBEAT_INTERVAL, Message, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
 };
@@ -54,8 +54,12 @@ impl Process {
                 heard: now,
             },
         );
-        let want =
-            if fetch.is_some() { Want::Base(session, BaseKind::Cut) } else { Want::DeltaSync(session) };
+        let want = match transfer.purpose {
+            Purpose::Base(..) => Want::Base(session, BaseKind::Cut),
+            Purpose::DeltaSync(_, Delta::Pages) => Want::DeltaSync(session),
+            // A donor here has room to keep every cut, so it need not be told which.
+            Purpose::DeltaSync(_, Delta::Lines) => Want::Lines(session, id),
+        };
         send(env, self.id, donor, Message::Donor(ToDonor::Ask { id, want, urgency }));
         self.later(env, HEARTBEAT_INTERVAL, HostEvent::Pulse(id));
     }

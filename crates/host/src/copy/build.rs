@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use statite_membrane::{Bindings, Program, Wasm};
 use statite_protocol::{BaseMetadata, BundleHash, CopySpec, HostId, Machine, Position, wire};
-use statite_transfer::{Base, Fetched};
+use statite_transfer::{Base, CutId, Fetched};
 
 use super::bindings::HostBindings;
 use super::instance::Instance;
@@ -26,7 +26,9 @@ impl Instance {
             }
             InitialState::Base(position) => self.load(position)?,
             InitialState::Fetch(delivery) => {
-                match self.fetch(|| delivery.recv()).map_err(|_| "its base did not arrive")? {
+                let fetched = self.fetch(|| delivery.recv()).map_err(|_| "its base did not arrive")?;
+                self.cut.set(Some(fetched.cut));
+                match fetched {
                     Fetched { kept: Some(base), .. } => base,
                     Fetched { position, .. } => self.load(position)?,
                 }
@@ -37,18 +39,26 @@ impl Instance {
     }
 
     /// A delta sync that fails before it has changed anything leaves the copy where it was.
-    pub fn delta_sync(&self, machine: Machine<Wasm>, donor: HostId) -> Result<Machine<Wasm>, String> {
+    pub fn delta_sync(
+        &self,
+        machine: Machine<Wasm>,
+        donor: HostId,
+        since: Option<CutId>,
+    ) -> Result<Machine<Wasm>, String> {
         let Machine { app, base_metadata, .. } = machine;
         let program = app.program().clone();
         let mut image = app.into_image().map_err(|error| error.to_string())?;
         let (status, manager) = (self.status.clone(), &self.dependencies.transfer_manager);
         let is_discarded = move || status.discarded.load(Ordering::Relaxed);
         let (position, ledger) = match self.fetch(|| {
-            manager.delta_sync_unless(self.session, donor, &mut image, is_discarded, |bytes| {
+            manager.delta_sync_unless(self.session, donor, since, &mut image, is_discarded, |bytes| {
                 self.reserve(bytes).is_ok()
             })
         }) {
-            Ok(reached) => reached,
+            Ok((position, ledger, cut)) => {
+                self.cut.set(Some(cut));
+                (position, ledger)
+            }
             Err(error) if error.spoiled => return Err(format!("a delta sync to {donor} broke off: {error}")),
             Err(error) => {
                 tracing::info!(session = %self.session, %donor, %error, "made no delta sync");

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use parking_lot::Mutex;
-use statite_membrane::Image;
+use statite_membrane::{Cut, Image, Lines};
 use statite_protocol::{BaseMetadata, wire};
 use statite_transfer::Base;
 
@@ -77,13 +77,25 @@ impl Cutter {
         if let Some(spare) = spare {
             cut.overwrite(spare);
         }
+        self.complete(cut).map(|(base, _)| base)
+    }
+
+    pub fn cut_again(&self, earlier: Image) -> Result<(Base, Lines), String> {
+        let mut cut = self.ask(Work::BeginCut)?;
+        cut.update(earlier);
+        self.complete(cut).map(|(base, lines)| (base, lines.expect("an update notes its lines")))
+    }
+
+    fn complete(&self, mut cut: Cut) -> Result<(Base, Option<Lines>), String> {
         loop {
             cut.copy().map_err(|error| error.to_string())?;
             match self.ask(|reply| Work::FinishCut(cut, reply))? {
                 CutProgress::Again(unfinished) => cut = unfinished,
                 CutProgress::Replaced => return Err("the copy delta-synced while it was being cut".into()),
                 CutProgress::Failed => return Err("a turn has failed on this copy; ask another host".into()),
-                CutProgress::Done(base_metadata, image) => return Ok(base(&base_metadata, image)),
+                CutProgress::Done(base_metadata, image, lines) => {
+                    return Ok((base(&base_metadata, image), lines));
+                }
             }
         }
     }

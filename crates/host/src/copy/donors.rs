@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use statite_cluster::Cluster;
-use statite_membrane::Image;
+use statite_membrane::{Image, Lines};
 use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
 use statite_transfer::{Base, Donor};
@@ -22,17 +22,23 @@ impl Donors {
     pub fn new(id: HostId, cluster: Cluster) -> Self {
         Self { cutters: Mutex::default(), id, cluster }
     }
+
+    fn cutter(&self, session: SessionId) -> Result<Cutter, &'static str> {
+        self.cutters.lock().get(&session).cloned().ok_or("it has no live copy of the session")
+    }
 }
 
 impl Donor for Donors {
     fn cut(&self, session: SessionId, spare: Option<Image>) -> Result<Base, String> {
-        let cutter = self.cutters.lock().get(&session).cloned();
-        cutter.ok_or("it has no live copy of the session")?.cut(spare)
+        self.cutter(session)?.cut(spare)
+    }
+
+    fn cut_again(&self, session: SessionId, earlier: Image) -> Result<(Base, Lines), String> {
+        self.cutter(session)?.cut_again(earlier)
     }
 
     fn size(&self, session: SessionId) -> u64 {
-        let cutter = self.cutters.lock().get(&session).cloned();
-        cutter.map_or(0, |cutter| cutter.size())
+        self.cutter(session).map_or(0, |cutter| cutter.size())
     }
 
     fn route(&self, to: HostId) -> Option<Route> {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crossbeam_channel::{Receiver, Sender};
-use statite_membrane::{Cut, Image};
+use statite_membrane::{Cut, Image, Lines};
 use statite_protocol::{BaseMetadata, Batch, CopySpec, Job, Order, Position};
 use statite_transfer::Fetched;
 
@@ -52,7 +52,7 @@ pub(crate) enum InitialState {
 }
 
 pub(crate) enum CutProgress {
-    Done(Box<BaseMetadata>, Image),
+    Done(Box<BaseMetadata>, Image, Option<Lines>),
     Again(Cut),
     /// A delta sync has replaced the state that was being copied.
     Replaced,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use statite_membrane::{
-    Assets, Bindings, Bundle, Engine, Image, LogLevel, Manifest, Program, SystemBindings, Wasm,
+    Assets, Bindings, Bundle, Cut, Engine, Finish, Image, Lines, LogLevel, Manifest, Program, SystemBindings,
+    Wasm,
 };
 use statite_protocol::{App, ClientId, Emission, Event, Trap};
 
@@ -74,6 +75,55 @@ pub fn restored(bundle: &Bundle, engine: Engine, image: &Image) -> Wasm {
     shipped.memory_mut().copy_from_slice(image.memory());
     Wasm::restore(&Program::load(bundle, engine).unwrap(), shipped, Box::new(SystemBindings { probe: 8 }))
         .unwrap()
+}
+
+pub fn complete(wasm: &mut Wasm, mut cut: Cut) -> (Image, Option<Lines>) {
+    loop {
+        match wasm.finish_cut(cut) {
+            Finish::Done(image, lines) => return (image, lines),
+            Finish::Again(again) => cut = again,
+            Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
+        }
+        cut.copy().unwrap();
+    }
+}
+
+/// A host that was sent one cut, and is sent only lines after that.
+pub struct Learner {
+    pub image: Image,
+    donors_cut: Option<Image>,
+}
+
+impl Learner {
+    pub fn of(donor: &Wasm) -> Self {
+        Self { image: donor.image().unwrap(), donors_cut: donor.image().ok() }
+    }
+
+    pub fn ask(&mut self, donor: &mut Wasm) -> Cut {
+        let mut cut = donor.begin_cut();
+        cut.update(self.donors_cut.take().unwrap());
+        cut
+    }
+
+    /// Checks that the lines give the donor's whole state, and returns how many bytes they are.
+    #[track_caller]
+    pub fn take(&mut self, (cut, lines): (Image, Option<Lines>), donor: &Wasm) -> usize {
+        self.image.reshape(cut.header().to_vec(), cut.memory().len()).unwrap();
+        let mut bytes = 0;
+        for run in lines.unwrap().runs() {
+            bytes += run.len();
+            self.image.memory_mut()[run.clone()].copy_from_slice(&cut.memory()[run]);
+        }
+        assert_eq!(self.image.hash(), state_hash(donor));
+        self.donors_cut = Some(cut);
+        bytes
+    }
+
+    #[track_caller]
+    pub fn catch_up(&mut self, donor: &mut Wasm) -> usize {
+        let cut = self.ask(donor);
+        self.take(complete(donor, cut), donor)
+    }
 }
 
 pub fn start() -> Event {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use statite_protocol::{Fetch, HostId, SessionId, Urgency};
-use statite_simhost::{Arrival, Step, Transfer, end_transfer, take_step};
+use statite_protocol::{Delta, Fetch, HostId, SessionId, Urgency};
+use statite_simhost::{Arrival, Purpose, Step, Transfer, end_transfer, take_step};
 
 use crate::event::{HostEvent, PendingOperation};
 use crate::report::Checked;
@@ -93,7 +93,7 @@ impl World {
     }
 
     fn arrive(&mut self, id: HostId, number: u64) -> Option<()> {
-        let donor = self.process(id)?.workers.transfers.get(number)?.donor;
+        let Transfer { donor, purpose, .. } = self.process(id)?.workers.transfers.get(number)?;
         let arrival = match self.process(id)?.in_transit.remove(&number) {
             Some((base, boot)) if self.reaches(id, donor) && self.host(donor).boot == boot => {
                 Arrival::Whole(base)
@@ -101,6 +101,13 @@ impl World {
             Some(_) => Arrival::Part,
             None => Arrival::Nothing,
         };
+        if let Purpose::DeltaSync(_, Delta::Lines) = purpose {
+            self.tally.count(match arrival {
+                Arrival::Whole(_) => "rounds of lines",
+                Arrival::Part => "rounds of lines that broke off",
+                Arrival::Nothing => "rounds of lines that never began",
+            });
+        }
         end_transfer(&mut self.around(id), number, arrival);
         Some(())
     }

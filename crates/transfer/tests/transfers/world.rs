@@ -9,7 +9,7 @@ use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use statite_emulator::{Emulator, Lane};
-use statite_membrane::Image;
+use statite_membrane::{Image, Lines};
 use statite_net::{AddressBook, Authority, ClusterKey, Config, Credential, HostAddress, Plane};
 use statite_protocol::{BaseKind, HostId, Index, Position, SessionId, Term, Urgency};
 use statite_sky::{Link, Route, Sky, SkyConfig, WrittenPass};
@@ -44,6 +44,12 @@ impl Donor for Apps {
         let memory = self.memories.lock().get(&session).cloned().ok_or("no such session")?;
         self.cuts.lock().push(session);
         Ok(Base { position: POSITION, ledger: "ledger".into(), image: image(b"header", &memory) })
+    }
+
+    fn cut_again(&self, session: SessionId, earlier: Image) -> Result<(Base, Lines), String> {
+        let base = self.cut(session, None)?;
+        let lines = Lines::between(earlier.memory(), base.image.memory());
+        Ok((base, lines))
     }
 
     fn size(&self, session: SessionId) -> u64 {

@@ -1,0 +1,69 @@
+//! When a copy should skip its backlog by fetching the lines that have changed since its donor's cut.
+//!
+//! A copy that needs a share `load` of a core gains on the log only with the rest of that core. Lines take the same time
+//! whatever the app computes. They must be asked for before the copy runs anything, so its load is mostly an estimate.
+
+use std::time::Duration;
+
+use crate::{CatchUp, HOT, HostId, Index, Time};
+
+/// Bytes a second: for a base that is early, and for a donor that compares its memory with a cut.
+const BASE_RATE: f32 = 50e6;
+const COMPARING_RATE: f32 = 4e9;
+/// A round trip, two waits for the donor's copy, and a new instance.
+const LEAST_ROUND_S: f32 = 0.05;
+/// A kept cut takes as much memory as a copy, so it is not asked for to save less replay than this.
+const WORTH_KEEPING_S: f32 = 0.5;
+
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    pub catch_up: CatchUp,
+    pub load: f32,
+    pub state_bytes: u64,
+}
+
+impl Pace {
+    pub fn wants_cut_kept(self) -> bool {
+        self.replays_for_over(WORTH_KEEPING_S, (self.state_bytes as f32 / BASE_RATE).max(1.0))
+    }
+
+    fn wants_lines(self, behind: Duration) -> bool {
+        let round = LEAST_ROUND_S + self.state_bytes as f32 / COMPARING_RATE;
+        behind > HOT && self.replays_for_over(2.0 * round, (behind - HOT).as_secs_f32())
+    }
+
+    fn replays_for_over(self, seconds: f32, behind: f32) -> bool {
+        match self.catch_up {
+            CatchUp::Replay => false,
+            // A copy that cannot keep up would look hot for a moment, and fall behind again.
+            _ if self.load >= 1.0 => false,
+            CatchUp::Pages => true,
+            CatchUp::Either => behind * self.load > seconds * (1.0 - self.load),
+        }
+    }
+}
+
+/// A request after which the donor keeps its cut.
+#[derive(Clone, Copy)]
+pub(super) struct Round {
+    pub donor: HostId,
+    began: Time,
+    /// The log's end at that time.
+    end: Index,
+    /// How far behind the copy was, if it asked for lines.
+    pub behind: Option<Duration>,
+}
+
+impl Round {
+    pub fn first(donor: HostId, began: Time, end: Index) -> Self {
+        Self { donor, began, end, behind: None }
+    }
+
+    /// This round has brought the copy to `reached`. Rounds go on while each halves the backlog.
+    pub fn next(self, now: Time, reached: Index, end: Index, pace: Pace) -> Option<Self> {
+        let share = end.beyond(reached) as f32 / end.beyond(self.end) as f32;
+        let behind = Duration::try_from_secs_f32(now.since(self.began).as_secs_f32() * share).ok()?;
+        let gains = self.behind.is_none_or(|before| behind < before / 2);
+        (gains && pace.wants_lines(behind)).then_some(Self { began: now, end, behind: Some(behind), ..self })
+    }
+}

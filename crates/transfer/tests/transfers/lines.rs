@@ -1,0 +1,31 @@
+//! Catching up from a cut that the donor has kept.
+
+use super::*;
+
+#[test]
+fn each_round_carries_only_the_lines_that_changed_and_a_cut_serves_once() {
+    let (world, donor, receiver, _) = pair(2500.0, 0.0, 16);
+    let fetch = receiver.fetch_as(BaseKind::KeptCut, session(0), 0, NOW);
+    let first = fetch.end().0.unwrap().cut;
+    let mut copy = Base::load(session(0), POSITION, &receiver.store.bases).unwrap().image;
+    // Another base must not take the kept cut's memory.
+    donor.run(session(1), memory(1, 1));
+    receiver.fetch(session(1), 0, NOW).end().0.unwrap();
+
+    let (mut state, mut cut) = (memory(0, 16).to_vec(), first);
+    let manager = &receiver.transfer_manager;
+    let round = |since, copy: &mut _| {
+        manager.delta_sync_unless(session(0), HostId(0), Some(since), copy, || false, |_| true)
+    };
+    for mib in [17, 12, 16] {
+        state.resize(mib << 20, 0);
+        state.iter_mut().step_by(PAGE).for_each(|byte| *byte = byte.wrapping_add(1));
+        donor.run(session(0), Arc::new(state.clone()));
+        let before = bytes_sent(&world);
+        cut = round(cut, &mut copy).unwrap().2;
+        assert_eq!(copy.hash(), image(b"header", &state).hash());
+        assert!(bytes_sent(&world) - before < 1 << 20, "every page has changed, but little of each");
+    }
+    assert!(!round(first, &mut copy).unwrap_err().spoiled);
+    assert_eq!(copy.hash(), image(b"header", &state).hash());
+}
