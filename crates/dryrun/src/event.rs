@@ -59,7 +59,7 @@ pub(crate) enum HostEvent {
     /// It takes room on the links, and is of no use until the rest has arrived.
     PartOfPiece,
     Pulse(TransferId),
-    Cut(Rc<Cell<bool>>),
+    Cut(TransferId, Rc<Cell<bool>>),
     Tend,
 }
 

@@ -98,10 +98,7 @@ impl Process {
             }
             HostEvent::Stripe(stripe, piece) => self.on_stripe(env, stripe, piece.len() as u64),
             HostEvent::Pulse(id) => self.pulse(env, id),
-            HostEvent::Cut(is_done) => {
-                is_done.set(true);
-                self.tend(env);
-            }
+            HostEvent::Cut(id, is_done) => self.on_cut(env, id, &is_done),
             HostEvent::Tend if self.donor.alarm.rings(env.now()) => self.tend(env),
             HostEvent::Tend | HostEvent::PartOfPiece => {}
         }
