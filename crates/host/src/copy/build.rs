@@ -56,6 +56,8 @@ impl Instance {
             })
         }) {
             Ok((position, ledger, cut)) => {
+                let by = if since.is_some() { "lines" } else { "pages" };
+                tracing::info!(session = %self.session, %donor, %position, "made a delta sync by {by}");
                 self.cut.set(Some(cut));
                 (position, ledger)
             }
