@@ -178,3 +178,18 @@ fn a_slow_first_turn_moves_nothing() {
     stage.run(1000);
     assert!(!fenced(&mut stage));
 }
+
+/// T223.
+#[test]
+fn a_successor_whose_copy_stalls_at_the_fence_hands_the_session_back_only_if_that_lasts() {
+    for (stall, source_stays) in [(150, true), (600, false)] {
+        let mut stage = Stage::serving();
+        stage.wanted_source = Some(1);
+        stage.run_until("host 0 has fenced", fenced);
+        (stage.wanted_source, stage.hosts[1].copy_stalled) = (None, true);
+        stage.run(stall);
+        stage.hosts[1].copy_stalled = false;
+        stage.expect_service();
+        assert_eq!(stage.source() == Some(1), source_stays);
+    }
+}
