@@ -9,15 +9,21 @@ use statite_protocol::wire::{Request, State};
 
 use crate::commands::session::describe;
 use crate::operator_args::OperatorArgs;
-use crate::output::count;
+use crate::output::{count, list};
 
-/// Returns whether no session is left unconfirmed.
+/// This many silent processes could be the whole crew of a session that nobody else knows.
+const CREW: usize = 3;
+
+/// Returns whether it is sure that no session is left unconfirmed.
 pub fn reopen(out: &OperatorArgs, operator: &mut Operator, wait: Duration) -> Result<bool> {
     let (mut left, mut seeded) = (operator.survey().into_diagnostic()?.sessions(), BTreeSet::new());
+    let mut silent = Vec::new();
     // A request is lost if its source fails, so it is repeated for as long as the session waits for it.
     let outcome = operator.within(wait, |operator| {
-        left = operator.survey().ok()?.sessions();
-        left.retain(may_need_a_mark);
+        let survey = operator.survey().ok()?;
+        silent = survey.hosts.iter().filter(|(_, status)| status.is_err()).map(|&(it, _)| it).collect();
+        left = survey.sessions();
+        left.retain(has_yet_to_reopen);
         for session in left.iter().filter(|it| matches!(it.state(), Some(State::Unmarked { .. }))) {
             match operator.ensure_source_lists_stations(session) {
                 Err(error @ OperatorError::UnlistedStation { .. }) => return Some(Err(error)),
@@ -32,19 +38,31 @@ pub fn reopen(out: &OperatorArgs, operator: &mut Operator, wait: Duration) -> Re
                 seeded.insert(session.id());
             }
         }
-        left.iter()
-            .all(|it| matches!(it.state(), Some(State::BehindStations(_) | State::Lost)))
-            .then_some(Ok(()))
+        (silent.len() < CREW && left.iter().all(is_stopped)).then_some(Ok(()))
     });
     outcome.transpose().into_diagnostic()?;
     out.say(&format!("Took your word for {}", count(seeded.len() as u64, "session")));
     if !left.is_empty() {
         eprintln!("Some sessions have not reopened.{}", describe::waiting(&left, &[]));
     }
-    Ok(left.is_empty())
+    if silent.len() >= CREW {
+        eprintln!(
+            "These hosts do not answer, and may hold other sessions: {}. Repeat the command once they do",
+            list(&silent)
+        );
+    }
+    Ok(left.is_empty() && silent.len() < CREW)
 }
 
-fn may_need_a_mark(session: &SessionSurvey) -> bool {
-    session.is_open()
-        && (session.source().is_none() || matches!(session.state_name(), "loading" | "unconfirmed"))
+fn has_yet_to_reopen(session: &SessionSurvey) -> bool {
+    let is_unconfirmed = session.source().is_none() || session.state().is_none_or(State::is_unconfirmed);
+    session.is_open() && (is_unconfirmed || is_stopped(session))
+}
+
+/// Waiting will not change that.
+fn is_stopped(session: &SessionSurvey) -> bool {
+    matches!(
+        session.state(),
+        Some(State::BehindStations(_) | State::Disputed(_) | State::ClosedSince | State::Lost)
+    )
 }
