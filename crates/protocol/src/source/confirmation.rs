@@ -276,10 +276,15 @@ impl Confirmation {
             // The state's owner calls these effects under this session's keys. This log cannot account for what the service
             // has made of them, and the question would shut the owner's calls out.
             _ if self.marks == Marks::Held && !ledger.may_call() => true,
-            waiver => waiver.is_none() && ctx.is_due(until),
+            // A log that would have been confirmed without the operator's word is no worse for it.
+            waiver => (waiver.is_none() || self.is_unopposed()) && ctx.is_due(until),
         };
         self.is_concluded = does_without || !awaits_position;
         !self.is_concluded
+    }
+
+    fn is_unopposed(&self) -> bool {
+        self.marks == Marks::Held && self.rivals.ahead.is_empty() && self.dispute.is_empty()
     }
 
     /// Once the log is confirmed, returns the crew that says so.

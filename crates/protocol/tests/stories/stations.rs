@@ -458,3 +458,15 @@ fn a_stopped_log_refills_a_mark_which_can_stop_a_recovery_and_cannot_vouch_for_o
         }
     }
 }
+
+/// R224.
+#[test]
+fn accepting_a_loss_that_nothing_shows_does_not_make_a_recovery_wait_for_the_service() {
+    let mut stage = Stage::serving();
+    serve_and_leave(&mut stage);
+    stage.sink_away = true;
+    stage.cut_power();
+    stage.run(800);
+    assert_eq!(stage.resume(accepting_loss()), Response::Done);
+    expect_reopening(&mut stage);
+}
