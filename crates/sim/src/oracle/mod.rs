@@ -330,9 +330,6 @@ impl Oracle {
         let is_accepted = self.requests.accepted_loss && loss_accepted > fork.term;
         let marks = self.check_marks_are_kept(fork);
         let is_unseen = marks.is_ok() && !(has_heard_sink && self.sink_keeps_position);
-        if !is_accepted {
-            marks?;
-        }
         ensure!(
             self.sink_seen <= fork.index || is_unseen || (is_accepted && !self.sink_keeps_position),
             HonestRefusal,
@@ -344,7 +341,9 @@ impl Oracle {
         let history = std::mem::replace(&mut self.history, History::new(self.policy));
         self.abandoned.push(Abandoned { history, fork: fork.index });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
-        kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))
+        kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;
+        // A closed log is never confirmed, and no turn can have followed it.
+        if is_accepted || self.closure() == Closure::Closed { Ok(()) } else { marks }
     }
 
     /// Takes entries from a host's log into history until `enough` holds.
