@@ -49,4 +49,7 @@ With 4 ms hops, a story takes 151 ms. The least possible is about 45 ms, for a p
 
 ## Why it waits
 
+4 of 3,000 simulator seeds from 73000000 failed with it, where 3 of 9,000 did without. One was [R224](bugs/r224-needless-accept-loss-waits-for-the-service.md), and in one the oracle wrongly missed entries from after a close.
+In 73000567 and 73000837 a client was neither served nor refused within 2 s. Those were not traced.
+
 False elections under overload were not measured, and those are what could make a collapse worse. A call to the outside service must also leave within the lease, and 65 ms may be too little for a new connection.

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, wait_for
+from harness import Cluster, apps, case, demand, machine, wait_for
 
 
 def reopen(cluster: Cluster) -> machine.Result:
@@ -13,7 +13,6 @@ def reopen(cluster: Cluster) -> machine.Result:
 
 
 @case("O310", seconds=40)
-@expected_to_fail("it exited with 0")
 def a_client_disputes() -> None:
     cluster = Cluster(stations=0)
     session, client = cluster.serve("notes", apps.notes())
@@ -31,7 +30,6 @@ def a_client_disputes() -> None:
 
 
 @case("O310", seconds=60)
-@expected_to_fail("it exited with 0")
 def a_crew_has_not_started_yet() -> None:
     cluster = Cluster(7, stations=0)
     session, client = cluster.serve("notes", apps.notes())
