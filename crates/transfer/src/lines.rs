@@ -1,6 +1,6 @@
 //! The stream that brings a copy from one of a donor's cuts to the next.
 //!
-//! It is a base without pages, batches of changed lines, an empty batch, and a hash of the batches. A batch is compressed
+//! After a hash and a base without pages, it has batches of changed lines, an empty batch, and a hash of the batches. A batch is compressed
 //! with LZ4, and holds runs of lines: the distance in lines from the end of the last run, and the bytes.
 
 use std::io::{self, Read, Write};

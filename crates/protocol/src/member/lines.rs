@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::{CatchUp, HOT, HostId, Index, Time};
 
-/// Bytes a second: for a base that is early, and for a donor that compares its memory with a cut.
+/// Bytes a second: for a base that is early, and for a donor that hashes a cut and compares its memory with it.
 const BASE_RATE: f32 = 50e6;
 const COMPARING_RATE: f32 = 4e9;
 /// A round trip, two waits for the donor's copy, and a new instance.

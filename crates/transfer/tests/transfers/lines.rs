@@ -29,3 +29,17 @@ fn each_round_carries_only_the_lines_that_changed_and_a_cut_serves_once() {
     assert!(!round(first, &mut copy).unwrap_err().spoiled);
     assert_eq!(copy.hash(), image(b"header", &state).hash());
 }
+
+/// A request that is repeated can be cut twice, so its id does not prove which of the cuts the receiver has.
+#[test]
+fn lines_are_refused_by_a_copy_that_is_not_the_kept_cut() {
+    let (_world, _donor, receiver, _) = pair(2500.0, 0.0, 1);
+    let cut = receiver.fetch_as(BaseKind::KeptCut, session(0), 0, NOW).end().0.unwrap().cut;
+    let mut copy = Base::load(session(0), POSITION, &receiver.store.bases).unwrap().image;
+    copy.memory_mut()[77] ^= 1;
+    let manager = &receiver.transfer_manager;
+    let error = manager
+        .delta_sync_unless(session(0), HostId(0), Some(cut), &mut copy, || false, |_| true)
+        .unwrap_err();
+    assert!(!error.spoiled && error.to_string().contains("not this copy's state"), "{error}");
+}
