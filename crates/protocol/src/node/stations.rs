@@ -38,6 +38,10 @@ impl Node {
         for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
             self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(record.clone())));
         }
+        if let Some(successor) = self.replicas.get(&session).and_then(|it| it.successor_awaiting_answers(now))
+        {
+            self.host.at(now, session).send(successor, PeerBody::FromStation(from, Box::new(record.clone())));
+        }
         self.on_record(now, session, from, record, None);
     }
 

@@ -1,22 +1,31 @@
 //! Note, then show: what a source holds back until a station has noted the commit that it comes from.
+//!
+//! A fence leaves a round trip's worth of messages held. The successor's own cover them, but wait for a new note, which
+//! would add that round trip to the pause. So it is given the held ones and the stations' answers, and sends each in its
+//! own term once that is noted.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::stations::Stations;
+use super::{Handover, Source};
 use crate::context::Context;
 use crate::member::LocalClients;
-use crate::wire::{HostMessage, Request, Shown};
-use crate::{ClientId, Rank, Time};
+use crate::wire::{Emit, HostMessage, MemberMessage, Request, Shown};
+use crate::{ClientId, MemberId, Rank, Time};
 
 /// A message that has been held for this long is lost, and its client's stream repeats what it had.
 const MESSAGE_LIFE: Duration = Duration::from_secs(1);
+/// A fence passes on no message that has been held for longer, and no answer that comes later than this after it.
+const PASS_ON_WITHIN: Duration = Duration::from_millis(50);
 /// An operator repeats a request sooner than this.
 const OUTCOME_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Unnoted {
     messages: VecDeque<(Held, ClientId, Shown)>,
+    /// What the source before this one was holding at its fence.
+    inherited: VecDeque<(Rank, ClientId, Emit)>,
     /// The operators' requests whose outcomes are committed.
     outcomes: Vec<(Held, Request)>,
 }
@@ -59,6 +68,37 @@ impl Unnoted {
                 self.messages.push_back((Held { rank, since: now }, client, message));
             }
         }
+        self.send_inherited(ctx, stations);
+    }
+
+    /// Each takes the place of this source's own first message to its client. Once that is sent, it adds nothing.
+    fn send_inherited(&mut self, ctx: &mut Context, stations: &Stations) {
+        self.inherited.retain(|(rank, client, earlier)| {
+            let own = || {
+                self.messages.iter().find_map(|(_, to, message)| match message {
+                    Shown::Emit(emit) if to == client => Some(emit),
+                    _ => None,
+                })
+            };
+            let Some(own) = stations.is_noted(*rank).then(own).flatten() else {
+                return stations.committed().is_some_and(|it| !stations.is_noted(it));
+            };
+            in_term_of(own, earlier).into_iter().for_each(|it| ctx.reply(*client, HostMessage::Emit(it)));
+            false
+        });
+    }
+
+    pub fn inherit(&mut self, held: Vec<(Rank, ClientId, Emit)>) {
+        self.inherited.extend(held);
+    }
+
+    fn take_emits(&mut self, now: Time) -> Vec<(Rank, ClientId, Emit)> {
+        let recent = self.messages.drain(..).take_while(|(held, ..)| now.since(held.since) < PASS_ON_WITHIN);
+        let emit = |(held, client, message): (Held, _, _)| match message {
+            Shown::Emit(emit) => Some((held.rank, client, emit)),
+            Shown::Refused { .. } => None,
+        };
+        recent.filter_map(emit).collect()
     }
 
     /// Whether an operator may be told that this request's outcome is committed, as it is by now.
@@ -71,4 +111,37 @@ impl Unnoted {
         self.outcomes.extend((!is_noted).then_some((Held { rank, since: now }, request)));
         is_noted
     }
+}
+
+impl Source {
+    /// Call it once the fence has been sent.
+    pub fn pass_on_unnoted(
+        &mut self,
+        ctx: &mut Context,
+        handover: &mut Handover,
+        me: MemberId,
+        to: MemberId,
+    ) {
+        let held = self.unnoted.take_emits(ctx.now);
+        if !held.is_empty() {
+            ctx.tell(me, to, MemberMessage::Unnoted(held));
+            handover.awaits_answers = Some((to.host(), ctx.now + PASS_ON_WITHIN));
+        }
+    }
+}
+
+/// What `earlier` says of the session, with what `own` says of this source and its channel.
+fn in_term_of(own: &Emit, earlier: &Emit) -> Option<Emit> {
+    let is_alike = (own.holder, own.round, &own.halt) == (earlier.holder, earlier.round, &earlier.halt);
+    let &Emit { term, since, seal, echo, probe, window, .. } = own;
+    (is_alike && earlier.term.next() == term).then(|| Emit {
+        term,
+        since,
+        seal,
+        echo,
+        probe,
+        window,
+        inputs: own.inputs.clone(),
+        ..earlier.clone()
+    })
 }

@@ -25,6 +25,23 @@ fn a_planned_handover_delays_no_input_by_two_hops() {
 }
 
 #[test]
+fn a_handover_delays_a_client_without_a_station_no_more_than_one_at_a_station() {
+    let [held, in_passing] = [None, Some(0)].map(|clients_at| {
+        let mut stage = Stage::serving();
+        stage.clients_at = clients_at;
+        stage.run(500);
+        stage.worst_wait = 0;
+        stage.run(500);
+        let usual = stage.worst_wait;
+        stage.wanted_source = Some(1);
+        stage.run_until("host 1 has taken the fence", |stage| took_fence(stage, 1));
+        stage.run(500);
+        stage.worst_wait - usual
+    });
+    assert!(held <= in_passing, "{held} ms against {in_passing}");
+}
+
+#[test]
 fn a_successor_that_hears_no_client_is_not_given_the_session_until_it_does() {
     let mut stage = Stage::serving();
     stage.deaf = Some(1);
