@@ -6,9 +6,9 @@
 use std::ops::Bound;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
 use statite_client::LocalStation;
 use statite_cluster::Cluster;
 use statite_net::{Credential, ProcessId, Waker};
@@ -21,6 +21,8 @@ use crate::records::{RecordFile, Records};
 /// How many records are copied to a new file at a time. Clients wait meanwhile.
 const COPIED_AT_ONCE: usize = 1024;
 
+const POISONED: &str = "no thread panics with the lock";
+
 /// Who is to have an answer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sender {
@@ -31,11 +33,12 @@ pub(crate) struct Sender {
 
 /// The part of a station that its threads and its clients share.
 pub struct Witness {
+    /// Not `parking_lot`'s, which can hand the lock to a sleeping thread. Every client then waits until that has a core.
     state: Mutex<State>,
     sync_wanted: Condvar,
     stopped: Condvar,
     dish: Waker,
-    credential: Mutex<Credential>,
+    credential: parking_lot::Mutex<Credential>,
     cluster: Cluster,
     origin: Instant,
     /// A host has rejected the station's credential, and none is connected.
@@ -100,7 +103,7 @@ impl Witness {
         &self,
         inputs: impl Iterator<Item = StationInput<Sender>>,
     ) -> Option<Vec<StationAction<Sender>>> {
-        let (mut state, now) = (self.state.lock(), self.now());
+        let (mut state, now) = (self.lock(), self.now());
         inputs.for_each(|input| state.station.handle(now, input));
         self.act(&mut state).then(|| std::mem::take(&mut state.to_send))
     }
@@ -137,32 +140,33 @@ impl Witness {
 
     /// Returns false once the station has stopped.
     pub(crate) fn wait_until_sync_is_due(&self) -> bool {
-        let mut state = self.state.lock();
+        let mut state = self.lock();
         while state.is_running && state.sync_at.take_if(|at| *at <= Instant::now()).is_none() {
-            match state.sync_at {
-                Some(at) => _ = self.sync_wanted.wait_until(&mut state, at),
-                None => self.sync_wanted.wait(&mut state),
-            }
+            state = match state.sync_at {
+                Some(at) => self.sync_wanted.wait_timeout(state, at - Instant::now()).expect(POISONED).0,
+                None => self.sync_wanted.wait(state).expect(POISONED),
+            };
         }
         state.is_running
     }
 
     /// The file as it is now, and the last write that it has.
     pub(crate) fn written(&self) -> (RecordFile, Ticket) {
-        let state = self.state.lock();
+        let state = self.lock();
         (state.file.clone(), state.written)
     }
 
     pub(crate) fn on_synced(&self, ticket: Ticket) {
-        let mut state = self.state.lock();
+        let mut state = self.lock();
         state.station.handle(self.now(), StationInput::Synced(ticket));
         if self.act(&mut state) && !state.to_send.is_empty() {
+            drop(state);
             self.dish.wake();
         }
     }
 
     pub(crate) fn replace_file(&self, new: RecordFile) -> RecordFile {
-        std::mem::replace(&mut self.state.lock().file, new)
+        std::mem::replace(&mut self.lock().file, new)
     }
 
     /// Writes the next few sessions' records again. Returns the last of those sessions, if there may be more.
@@ -170,7 +174,7 @@ impl Witness {
         &self,
         copied: Option<SessionId>,
     ) -> Result<Option<SessionId>, StationError> {
-        let State { station, file, .. } = &mut *self.state.lock();
+        let State { station, file, .. } = &mut *self.lock();
         let mut left =
             station.records().range((copied.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         file.append(left.clone().take(COPIED_AT_ONCE), Vec::new())?;
@@ -178,24 +182,24 @@ impl Witness {
     }
 
     pub(crate) fn sessions(&self) -> usize {
-        self.state.lock().station.records().len()
+        self.lock().station.records().len()
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {
-        let state = self.state.lock();
+        let state = self.lock();
         !state.is_running || state.station.is_disk_stalled(self.now())
     }
 
     pub(crate) fn has_kept_damage(&self) -> bool {
-        self.state.lock().has_kept_damage
+        self.lock().has_kept_damage
     }
 
     pub(crate) fn set_kept_damage(&self, has_any: bool) {
-        self.state.lock().has_kept_damage = has_any;
+        self.lock().has_kept_damage = has_any;
     }
 
     pub(crate) fn stop(&self, failure: Option<StationError>) {
-        self.end(&mut self.state.lock(), failure);
+        self.end(&mut self.lock(), failure);
     }
 
     fn end(&self, state: &mut State, failure: Option<StationError>) {
@@ -209,17 +213,25 @@ impl Witness {
 
     /// Sleeps for `time`, or until the station stops.
     pub(crate) fn is_running_after(&self, time: Duration) -> bool {
-        self.stopped.wait_while_for(&mut self.state.lock(), |state| state.is_running, time).timed_out()
+        self.stopped
+            .wait_timeout_while(self.lock(), time, |state| state.is_running)
+            .expect(POISONED)
+            .0
+            .is_running
     }
 
     pub(crate) fn wait_for_failure(&self) -> StationError {
-        let mut state = self.state.lock();
-        self.stopped.wait_while(&mut state, |state| state.failure.is_none());
+        let mut state =
+            self.stopped.wait_while(self.lock(), |state| state.failure.is_none()).expect(POISONED);
         state.failure.take().expect("the wait ends only when there is one")
     }
 
     pub(crate) fn take_failure(&self) -> Option<StationError> {
-        self.state.lock().failure.take()
+        self.lock().failure.take()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(POISONED)
     }
 
     fn now(&self) -> Time {
@@ -233,7 +245,7 @@ impl LocalStation for Witness {
     }
 
     fn pass(&self, messages: &mut [(SessionId, Option<HostMessage>)]) {
-        let (mut state, now) = (self.state.lock(), self.now());
+        let (mut state, now) = (self.lock(), self.now());
         for (session, message) in &mut *messages {
             *message = message.take().and_then(|it| state.station.pass(now, *session, it));
         }
