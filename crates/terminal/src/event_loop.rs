@@ -27,7 +27,7 @@ use crate::socket::End;
 
 /// A loop is filled before another is started, since each costs the hosts a packet in every tick. This many headsets
 /// of the reference load take about half of a core. With a loop on each core, they are filled further.
-const HEADSETS_PER_LOOP: usize = 24;
+const HEADSETS_PER_LOOP: usize = 16;
 const EVENTS_AT_ONCE: usize = 512;
 const NEW_HEADSET: Token = Token(usize::MAX);
 
