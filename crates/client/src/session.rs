@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use statite_net::{Credential, Waker};
 use statite_protocol::wire::Refusal;
-use statite_protocol::{Client, ClientEvent, OfferError, Seal, Seq};
+use statite_protocol::{Client, ClientEvent, OfferError, Seal, Seq, Time};
 
 use crate::Cluster;
 use crate::attachment::Attachment;
@@ -39,6 +39,8 @@ struct State {
     client: Client,
     rejection: Option<String>,
     closing: bool,
+    /// The client's deadline, if the thread is sleeping for no longer than the rest of a batch.
+    wakes_soon_for: Option<Time>,
 }
 
 impl Session {
@@ -47,15 +49,17 @@ impl Session {
     ///
     /// Only if `cluster` lacks the token's site or cell does it wait, for up to 1.5 s, to get a newer version from a host.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<Self, OpenError> {
+        let batch_interval = options.settings.batch_interval;
         let (attachment, client) = Attachment::open(cluster, token, options)?;
-        let state = Mutex::new(State { client, rejection: None, closing: false });
+        let state = Mutex::new(State { client, rejection: None, closing: false, wakes_soon_for: None });
         let (shared, waker) = (
             Arc::new(Shared { state, changed: Condvar::new() }),
             attachment.transport.lock().endpoint.waker(),
         );
         let (theirs, renewer) = (shared.clone(), attachment.transport.lock().renewer.clone());
-        let thread =
-            thread::Builder::new().name("statite-client".into()).spawn(move || run(attachment, &theirs));
+        let thread = thread::Builder::new()
+            .name("statite-client".into())
+            .spawn(move || run(attachment, &theirs, batch_interval));
         Ok(Self { shared, waker, renewer, thread: Some(thread.map_err(OpenError::Thread)?) })
     }
 
@@ -66,8 +70,11 @@ impl Session {
             match state.client.offer(payload.clone()) {
                 Err(OfferError::Full) => self.shared.changed.wait(&mut state),
                 offered => {
+                    let must_wake = state.wakes_soon_for.is_none_or(|it| state.client.deadline() < it);
                     drop(state);
-                    self.waker.wake();
+                    if must_wake {
+                        self.waker.wake();
+                    }
                     return offered;
                 }
             }
@@ -150,7 +157,7 @@ impl Drop for Session {
     }
 }
 
-fn run(mut attachment: Attachment, shared: &Shared) {
+fn run(mut attachment: Attachment, shared: &Shared, batch_interval: Duration) {
     loop {
         let mut state = shared.state.lock();
         attachment.receive(&mut state.client, |_, _| ());
@@ -160,6 +167,7 @@ fn run(mut attachment: Attachment, shared: &Shared) {
             return;
         }
         let deadline = attachment.deadline(&state.client);
+        state.wakes_soon_for = (deadline <= Instant::now() + batch_interval).then(|| state.client.deadline());
         drop(state);
         shared.changed.notify_all();
         attachment.transport.lock().endpoint.wait(Some(deadline));
