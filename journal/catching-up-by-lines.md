@@ -55,10 +55,12 @@ Between stalls a round took 0.1 to 0.45 s, and two made a copy hot in about 0.5 
 ## Wrong guesses
 
 - I took a transfer's id to name one cut, and left out any hash of memory. See R311.
+- I took lines to be too small to matter to a link. In draw 188, whose links are 98% full after a loss, they were a tenth of each base, and three sessions were refused that had not been.
+  So after a base that came slowly, only a copy that needs 60% of a core takes them. The figures above are from before this rule.
 - The first dry runs showed only 1.7 s at p95. The model took a cut's state at the start of copying, and a real cut has that of the end. Correcting it also improved the old design's figure for `slow-successor.toml`, from 3.41 to 1.74 s.
 
 ## Left alone
 
 - Whether to ask rests on the speed trial. A host that is slower than its trial says replays first, and then takes pages.
 - The rules for choosing pages in `member/projection.rs` have special cases for fetched bases, which now seldom apply.
-- A learner does not know its link's rate, so on a thin link it may take lines where replay would have been sooner.
+- A learner judges its link only by how long its base took.

@@ -14,6 +14,11 @@ const COMPARING_RATE: f32 = 4e9;
 const LEAST_ROUND_S: f32 = 0.05;
 /// A kept cut takes as much memory as a copy, so it is not asked for to save less replay than this.
 const WORTH_KEEPING_S: f32 = 0.5;
+/// A base that is early is paced to take 5 s. One that took longer, at less than this rate, came over a full link.
+const PACED_BASE_S: f32 = 6.5;
+const FULL_LINK_RATE: f32 = 20e6;
+/// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
+pub(super) const STRAINED: f32 = 0.6;
 
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
@@ -62,7 +67,12 @@ impl Round {
     /// This round has brought the copy to `reached`. Rounds go on while each halves the backlog.
     pub fn next(self, now: Time, reached: Index, end: Index, pace: Pace) -> Option<Self> {
         let share = end.beyond(reached) as f32 / end.beyond(self.end) as f32;
-        let behind = Duration::try_from_secs_f32(now.since(self.began).as_secs_f32() * share).ok()?;
+        let took = now.since(self.began).as_secs_f32();
+        // Lines there would hold up other sessions' bases, and replay holds up nothing.
+        if pace.load < STRAINED && took > PACED_BASE_S.max(pace.state_bytes as f32 / FULL_LINK_RATE) {
+            return None;
+        }
+        let behind = Duration::try_from_secs_f32(took * share).ok()?;
         let gains = self.behind.is_none_or(|before| behind < before / 2);
         (gains && pace.wants_lines(behind)).then_some(Self { began: now, end, behind: Some(behind), ..self })
     }
