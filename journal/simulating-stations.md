@@ -46,7 +46,7 @@ The two new ones are the price of waiting only 2 s for objections. Before, a sil
 | 71036240 | The same | The source dated a loss from a disk's stall 0.26 s before it, so an input from just before the loss counted as new |
 | 71026362, 71063773 | The same | The client had been told that it was congested, and was not refused. Not traced further |
 
-In the thirteen where a refusal fell due just after its cause had ended, the client had had no time to learn that. Promise 10 demands the same refusal if the cause goes on. So the check now allows 250 ms for a hello and a first input.
+In the thirteen where a refusal fell due just after its cause had ended, the client had had no time to learn that. Promise 10 demands the same refusal if the cause goes on. So the check now allows 250 ms for a hello and a first input, if the client has by then been unserved for its 1.8 s.
 
 Those that miss a limit on service belong to [T5](bugs/t5-failing-seeds.md), whose rate was one in 5,000 before stations too. 4,000 harsh seeds, run shortly before that commit, all passed.
 

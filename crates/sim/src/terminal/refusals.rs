@@ -18,6 +18,8 @@ const LATELY: Duration = ms(400);
 /// When a client's own outage ends, or the wait for a place or an operator, a hello and an input's round trip come before
 /// any service. A refusal that falls due meanwhile is one that promise 10 would demand if the cause had gone on.
 const FIRST_SERVICE: Duration = ms(250);
+/// The client's 1.8 s, on a clock that is 5% fast.
+const REFUSAL_DUE: Duration = ms(1_710);
 /// A session cannot tell at once that a client has vanished, so it is still full for this long.
 const PLACE_KEPT: Duration = ms(500);
 /// For how long clients may go on hearing of a recovery: hosts take time to learn that it is over, and clients remember.
@@ -62,10 +64,12 @@ impl World {
             matches!(reason, Reason::Removed(_) | Reason::Displaced { .. } | Reason::OutOfStep { .. });
         let unnoticed = if *reason == Reason::TooManyClients { PLACE_KEPT } else { Duration::ZERO };
         let (now, cause_ended) = (self.agenda.now(), terminal.excused_until.max(terminal.limit_from));
-        let is_unserved_since = terminal.served_offer.is_none_or(|offered| offered < cause_ended);
+        let waiting_since = terminal.served_offer.or(terminal.unacknowledged.front().map(|it| it.0));
+        let was_due = waiting_since.is_some_and(|since| now >= since + REFUSAL_DUE)
+            && matches!(reason, Reason::Unreachable | Reason::Behind | Reason::Suspended(_));
         let excused = is_own
             || now <= terminal.excused_until.max(terminal.limit_from + unnoticed)
-            || (is_unserved_since && now <= cause_ended + FIRST_SERVICE);
+            || (was_due && now <= cause_ended + FIRST_SERVICE);
         ensure!(
             excused || !self.is_owed_service(terminal),
             RefusalIsRare,
