@@ -28,6 +28,7 @@ from stations import StationFaults
 
 # The lab takes any block of loopback addresses that it likes, with port 7400.
 PORT = 7600
+UNPOWERED = ("jumps", "disasters", "writes")
 
 
 def address(text):
@@ -205,8 +206,8 @@ def main():
     options = parser.parse_args()
     if options.action is local and options.plan == "satellites" and options.cells < 2:
         parser.error("--plan satellites needs --cells 2 or more")
-    if options.action is local and "power" in options.amid and ("clocks" in options.amid or options.plan in ("jumps", "disasters")):
-        parser.error("--amid power cannot be combined with wrong clocks")
+    if options.action is local and "power" in options.amid and ("clocks" in options.amid or options.plan in UNPOWERED):
+        parser.error("--amid power cannot be combined with wrong clocks, or with writes that fail")
     sys.exit(options.action(options))
 
 

@@ -60,6 +60,8 @@ class Ground:
             for index, ((ip, port), bind) in enumerate(zip(self.addresses, terminal_binds))
         ]
         self.station_addresses = [(options.listen[0], options.listen[1] + 10 + number) for number in (1, 2)]
+        if options.at_stations == 2:
+            self.addresses = self.station_addresses
         self.station_disks = out.resolve() / "data"
         self.stations = [
             deployment.start_station(
