@@ -107,7 +107,9 @@ class StationFaults(Faults):
     def outages(self) -> list[Outage]:
         outages: list[Outage] = [partial(self.killed, disk=disk) for disk in DISKS]
         outages += [partial(self.cut_off, ways=ways) for ways in ("both ways", "inward", "outward")]
-        return [*outages, partial(self.cut_off, ways="both ways", hold_s=2), self.frozen, self.unwritable]
+        outages += [partial(self.cut_off, ways="both ways", hold_s=2), self.frozen]
+        # A volatile cache is a file too, which the limit would break.
+        return outages if "power" in self.ground.options.amid else [*outages, self.unwritable]
 
     def plans(self) -> dict[str, list[Fault]]:
         of_hosts = [partial(kill, disk) for kill in (self.kill, self.kill_all) for disk in DISKS[:3]]
