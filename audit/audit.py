@@ -127,6 +127,7 @@ def local(options):
 def host_keys(options):
     """Amid upgrades, a bundle is deleted as soon as a host thinks it unused. Many hosts share this disk, so none keeps much pooled files."""
     keys = 'keep_unused_bundles = "1s"\n' * ("upgrades" in options.amid) + "file_pool_mib = 300\n" * (options.state_mib > LARGE_MIB)
+    keys += 'protocol.catch_up = "pages"\n' * ("deltas" in options.amid)
     # Logs are trimmed early, so that a session needs its bases.
     return keys + "protocol.least_log_mib = 1\n" * (options.plan == "disasters")
 
@@ -175,7 +176,7 @@ def main():
         if action is not check:
             command.add_argument("--statite", default=Path(__file__).parent / "../target/release/statite")
             command.add_argument("--seed", type=int, required=True)
-            command.add_argument("--amid", nargs="+", default=[], choices=["upgrades", "changes", "clocks", "power", "conflicts"])
+            command.add_argument("--amid", nargs="+", default=[], choices=["upgrades", "changes", "clocks", "power", "conflicts", "deltas"])
             command.add_argument("--state-mib", type=int, default=8)
         if action in (local, prepare):
             command.add_argument("--speedup", type=float, default=10, help="of the sky; a host rises every 70 s of its time")
