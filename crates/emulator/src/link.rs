@@ -1,6 +1,7 @@
-//! A directed link: one first-in, first-out queue shared by everything that crosses it.
+//! A directed link: one first-in, first-out queue shared by everything that crosses it. If the sky's links honour
+//! marks, packets that have none wait only for each other.
 //!
-//! The queue holds no packets. It is a single number, the time at which the link will have sent all
+//! A queue holds no packets. It is a single number, the time at which the link will have sent all
 //! that it has admitted, so threads of both lanes share it without waiting for each other.
 
 use std::fmt;
@@ -37,13 +38,55 @@ impl fmt::Display for LinkId {
 pub(crate) struct Link {
     pub id: LinkId,
     pub bytes_per_second: u64,
+    /// By [`Class`].
+    queues: [Queue; 2],
+    carried: [AtomicU64; 2],
+    dropped: [AtomicU64; 2],
+    longest_wait: AtomicU64,
+}
+
+/// What a packet waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Class {
+    /// Everything that the link has admitted.
+    Ordinary,
+    /// Only other packets of this class.
+    Preferred,
+}
+
+impl Class {
+    pub const ALL: [Self; 2] = [Self::Ordinary, Self::Preferred];
+}
+
+#[derive(Default)]
+struct Queue {
     busy_until: AtomicU64,
     /// This machine's share of the link, in bytes per second.
     share: AtomicU64,
     /// The longest queue that another machine has for this link.
     queue_elsewhere: AtomicU64,
-    carried: [AtomicU64; 2],
-    longest_wait: AtomicU64,
+    admitted: AtomicU64,
+}
+
+impl Queue {
+    /// Returns the crossing, and the part of its time that was spent waiting.
+    fn admit(
+        &self,
+        bytes: u64,
+        at: Nanos,
+        now: impl Fn() -> Nanos,
+        limit: Nanos,
+    ) -> Option<(Crossing, Nanos)> {
+        let sending = bytes * SECOND / self.share.load(Relaxed);
+        let wait = |busy_until: Nanos| busy_until.saturating_sub(now());
+        let leaves = |busy_until: Nanos| busy_until.max(at) + sending;
+        let ahead = (self.busy_until)
+            .fetch_update(Relaxed, Relaxed, |until| (wait(until) <= limit).then(|| leaves(until)))
+            .ok()?;
+        let waited = wait(ahead).max(self.queue_elsewhere.load(Relaxed));
+        self.admitted.fetch_add(bytes, Relaxed);
+        Some((Crossing { leaves: leaves(ahead), took: waited + sending }, waited))
+    }
 }
 
 /// A train's passage over one link.
@@ -62,31 +105,41 @@ impl Link {
     /// is read after `busy_until`.
     pub fn cross(
         &self,
-        lane: Lane,
+        (lane, class): (Lane, Class),
         bytes: u64,
         at: Nanos,
         now: impl Fn() -> Nanos,
         queue: Nanos,
     ) -> Option<Crossing> {
-        let sending = bytes * SECOND / self.share.load(Relaxed);
-        let wait = |busy_until: Nanos| busy_until.saturating_sub(now());
-        let leaves = |busy_until: Nanos| busy_until.max(at) + sending;
-        let ahead = (self.busy_until)
-            .fetch_update(Relaxed, Relaxed, |until| (wait(until) <= queue).then(|| leaves(until)))
-            .ok()?;
-        let waited = wait(ahead).max(self.queue_elsewhere.load(Relaxed));
+        let Some((crossing, waited)) = self.queues[class as usize].admit(bytes, at, now, queue) else {
+            self.dropped[lane as usize].fetch_add(bytes, Relaxed);
+            return None;
+        };
+        if class == Class::Preferred {
+            // Ordinary packets that are admitted already keep their times, so later ones wait for these bytes instead.
+            self.queues[Class::Ordinary as usize].admit(bytes, at, || at, Nanos::MAX);
+        }
         self.carried[lane as usize].fetch_add(bytes, Relaxed);
         self.longest_wait.fetch_max(waited, Relaxed);
-        Some(Crossing { leaves: leaves(ahead), took: waited + sending })
+        Some(crossing)
     }
 
     pub fn carried(&self) -> Bytes {
-        let [live, bulk] = self.carried.each_ref().map(|bytes| bytes.load(Relaxed));
-        Bytes { live, bulk }
+        self.carried.each_ref().map(|bytes| bytes.load(Relaxed)).into()
     }
 
-    pub fn backlog(&self, now: impl Fn() -> Nanos) -> Nanos {
-        self.busy_until.load(Relaxed).saturating_sub(now())
+    /// What has met a full queue.
+    pub fn dropped(&self) -> Bytes {
+        self.dropped.each_ref().map(|bytes| bytes.load(Relaxed)).into()
+    }
+
+    /// All the bytes that a packet of this class would ever have had to wait for.
+    pub fn admitted(&self, class: Class) -> u64 {
+        self.queues[class as usize].admitted.load(Relaxed)
+    }
+
+    pub fn backlog(&self, class: Class, now: impl Fn() -> Nanos) -> Nanos {
+        self.queues[class as usize].busy_until.load(Relaxed).saturating_sub(now())
     }
 
     pub fn longest_wait(&self) -> Nanos {
@@ -97,15 +150,16 @@ impl Link {
     ///
     /// This machine may use whatever they leave, and never less than its max-min fair share, so that
     /// a link which one machine has filled can still be shared by the next.
-    pub fn share_with(&self, others: &mut [(u64, Nanos)]) {
+    pub fn share_with(&self, class: Class, others: &mut [(u64, Nanos)]) {
         others.sort_unstable();
         let mut share = self.bytes_per_second;
         for (served, (rate, _)) in others.iter().enumerate() {
             let contenders = (others.len() - served + 1) as u64;
             share -= (*rate).min(share / contenders);
         }
-        self.share.store(share.max(1), Relaxed);
-        self.queue_elsewhere.store(others.iter().map(|&(_, backlog)| backlog).max().unwrap_or(0), Relaxed);
+        let queue = &self.queues[class as usize];
+        queue.share.store(share.max(1), Relaxed);
+        queue.queue_elsewhere.store(others.iter().map(|&(_, backlog)| backlog).max().unwrap_or(0), Relaxed);
     }
 }
 
@@ -119,9 +173,8 @@ impl Links {
         let new = || Link {
             id,
             bytes_per_second,
-            busy_until: AtomicU64::new(0),
-            share: AtomicU64::new(bytes_per_second),
-            queue_elsewhere: AtomicU64::new(0),
+            queues: Class::ALL.map(|_| Queue { share: bytes_per_second.into(), ..Queue::default() }),
+            dropped: Default::default(),
             carried: Default::default(),
             longest_wait: AtomicU64::new(0),
         };
@@ -144,7 +197,7 @@ mod tests {
     }
 
     fn took(link: &Link, lane: Lane, at: Nanos) -> Option<Nanos> {
-        link.cross(lane, 1000, at, || at, 2 * MS).map(|crossing| crossing.took)
+        link.cross((lane, Class::Ordinary), 1000, at, || at, 2 * MS).map(|crossing| crossing.took)
     }
 
     #[test]
@@ -156,21 +209,32 @@ mod tests {
         assert_eq!(took(&link, Lane::Live, 0), None);
         assert_eq!(took(&link, Lane::Live, 10 * MS), Some(MS));
         assert_eq!(link.carried(), Bytes { live: 2000, bulk: 2000 });
+        assert_eq!(link.dropped(), Bytes { live: 1000, bulk: 0 });
+    }
+
+    #[test]
+    fn preferred_packets_pass_a_full_queue_and_still_take_their_share_of_the_link() {
+        let link = link();
+        while took(&link, Lane::Bulk, 0).is_some() {}
+        let preferred =
+            || link.cross((Lane::Live, Class::Preferred), 1000, 0, || 0, 2 * MS).map(|it| it.took);
+        assert_eq!([(); 4].map(|()| preferred()), [Some(MS), Some(2 * MS), Some(3 * MS), None]);
+        assert_eq!([3, 4].map(|ms| took(&link, Lane::Bulk, ms * MS)), [None, Some(3 * MS)]);
     }
 
     #[test]
     fn a_late_thread_is_not_charged_for_what_crossed_meanwhile() {
         let link = link();
         took(&link, Lane::Bulk, 8 * MS);
-        assert_eq!(link.cross(Lane::Live, 1000, 0, || 10 * MS, 2 * MS).unwrap().took, MS);
+        assert_eq!(link.cross((Lane::Live, Class::Ordinary), 1000, 0, || 10 * MS, 2 * MS).unwrap().took, MS);
     }
 
     #[test]
     fn other_machines_leave_the_rest_or_a_fair_share() {
         let link = link();
-        link.share_with(&mut [(200_000, 0)]);
+        link.share_with(Class::Ordinary, &mut [(200_000, 0)]);
         assert_eq!(took(&link, Lane::Bulk, 0), Some(MS * 5 / 4));
-        link.share_with(&mut [(1_000_000, 7 * MS), (200_000, 0)]);
+        link.share_with(Class::Ordinary, &mut [(1_000_000, 7 * MS), (200_000, 0)]);
         assert_eq!(took(&link, Lane::Live, 10 * MS), Some(7 * MS + MS * 5 / 2));
     }
 }

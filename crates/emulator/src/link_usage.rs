@@ -12,7 +12,8 @@ const BUSY: u64 = 20;
 /// One link's use over time.
 #[derive(Default)]
 pub(crate) struct LinkUsage {
-    pub at_last_period: u64,
+    /// By class.
+    pub at_last_period: [u64; 2],
     at_last_second: Bytes,
     busiest: (u32, Bytes),
     busy_seconds: BTreeMap<u32, Bytes>,
@@ -42,6 +43,7 @@ impl LinkUsage {
             link: link.id,
             bytes_per_second: link.bytes_per_second,
             carried,
+            dropped: link.dropped(),
             longest_wait_ms: link.longest_wait() as f64 / 1e6,
             busy_seconds,
         }

@@ -2,8 +2,13 @@
 
 use std::sync::Arc;
 
+use statite_sky::RouteNumber;
+
 use crate::clock::Nanos;
-use crate::link::Link;
+use crate::link::{Class, Link};
+
+/// The route that a packet's DSCP selects, if it is marked as part of a base.
+pub(crate) type Mark = Option<RouteNumber>;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Medium {
@@ -18,6 +23,8 @@ pub(crate) enum Medium {
 pub(crate) struct Path {
     pub medium: Medium,
     pub links: Vec<Arc<Link>>,
+    pub class: Class,
+    pub route: RouteNumber,
     pub delay: Nanos,
     pub jitter: Nanos,
     pub loss: f64,

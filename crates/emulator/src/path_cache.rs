@@ -6,7 +6,8 @@ use rustc_hash::FxHashMap;
 use statite_sky::HostId;
 
 use crate::clock::{MILLISECOND, Nanos, nanos};
-use crate::path::{Medium, Path};
+use crate::link::Class;
+use crate::path::{Mark, Medium, Path};
 use crate::shared::Shared;
 use crate::{LinkId, Party, Quality, TerminalId};
 
@@ -18,7 +19,7 @@ const LASER_LIFE: Nanos = 50 * MILLISECOND;
 
 /// One thread's cache of paths.
 #[derive(Default)]
-pub(crate) struct Paths(FxHashMap<(Party, Party), Answer>);
+pub(crate) struct Paths(FxHashMap<(Party, Party, Mark), Answer>);
 
 #[derive(Default)]
 struct Answer {
@@ -27,12 +28,19 @@ struct Answer {
 }
 
 impl Paths {
-    pub fn between(&mut self, from: Party, to: Party, at: Nanos, shared: &Shared) -> Option<Arc<Path>> {
-        let Answer { expires, path } = self.0.entry((from, to)).or_default();
+    pub fn between(
+        &mut self,
+        from: Party,
+        to: Party,
+        mark: Mark,
+        at: Nanos,
+        shared: &Shared,
+    ) -> Option<Arc<Path>> {
+        let Answer { expires, path } = self.0.entry((from, to, mark)).or_default();
         if at >= *expires {
             let between_hosts = matches!((from, to), (Party::Host(_), Party::Host(_)));
             *expires = at + if between_hosts { LASER_LIFE } else { GROUND_LIFE };
-            *path = find(from, to, at, shared).map(Arc::new);
+            *path = find(from, to, mark, at, shared).map(Arc::new);
         }
         path.clone()
     }
@@ -42,11 +50,14 @@ impl Paths {
     }
 }
 
-fn find(from: Party, to: Party, at: Nanos, shared: &Shared) -> Option<Path> {
+fn find(from: Party, to: Party, mark: Mark, at: Nanos, shared: &Shared) -> Option<Path> {
     let Shared { sky, settings, links, .. } = shared;
     let machine = shared.machine_of(to)?;
+    let route = mark.filter(|_| sky.has_link_priority()).unwrap_or_default();
     let path = |medium, links, delay, Quality { jitter, loss }| {
-        Some(Path { medium, links, delay: nanos(delay), jitter: nanos(jitter), loss, machine })
+        let is_preferred = sky.has_link_priority() && mark.is_none() && matches!(medium, Medium::Laser);
+        let class = if is_preferred { Class::Preferred } else { Class::Ordinary };
+        Some(Path { medium, links, class, route, delay: nanos(delay), jitter: nanos(jitter), loss, machine })
     };
     let ground = |terminal: TerminalId, host: HostId, up: bool| {
         let Some(site) = settings.terminals.get(terminal.0 as usize)?.site else {
@@ -59,7 +70,7 @@ fn find(from: Party, to: Party, at: Nanos, shared: &Shared) -> Option<Path> {
     };
     match (from, to) {
         (Party::Host(from), Party::Host(to)) => {
-            let route = shared.routes.between(from.host, to.host, at)?;
+            let route = shared.routes.between(from.host, to.host, route, at)?;
             let crossed =
                 route.links.iter().map(|it| links.get(LinkId::Laser(it.from, it.to), it.bits_per_second));
             path(Medium::Laser, crossed.collect(), route.delay, settings.laser)

@@ -2,10 +2,14 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
+use statite_sky::RouteNumber;
+
+use crate::path::Mark;
 
 /// The requested socket buffer size. The kernel caps it at `net.core.rmem_max`.
 const REQUESTED_BUFFER: usize = 64 << 20;
@@ -60,6 +64,37 @@ impl Port {
         inbox.filled
     }
 
+    /// The same, but it also reads each datagram's DSCP, which `quinn_udp` discards. That takes a system call for each.
+    pub fn receive_with_marks(&self, inbox: &mut Inbox) -> usize {
+        inbox.filled = 0;
+        for received in inbox.bytes.chunks_mut(LARGEST_DATAGRAM).map_while(|it| self.receive_one(it)) {
+            (inbox.metas[inbox.filled], inbox.marks[inbox.filled]) = received;
+            inbox.filled += 1;
+        }
+        inbox.filled
+    }
+
+    fn receive_one(&self, buffer: &mut [u8]) -> Option<(RecvMeta, Mark)> {
+        let (socket, mut buffers, mut control) =
+            (self.socket.as_raw_fd(), [IoSliceMut::new(buffer)], vec![0; 256]);
+        let message =
+            recvmsg::<SockaddrIn>(socket, &mut buffers, Some(&mut control), MsgFlags::empty()).ok()?;
+        let (mut meta, mut mark) = (RecvMeta::default(), None);
+        (meta.addr, meta.len, meta.stride) = (message.address?.into(), message.bytes, message.bytes);
+        for item in message.cmsgs().ok()? {
+            match item {
+                ControlMessageOwned::Ipv4Tos(tos) => mark = RouteNumber::from_dscp(tos >> 2),
+                ControlMessageOwned::UdpGroSegments(stride) => meta.stride = stride as usize,
+                ControlMessageOwned::ScmTimestampns(time) => meta.timestamp = Some(time.into()),
+                ControlMessageOwned::Ipv4PacketInfo(info) => {
+                    meta.dst_ip = Some(info.ipi_addr.s_addr.to_ne_bytes().into())
+                }
+                _ => {}
+            }
+        }
+        Some((meta, mark))
+    }
+
     pub fn send(
         &self,
         source: IpAddr,
@@ -97,6 +132,8 @@ pub(crate) fn roomy_socket() -> io::Result<Socket> {
 pub(crate) struct Inbox {
     bytes: Vec<u8>,
     metas: [RecvMeta; BATCH_SIZE],
+    /// Only `receive_with_marks` sets these.
+    marks: [Mark; BATCH_SIZE],
     filled: usize,
 }
 
@@ -105,15 +142,16 @@ impl Inbox {
         Self {
             bytes: vec![0; BATCH_SIZE * LARGEST_DATAGRAM],
             metas: [RecvMeta::default(); BATCH_SIZE],
+            marks: [None; BATCH_SIZE],
             filled: 0,
         }
     }
 
-    pub fn datagrams(&self) -> impl Iterator<Item = (&RecvMeta, &[u8])> {
+    pub fn datagrams(&self) -> impl Iterator<Item = (&RecvMeta, Mark, &[u8])> {
         let buffers = self.bytes.chunks(LARGEST_DATAGRAM);
-        let all =
-            self.metas[..self.filled].iter().zip(buffers).map(|(meta, buffer)| (meta, &buffer[..meta.len]));
-        all.filter(|(_, bytes)| !bytes.is_empty())
+        let all = self.metas[..self.filled].iter().zip(self.marks).zip(buffers);
+        all.map(|((meta, mark), buffer)| (meta, mark, &buffer[..meta.len]))
+            .filter(|(.., bytes)| !bytes.is_empty())
     }
 }
 

@@ -38,6 +38,9 @@ pub struct LinkRecord {
     pub link: LinkId,
     pub bytes_per_second: u64,
     pub carried: Bytes,
+    /// What met a full queue.
+    #[serde(default)]
+    pub dropped: Bytes,
     pub longest_wait_ms: f64,
     /// What it carried, by second of the sky's schedule. To stay small, this has only the busiest
     /// second and those in which one machine used at least a twentieth of the link.
@@ -130,6 +133,7 @@ impl LinkRecord {
 
     fn absorb(&mut self, other: &LinkRecord) {
         self.carried += other.carried;
+        self.dropped += other.dropped;
         self.longest_wait_ms = self.longest_wait_ms.max(other.longest_wait_ms);
         for (&second, &bytes) in &other.busy_seconds {
             *self.busy_seconds.entry(second).or_default() += bytes;

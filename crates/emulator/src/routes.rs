@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use statite_sky::Sky;
-use statite_sky::{HostId, Route};
+use statite_sky::{HostId, Route, RouteNumber};
 
 use crate::clock::Clock;
 use crate::clock::{MILLISECOND, Nanos, SECOND};
@@ -31,7 +31,7 @@ pub(crate) struct Routes {
     sky: Arc<Sky>,
     clock: Clock,
     impairments: Impairments,
-    known: Mutex<FxHashMap<(HostId, HostId), Known>>,
+    known: Mutex<FxHashMap<(HostId, HostId, RouteNumber), Known>>,
 }
 
 impl Routes {
@@ -39,13 +39,13 @@ impl Routes {
         Self { sky, clock, impairments, known: Mutex::default() }
     }
 
-    pub fn between(&self, from: HostId, to: HostId, at: Nanos) -> Option<Arc<Route>> {
-        if let Some(known) = self.known.lock().get_mut(&(from, to)) {
+    pub fn between(&self, from: HostId, to: HostId, number: RouteNumber, at: Nanos) -> Option<Arc<Route>> {
+        if let Some(known) = self.known.lock().get_mut(&(from, to, number)) {
             known.used = at;
             return known.route.clone();
         }
-        let route = self.search(from, to, at);
-        self.known.lock().insert((from, to), Known { route: route.clone(), used: at });
+        let route = self.search(from, to, number, at);
+        self.known.lock().insert((from, to, number), Known { route: route.clone(), used: at });
         route
     }
 
@@ -58,9 +58,9 @@ impl Routes {
             known.retain(|_, known| known.used + IDLE > began);
             let pairs: Vec<_> = known.keys().copied().collect();
             drop(known);
-            for (from, to) in pairs {
-                let route = self.search(from, to, self.clock.now());
-                self.known.lock().entry((from, to)).and_modify(|known| known.route = route);
+            for (from, to, number) in pairs {
+                let route = self.search(from, to, number, self.clock.now());
+                self.known.lock().entry((from, to, number)).and_modify(|known| known.route = route);
             }
             // A sky with slow searches has real orbits, whose routes change slowly. So limit refreshing to a fifth of a
             // core.
@@ -68,9 +68,9 @@ impl Routes {
         }
     }
 
-    fn search(&self, from: HostId, to: HostId, at: Nanos) -> Option<Arc<Route>> {
+    fn search(&self, from: HostId, to: HostId, number: RouteNumber, at: Nanos) -> Option<Arc<Route>> {
         let at = self.clock.sky_time(at);
         let down: Vec<_> = self.impairments.down(at).collect();
-        self.sky.route_around(from, to, at, &down).map(Arc::new)
+        self.sky.marked_route((from, to), number, at, &down).map(Arc::new)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::clock::{Clock, Nanos, SECOND};
-use crate::link::Link;
+use crate::link::{Class, Link};
 use crate::link_usage::LinkUsages;
 use crate::shared::Shared;
 use crate::trunk::{Load, PERIOD, Trunks};
@@ -43,14 +43,18 @@ fn loads(
     elapsed: Nanos,
     clock: &Clock,
 ) -> Vec<(Load, bool)> {
-    let load = |link: &Arc<Link>| {
-        let carried = link.carried().total();
-        let before = std::mem::replace(&mut link_usages.entry(link.id).or_default().at_last_period, carried);
+    let load = |(link, class): (&Arc<Link>, Class)| {
+        let carried = link.admitted(class);
+        let before = std::mem::replace(
+            &mut link_usages.entry(link.id).or_default().at_last_period[class as usize],
+            carried,
+        );
         let bytes_per_second = ((carried - before) as f64 * SECOND as f64 / elapsed as f64) as u64;
-        let load = Load { link: link.id, bytes_per_second, backlog: link.backlog(|| clock.now()) };
+        let load =
+            Load { link: link.id, class, bytes_per_second, backlog: link.backlog(class, || clock.now()) };
         (carried > before).then_some((load, bytes_per_second * NOTICEABLE >= link.bytes_per_second))
     };
-    links.iter().filter_map(load).collect()
+    links.iter().flat_map(|link| Class::ALL.map(|class| (link, class))).filter_map(load).collect()
 }
 
 fn announce(loads: &[(Load, bool)], trunks: &Trunks, began: Nanos, clock: &Clock) {
@@ -65,6 +69,8 @@ fn announce(loads: &[(Load, bool)], trunks: &Trunks, began: Nanos, clock: &Clock
 fn share(links: &[Arc<Link>], trunks: &Trunks, now: Nanos) {
     let mut elsewhere = trunks.loads_elsewhere(now);
     for link in links {
-        link.share_with(&mut elsewhere.remove(&link.id).unwrap_or_default());
+        for class in Class::ALL {
+            link.share_with(class, &mut elsewhere.remove(&(link.id, class)).unwrap_or_default());
+        }
     }
 }

@@ -11,12 +11,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use rustix::thread::{CpuSet, sched_setaffinity};
+use statite_sky::RouteNumber;
 
 use crate::Lane;
 use crate::address::Endpoint;
 use crate::clock::{MICROSECOND, MILLISECOND, Nanos, nanos};
 use crate::departures::Departure;
-use crate::path::Path;
+use crate::path::{Mark, Path};
 use crate::path_cache::Paths;
 use crate::port::{Inbox, Port};
 use crate::rule::Fate;
@@ -74,7 +75,7 @@ pub(crate) struct Worker {
     /// packets.
     last_sent: Nanos,
     /// When each flow's last packet is due, so that jitter cannot reorder a flow.
-    last_due: FxHashMap<(Endpoint, Endpoint), Nanos>,
+    last_due: FxHashMap<(Endpoint, Endpoint, RouteNumber), Nanos>,
     random: SmallRng,
     tally: Tally,
 }
@@ -149,16 +150,18 @@ impl Worker {
 
     /// Returns the most datagrams that one socket gave. After a full batch, more may be waiting.
     fn receive(&mut self, inbox: &mut Inbox) -> usize {
-        let mut received = self.local.receive(inbox);
+        let reads_marks = self.lane == Lane::Bulk && self.shared.sky.has_link_priority();
+        let mut received =
+            if reads_marks { self.local.receive_with_marks(inbox) } else { self.local.receive(inbox) };
         let reading = self.shared.clock.reading();
-        for (meta, bytes) in inbox.datagrams() {
+        for (meta, mark, bytes) in inbox.datagrams() {
             self.last_sent = self.last_sent.max(reading.when(meta.timestamp));
-            self.admit(meta, bytes, self.last_sent);
+            self.admit(meta, mark, bytes, self.last_sent);
         }
         if let Some(trunk) = &self.trunk {
             received = received.max(trunk.receive(inbox));
             let reading = self.shared.clock.reading();
-            for (meta, bytes) in inbox.datagrams() {
+            for (meta, _, bytes) in inbox.datagrams() {
                 for datagram in bytes.chunks(meta.stride.max(1)) {
                     self.unload(datagram, reading.when(meta.timestamp));
                 }
@@ -193,7 +196,7 @@ impl Worker {
     }
 
     /// Takes in what a party on this machine has sent.
-    fn admit(&mut self, meta: &RecvMeta, bytes: &[u8], sent: Nanos) {
+    fn admit(&mut self, meta: &RecvMeta, mark: Mark, bytes: &[u8], sent: Nanos) {
         let stride = meta.stride.clamp(1, bytes.len());
         let packets = bytes.len().div_ceil(stride) as u64;
         let drops = &mut self.tally.drops;
@@ -205,7 +208,7 @@ impl Worker {
             return drops.overload += packets;
         }
         let (sender, receiver) = (self.shared.party(from), self.shared.party(to));
-        let Some(path) = self.paths.between(sender, receiver, sent, &self.shared) else {
+        let Some(path) = self.paths.between(sender, receiver, mark, sent, &self.shared) else {
             return drops.no_path += packets;
         };
         let departure = Some(Departure { earliest: sent, latest: sent });
@@ -241,7 +244,13 @@ impl Worker {
             return self.add_flight_time(journey);
         };
         let queue = nanos(self.shared.settings.queue);
-        match link.cross(self.lane, journey.train.wire_bytes(), at, || self.shared.clock.now(), queue) {
+        match link.cross(
+            (self.lane, journey.path.class),
+            journey.train.wire_bytes(),
+            at,
+            || self.shared.clock.now(),
+            queue,
+        ) {
             Some(crossing) => {
                 journey.crossed += 1;
                 journey.cleared += crossing.took;
@@ -264,7 +273,7 @@ impl Worker {
         let due = cleared + path.delay + traced + self.random.random_range(0..=path.jitter);
         let due_train = DueTrain { train, due, in_order: true, judged: fate.is_some() };
         let fate = settings.impairments.disturb(&path, fate.unwrap_or_default(), &mut self.random);
-        self.dispatch(due_train, fate, path.machine);
+        self.dispatch(due_train, fate, path.route, path.machine);
     }
 
     /// Takes in what another machine's relay has sent.
@@ -280,21 +289,22 @@ impl Worker {
             } else if self.shared.rules.cover(self.shared.party(train.from), self.shared.party(train.to)) {
                 for train in train.split() {
                     if let Some(fate) = self.judge(&train, due_train.judged) {
-                        self.dispatch(DueTrain { train, ..due_train }, fate, here);
+                        self.dispatch(DueTrain { train, ..due_train }, fate, RouteNumber::QUICKEST, here);
                     }
                 }
             } else {
-                self.dispatch(due_train, Fate::default(), here);
+                self.dispatch(due_train, Fate::default(), RouteNumber::QUICKEST, here);
             }
         }
     }
 
-    fn dispatch(&mut self, mut due_train: DueTrain, fate: Fate, machine: usize) {
+    fn dispatch(&mut self, mut due_train: DueTrain, fate: Fate, route: RouteNumber, machine: usize) {
         if fate.late_by > 0 {
             due_train.due = due_train.due.saturating_add(fate.late_by);
             due_train.in_order = false;
         } else if due_train.in_order {
-            let last_due = self.last_due.entry((due_train.train.from, due_train.train.to)).or_default();
+            let last_due =
+                self.last_due.entry((due_train.train.from, due_train.train.to, route)).or_default();
             due_train.due = due_train.due.max(*last_due);
             *last_due = due_train.due;
         }

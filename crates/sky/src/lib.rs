@@ -27,6 +27,7 @@ mod salt;
 mod site_name;
 mod sites;
 mod sky;
+mod spare_routes;
 mod station_id;
 mod written;
 
@@ -43,4 +44,5 @@ pub use routing::{Link, Route};
 pub use site_name::{BadSiteName, SiteName};
 pub use sites::{Location, Place, SiteList};
 pub use sky::{Sky, Window};
+pub use spare_routes::RouteNumber;
 pub use station_id::{BadStationId, StationId};

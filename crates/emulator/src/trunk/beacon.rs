@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::clock::{MILLISECOND, Nanos};
+use crate::link::Class;
 use crate::{Lane, LinkId};
 
 pub(crate) const PERIOD: Nanos = 100 * MILLISECOND;
@@ -27,6 +28,8 @@ const SLOTS: usize = 8;
 #[derive(Clone, Copy)]
 pub(crate) struct Load {
     pub link: LinkId,
+    /// It counts what a packet of this class waits for.
+    pub class: Class,
     pub bytes_per_second: u64,
     pub backlog: Nanos,
 }
@@ -46,7 +49,7 @@ pub(super) struct Beacons {
     watchers: Vec<bool>,
     next_turn: usize,
     /// By link and machine, with when it was heard.
-    loads: FxHashMap<(LinkId, usize), (Load, Nanos)>,
+    loads: FxHashMap<(LinkId, Class, usize), (Load, Nanos)>,
 }
 
 impl Beacons {
@@ -55,14 +58,14 @@ impl Beacons {
     }
 
     pub fn hear(&mut self, machine: usize, load: Load, at: Nanos) {
-        self.loads.insert((load.link, machine), (load, at));
+        self.loads.insert((load.link, load.class, machine), (load, at));
     }
 
     /// What other machines are sending over each link: their rates and backlogs.
-    pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<LinkId, Vec<(u64, Nanos)>> {
+    pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<(LinkId, Class), Vec<(u64, Nanos)>> {
         let mut by_link = FxHashMap::<_, Vec<_>>::default();
         for (load, _) in self.loads.values().filter(|(_, heard)| heard + LOAD_LIFE > now) {
-            by_link.entry(load.link).or_default().push((load.bytes_per_second, load.backlog));
+            by_link.entry((load.link, load.class)).or_default().push((load.bytes_per_second, load.backlog));
         }
         by_link
     }
@@ -78,8 +81,8 @@ impl Beacons {
         let turns = (first..first + TURNS).flat_map(|turn| Lane::ALL.map(|lane| (turn % machines, lane)));
         let watchers =
             (0..machines).filter(|&machine| self.watchers[machine]).map(|machine| (machine, Lane::Live));
-        let sharers = self.loads.keys().filter(|(link, _)| loaded.contains(link));
-        let all = turns.chain(watchers).chain(sharers.map(|&(_, machine)| (machine, Lane::Bulk)));
+        let sharers = self.loads.keys().filter(|(link, ..)| loaded.contains(link));
+        let all = turns.chain(watchers).chain(sharers.map(|&(.., machine)| (machine, Lane::Bulk)));
         let beacon = |(machine, lane): (usize, Lane)| {
             let slot = ((self.this + machine) % SLOTS) as Nanos;
             Beacon { after: slot * PERIOD / (SLOTS as Nanos + 2), machine, lane: lane as usize }
@@ -99,7 +102,7 @@ mod tests {
         let [shared, other] = [1, 2].map(|host| LinkId::Laser(HostId(0), HostId(host)));
         let mut beacons = Beacons::new(100, (0..200).map(|machine| machine < 10).collect());
         for (machine, link) in [(50, shared), (60, other)] {
-            beacons.hear(machine, Load { link, bytes_per_second: 1, backlog: 0 }, 0);
+            beacons.hear(machine, Load { link, class: Class::Ordinary, bytes_per_second: 1, backlog: 0 }, 0);
         }
         let mut times = [[0; 2]; 200];
         for period in 0..25 {

@@ -28,6 +28,7 @@ use self::offset::Offset;
 use self::pacer::TrunkPacer;
 use self::wire::{HEADER_ROOM, Header, ITEM_ROOM, Item};
 use crate::clock::{Clock, Nanos, SECOND, nanos};
+use crate::link::Class;
 use crate::port::roomy_socket;
 use crate::train::Train;
 use crate::{Fleet, Lane, LinkId, PeerTraffic, Terminal, TrunkRecord};
@@ -151,9 +152,9 @@ impl Trunks {
 
     pub fn send_beacon(&self, Beacon { machine, lane, .. }: Beacon, loads: &[Load], clock: &Clock) {
         let (mut outbound, lane) = (self.trunks[machine][lane].outbound.lock(), Lane::ALL[lane]);
-        for &Load { link, bytes_per_second, backlog } in loads.iter().filter(|_| lane == Lane::Bulk) {
+        for &Load { link, class, bytes_per_second, backlog } in loads.iter().filter(|_| lane == Lane::Bulk) {
             self.make_room(machine, lane, &mut outbound, 0, clock);
-            wire::append(&mut outbound.items, &Item::Load { link, bytes_per_second, backlog });
+            wire::append(&mut outbound.items, &Item::Load { link, class, bytes_per_second, backlog });
         }
         self.send(machine, lane, &mut outbound, clock);
     }
@@ -211,10 +212,10 @@ impl Trunks {
                     let train = Train { from, to, stride: stride.into(), bytes: bytes.to_vec(), departure };
                     due_trains.push(DueTrain { train, due: offset.to_local(due), in_order, judged });
                 }
-                Item::Load { link, bytes_per_second, backlog } => {
+                Item::Load { link, class, bytes_per_second, backlog } => {
                     self.beacons.lock().hear(
                         header.machine,
-                        Load { link, bytes_per_second, backlog },
+                        Load { link, class, bytes_per_second, backlog },
                         arrived,
                     );
                 }
@@ -223,7 +224,7 @@ impl Trunks {
         Some(due_trains)
     }
 
-    pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<LinkId, Vec<(u64, Nanos)>> {
+    pub fn loads_elsewhere(&self, now: Nanos) -> FxHashMap<(LinkId, Class), Vec<(u64, Nanos)>> {
         self.beacons.lock().loads_elsewhere(now)
     }
 

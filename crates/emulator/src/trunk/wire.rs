@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::LinkId;
 use crate::address::Endpoint;
 use crate::clock::Nanos;
+use crate::link::Class;
 
 const TAG_BYTES: usize = blake3::OUT_LEN;
 /// The largest header, plus the hash.
@@ -41,7 +42,7 @@ pub(super) enum Item<'a> {
         bytes: &'a [u8],
     },
     /// How much of a link the sender is using.
-    Load { link: LinkId, bytes_per_second: u64, backlog: Nanos },
+    Load { link: LinkId, class: Class, bytes_per_second: u64, backlog: Nanos },
 }
 
 fn as_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -34,6 +34,13 @@ pub struct SkyConfig {
     pub places: Vec<Place>,
     /// The capacity of a link between hosts, each way.
     pub link_mbit: f64,
+    // Logs then never wait behind a base, and bases take all the room that is left, on up to four routes. It is off
+    // because it states a fact about the routers: where they ignore marks, bases would fill the queues that logs wait
+    // in. Turn it on wherever they honour them. See journal/logs-before-bases.md.
+    /// The routers between hosts send packets that have a base's DSCP mark only when no others wait, and over the
+    /// route that the mark selects.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub link_priority: bool,
     /// The capacity between one host and one site, each way.
     pub ground_mbit: f64,
     // In the forecast for the reference shell, two of a crew share a plane for 58% of the time in place of 95%.
@@ -88,6 +95,7 @@ impl Default for SkyConfig {
             sites: Vec::new(),
             places: Vec::new(),
             link_mbit: 2500.0,
+            link_priority: false,
             ground_mbit: 2500.0,
             spread_planes: false,
             far_handovers: FarHandovers::Plain,
