@@ -84,6 +84,20 @@ pub(crate) struct Payload {
 pub(crate) struct StreamId {
     pub from: ProcessId,
     pub to: HostId,
-    /// `None` for the transfer manager's.
-    pub lane: Option<u8>,
+    pub lane: Lane,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Lane {
+    Live(u8),
+    /// The transfer manager's small messages.
+    Requests,
+    /// These alone are marked.
+    Pieces(statite_sky::RouteNumber),
+}
+
+impl Lane {
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Live(_))
+    }
 }

@@ -9,7 +9,7 @@ use statite_check::{Overload, Resource};
 use statite_lab::scenario::{Cells, DiskAfterKill, Fault, Kind, Lifetime, Role, Scenario, Target};
 use statite_lab::sizing::demand;
 use statite_protocol::Speed;
-use statite_sky::{CellId, ConfigError, HostId, Route, SiteId, Sky, SkyTime};
+use statite_sky::{CellId, ConfigError, HostId, SiteId, Sky, SkyTime};
 
 use crate::costs::{Costs, trial_slowness};
 
@@ -91,11 +91,6 @@ impl Setup {
     pub(crate) fn inputs(&self, Session { lifetime, .. }: &Session) -> Range<SkyTime> {
         let begin = lifetime.opens.map_or(Duration::ZERO, |opens| opens + self.scenario.warm_up);
         self.start + begin..self.start + lifetime.closes.unwrap_or(self.scenario.duration)
-    }
-
-    /// Traffic goes round a link that is down at once. Hosts are not told.
-    pub(crate) fn route(&self, from: HostId, to: HostId, now: SkyTime) -> Option<Route> {
-        self.sky.route_around(from, to, now, &self.scenario.links.down_at(now))
     }
 
     /// As it is at `now`, with the changes made until then.

@@ -87,7 +87,7 @@ impl ControllerFactory for Factory {
 }
 
 #[derive(Clone)]
-struct Window {
+pub(crate) struct Window {
     bytes: u64,
     floor: u64,
     ceiling: u64,
@@ -98,12 +98,21 @@ struct Window {
 }
 
 impl Window {
-    fn new(ceiling: u64, mtu: u16) -> Self {
+    pub fn new(ceiling: u64, mtu: u16) -> Self {
         let floor = SAMPLE_BYTES.max(8 * u64::from(mtu));
         Self { bytes: ceiling, floor, ceiling, delivered: 0, lost: 0, loss: 0.0 }
     }
 
-    fn end_round(&mut self) {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// So many more bytes have either arrived or been lost, and so many of those or of earlier ones were `lost`.
+    pub fn count(&mut self, settled: u64, lost: u64) {
+        (self.delivered, self.lost) = ((self.delivered + settled).saturating_sub(lost), self.lost + lost);
+    }
+
+    pub fn end_round(&mut self) {
         let sent = self.delivered + self.lost;
         if sent < SAMPLE_BYTES {
             return;

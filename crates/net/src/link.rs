@@ -17,6 +17,7 @@ use crate::fragments::{self, LEAST_DATAGRAM_ROOM, Reassembly};
 use crate::lanes::{Deframer, Lane, Malformed, Queue};
 use crate::merge::Merge;
 use crate::packing::Pieces;
+use crate::parcels::Parcels;
 use crate::socket::Socket;
 use crate::tokens::SharedLink;
 
@@ -91,6 +92,8 @@ pub(crate) struct Link {
     /// Until then it sends nothing unless it has a message.
     pub quiet_until: Instant,
     pub flows: Flows,
+    /// Present once a parcel has been sent or looked for.
+    pub parcels: Option<Box<Parcels>>,
     envelope_keys: Option<Box<EnvelopeKeys>>,
     /// Indexed by lane, up to the highest lane that has been used.
     merges: Vec<Merge>,
@@ -133,6 +136,7 @@ impl Link {
             dirty: false,
             quiet_until: now,
             flows: Flows::default(),
+            parcels: None,
             envelope_keys: None,
             merges: Vec::new(),
             ack_state,

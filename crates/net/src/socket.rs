@@ -1,10 +1,12 @@
 //! The UDP socket, with segmentation offload in both directions where the kernel has it.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use bytes::BytesMut;
+use nix::errno::Errno;
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use quinn_udp::{RecvMeta, UdpSocketState};
 
 /// What one UDP system call can carry, however it is segmented.
@@ -22,6 +24,8 @@ pub(crate) struct Socket {
     state: UdpSocketState,
     address: SocketAddr,
     slots: Vec<u8>,
+    /// The kernel has refused a batch, as it does where the device cannot compute checksums.
+    lacks_offload: bool,
     /// Where `quinn` writes what `send` then sends.
     pub outgoing: Vec<u8>,
 }
@@ -37,6 +41,7 @@ impl Socket {
             udp,
             state,
             slots: vec![0; SLOTS * SLOT_BYTES],
+            lacks_offload: false,
             outgoing: Vec::new(),
         })
     }
@@ -46,7 +51,8 @@ impl Socket {
     }
 
     pub fn max_segments(&self, packet_size: u16) -> usize {
-        self.state.max_gso_segments().min(MAX_UDP_PAYLOAD / usize::from(packet_size)).max(1)
+        let most = if self.lacks_offload { 1 } else { self.state.max_gso_segments() };
+        most.min(MAX_UDP_PAYLOAD / usize::from(packet_size)).max(1)
     }
 
     /// A packet that the kernel will not take is lost like any other: holding it would let it go stale.
@@ -73,6 +79,23 @@ impl Socket {
             if let Err(error) = self.state.try_send((&self.udp).into(), &packets) {
                 tracing::debug!(%error, to = %transmit.destination, "packet not sent");
             }
+        }
+        self.outgoing.clear();
+    }
+
+    /// Sends `outgoing` as packets of this size, with a DSCP mark. `quinn_udp` would overwrite one that was set on the socket.
+    pub fn send_marked(&mut self, to: SocketAddr, packet_size: u16, dscp: u8) {
+        let (tos, class, is_batch) =
+            (dscp << 2, i32::from(dscp << 2), self.outgoing.len() > packet_size.into());
+        let is_ipv4 = to.ip().to_canonical().is_ipv4();
+        let mark = if is_ipv4 { ControlMessage::Ipv4Tos(&tos) } else { ControlMessage::Ipv6TClass(&class) };
+        let control = &[mark, ControlMessage::UdpGsoSegments(&packet_size)][..1 + usize::from(is_batch)];
+        let (packets, address) = ([IoSlice::new(&self.outgoing)], SockaddrStorage::from(to));
+        if let Err(error) =
+            sendmsg(self.udp.as_raw_fd(), &packets, control, MsgFlags::empty(), Some(&address))
+        {
+            self.lacks_offload |= is_batch && error == Errno::EIO;
+            tracing::debug!(%error, %to, "packet not sent");
         }
         self.outgoing.clear();
     }

@@ -23,6 +23,9 @@ pub trait Donor: Send + Sync {
     /// The path that packets from this host to `to` take now, if it is known.
     fn route(&self, to: HostId) -> Option<Route>;
 
+    /// How many routes to `to` a mark can select now. None, if the links honour no marks.
+    fn marked_routes(&self, to: HostId) -> usize;
+
     /// The thin links over which a transfer to `to` can be striped now.
     fn parallel_links(&self, to: HostId) -> Vec<Link>;
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::HostId;
+use statite_sky::RouteNumber;
 
 use crate::path::Path;
 use crate::transport::{CATCH_UP, MAX_QUEUED, Transport};
@@ -42,7 +43,11 @@ impl Relay {
             waiting.extend((waiting.len() < MOST_WAITING).then_some((stripe, piece)));
         } else {
             let next = if me == far { stripe.receiver } else { near };
-            transport.set_rate(next, stripe.bytes_per_second.saturating_mul(WIDE_LINK_RATE_FACTOR));
+            transport.set_rate(
+                next,
+                RouteNumber::QUICKEST,
+                stripe.bytes_per_second.saturating_mul(WIDE_LINK_RATE_FACTOR),
+            );
             transport.send_stripe(next, stripe, piece);
         }
     }
@@ -62,18 +67,20 @@ impl Relay {
 impl RelayLink {
     fn send(&mut self, far: HostId, transport: &mut impl Transport, now: Instant) -> Option<Instant> {
         let unknown_rate = self.waiting.front()?.0.bytes_per_second;
-        self.path.refresh(|| transport.route(far).unwrap_or_default(), LINK_SHARE, unknown_rate, now);
+        // The other routes cross the links of other relays.
+        let route = || (transport.route(far).unwrap_or_default(), transport.marked_routes(far).min(1));
+        self.path.refresh(route, LINK_SHARE, unknown_rate, now);
         self.path.fill(self.waiting.iter().any(|(stripe, _)| stripe.is_behind));
         self.path.due_probe(now).into_iter().for_each(|probe| transport.send(far, Message::LinkProbe(probe)));
         // A piece takes many milliseconds of a thin link, so any burst above the pace would be a long queue.
-        transport.set_rate(far, (1.02 * self.path.pace()) as u64);
-        while self.due() <= now && transport.queued(far) < MAX_QUEUED {
+        transport.set_rate(far, RouteNumber::QUICKEST, (1.02 * self.path.pace()) as u64);
+        while self.due() <= now && transport.queued(far, RouteNumber::QUICKEST) < MAX_QUEUED {
             let (stripe, piece) = self.waiting.pop_front()?;
             self.path.spend(piece.len());
             self.last = (self.due().max(now - CATCH_UP), piece.len());
             transport.send_stripe(far, stripe, piece);
         }
-        let next = self.due().min(self.path.probe_at()?);
+        let next = self.path.probe_at().map_or(self.due(), |probe_at| probe_at.min(self.due()));
         (!self.waiting.is_empty()).then(|| next.max(now + CATCH_UP / 2))
     }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, TryRecvError};
 use statite_protocol::{HostId, SessionId};
-use statite_sky::{Link, Route};
+use statite_sky::{Link, Route, RouteNumber};
 
 use crate::pipe::Packed;
 use crate::wire::{Message, PIECE, Stripe, TransferId, Want};
@@ -25,17 +25,25 @@ pub trait Transport {
     /// As [`Donor::size`](crate::Donor::size).
     fn size(&self, session: SessionId) -> u64;
     fn route(&self, to: HostId) -> Option<Route>;
+    /// As [`Donor::marked_routes`](crate::Donor::marked_routes).
+    fn marked_routes(&self, to: HostId) -> usize;
     fn parallel_links(&self, to: HostId) -> Vec<Link>;
     /// Begins to cut and pack. A delta sync's worker gets the receiver's page hashes from `hashes`.
     fn start(&mut self, id: TransferId, want: Want, hashes: Receiver<Bytes>) -> Result<Self::Worker, String>;
     fn send(&mut self, to: HostId, message: Message);
-    fn send_piece(&mut self, to: HostId, id: TransferId, piece: Bytes, last: bool) -> Result<(), String>;
-    /// One that cannot be sent is dropped.
+    fn send_piece(
+        &mut self,
+        to: HostId,
+        route: RouteNumber,
+        id: TransferId,
+        piece: Bytes,
+    ) -> Result<(), String>;
+    /// It takes the quickest route. One that cannot be sent is dropped.
     fn send_stripe(&mut self, to: HostId, stripe: Stripe, piece: Bytes);
     /// The bytes of pieces that have yet to leave.
-    fn queued(&mut self, to: HostId) -> usize;
+    fn queued(&mut self, to: HostId, route: RouteNumber) -> usize;
     /// The bytes per second at which each piece is spread out.
-    fn set_rate(&mut self, to: HostId, rate: u64);
+    fn set_rate(&mut self, to: HostId, route: RouteNumber, rate: u64);
 }
 
 /// Cuts and packs one shipment, until it is dropped. `Shipments::tend` must be called whenever it makes progress.

@@ -25,6 +25,7 @@ use crate::costs::{HEADERS, STEP};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::event::HostEvent;
+use crate::event::Lane;
 use crate::event::Snapshot;
 use crate::event::StreamId;
 
@@ -148,7 +149,7 @@ impl Process {
         };
         let step = || env.setup.sessions[env.numbers[&message.session]].costs.step.min(STEP);
         let spread = if (1..=STEADY_ENTRIES).contains(&entries) { step() } else { Duration::ZERO };
-        let stream = StreamId { from: self.id, to, lane: Some(message.session.0[0] % LANES) };
+        let stream = StreamId { from: self.id, to, lane: Lane::Live(message.session.0[0] % LANES) };
         let event = HostEvent::Input(Input::Peer { from: self.id.host, message });
         let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
         env.network.send(&mut env.agenda, stream, bytes + HEADERS, spread, event);

@@ -45,6 +45,10 @@ impl Donor for Donors {
         self.cluster.newest().sky.route(self.id, to, self.cluster.sky_time(Instant::now()))
     }
 
+    fn marked_routes(&self, to: HostId) -> usize {
+        self.cluster.newest().sky.marked_routes(self.id, to, self.cluster.sky_time(Instant::now()))
+    }
+
     fn parallel_links(&self, to: HostId) -> Vec<Link> {
         self.cluster.newest().sky.parallel_links(self.id, to, self.cluster.sky_time(Instant::now()))
     }

@@ -58,6 +58,9 @@ impl Endpoint {
                 return;
             }
         }
+        let Ok(parcels_due) = self.flush_parcels(handle, now) else {
+            return self.end(handle, CloseReason::Lost, now);
+        };
         let link = self.links.get_mut(handle);
         let route = match link.stage {
             Stage::Open(peer) => self.routes.get_mut(&peer).filter(|route| route.current() == Some(handle)),
@@ -65,7 +68,7 @@ impl Endpoint {
         };
         let paced = route.and_then(|route| route.feed(link, now));
         link.transmit(&mut self.socket, now);
-        let deadline = [link.next_deadline(now).map(|it| it.max(quiet_until)), handshake, paced]
+        let deadline = [link.next_deadline(now).map(|it| it.max(quiet_until)), handshake, paced, parcels_due]
             .into_iter()
             .flatten()
             .min();

@@ -7,6 +7,7 @@ mod flush;
 mod forwarding;
 mod lifecycle;
 mod own_tokens;
+mod parcels;
 mod receive;
 mod review;
 mod route;

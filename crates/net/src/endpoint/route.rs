@@ -6,6 +6,7 @@ use quinn_proto::ConnectionHandle;
 
 use crate::lanes::{Lane, Pacer, Queue};
 use crate::link::Link;
+use crate::parcels::Outbox;
 
 pub(super) struct Route {
     /// Authenticated connections. All are read; only the first is written, which keeps lanes in order.
@@ -16,6 +17,8 @@ pub(super) struct Route {
     pub wanted_at: Instant,
     pub dial_after: Instant,
     pub pacer: Pacer,
+    /// By route number, up to the highest that has been used.
+    pub outboxes: Vec<Outbox>,
     /// In order of lane.
     queues: Vec<(Lane, Queue)>,
 }
@@ -28,6 +31,7 @@ impl Route {
             wanted_at: now,
             dial_after: now,
             pacer: Pacer::new(rate, now),
+            outboxes: Vec::new(),
             queues: Vec::new(),
         }
     }
@@ -50,11 +54,13 @@ impl Route {
 
     pub fn is_empty(&self) -> bool {
         self.queues.iter().all(|(_, queue)| queue.len() == 0)
+            && self.outboxes.iter().all(|it| it.waiting.is_empty())
     }
 
     /// A queue may begin in the middle of a message, so it cannot outlive the connection it fed.
     pub fn drop_queues(&mut self) {
         self.queues.clear();
+        self.outboxes.iter_mut().for_each(|it| it.waiting.clear());
     }
 
     /// Feeds the lanes to `link`. Returns when to come back, if it was pacing that held some back.

@@ -29,6 +29,9 @@ fn page_hashes_that_are_lost_with_a_connection_are_sent_again() {
                     is_lost = true;
                     between.disconnect(from);
                 }
+                Event::Message { lane: Lane::PARCELS, bytes, .. } => {
+                    between.send_parcel(HostId(1), <_>::default(), bytes).unwrap()
+                }
                 Event::Message { from: Peer::Host(from), lane, bytes } => {
                     between.send(HostId(1 - from.0), lane, bytes).unwrap()
                 }

@@ -60,6 +60,10 @@ impl Donor for Apps {
         self.sky.route(self.host, to, Duration::ZERO)
     }
 
+    fn marked_routes(&self, to: HostId) -> usize {
+        self.sky.marked_routes(self.host, to, Duration::ZERO)
+    }
+
     fn parallel_links(&self, to: HostId) -> Vec<Link> {
         self.sky.parallel_links(self.host, to, Duration::ZERO)
     }
