@@ -41,10 +41,6 @@ pub(crate) struct Host {
     pub id: HostId,
     pub settings: Settings,
     pub draining: bool,
-    /// Its copies would need more processor time than it has, if all of them ran.
-    pub is_overloaded: bool,
-    /// Until then it may be sending or receiving a base that a crew with long turns has lost.
-    pub repairs_until: Time,
     /// One of its disks is full, nearly full or failing.
     pub disk_failing: bool,
     /// They were on its disk, and can no longer be read from there.
@@ -88,8 +84,6 @@ impl Host {
             id,
             settings,
             draining: false,
-            is_overloaded: false,
-            repairs_until: Time::ZERO,
             disk_failing: false,
             missing_bundles: BTreeSet::new(),
             sky_time: Duration::ZERO,
@@ -121,11 +115,6 @@ impl Host {
 
     pub fn act(&mut self, action: Action) {
         self.actions.push(action);
-    }
-
-    /// Whether other work must wait, to leave this host's cores to a repair.
-    pub fn yields_to_repair(&self, now: Time) -> bool {
-        self.is_overloaded && now < self.repairs_until
     }
 
     /// The share of a core that a copy needs here.

@@ -163,7 +163,6 @@ impl Node {
 
     fn shed(&mut self, now: Time, claims: &mut [CpuClaim]) {
         self.shedder.choose(claims);
-        self.host.is_overloaded = claims.iter().map(|it| it.cores).sum::<f32>() > self.shedder.budget();
         for claim in claims {
             let replica = self.replicas.get_mut(&claim.session).expect("only replicas have claims");
             if replica.member.is_paused == claim.is_running {

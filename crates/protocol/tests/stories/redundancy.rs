@@ -598,15 +598,6 @@ fn stalled_repair(cores: (usize, f32)) -> Stage {
     stage
 }
 
-/// Host 1's lag a few seconds into the repair, and again once that has had all the time that it should need.
-fn lags_during_a_stalled_repair(cores: f32) -> [Duration; 2] {
-    let mut stage = stalled_repair((1, cores));
-    [8, 24].map(|turns| {
-        run_turns(&mut stage, turns, (1, cores));
-        stage.status(1).unwrap().lag.unwrap()
-    })
-}
-
 #[test]
 fn a_repair_beside_long_turns_is_sent_at_full_speed() {
     let mut stage = stalled_repair((0, 16.0));
@@ -615,27 +606,6 @@ fn a_repair_beside_long_turns_is_sent_at_full_speed() {
     empty(&mut stage, 2);
     stage.run(500);
     assert_eq!(stage.hosts[2].fetch_within, Duration::ZERO);
-}
-
-#[test]
-fn an_overloaded_source_puts_off_planned_bases_during_a_repair_but_not_for_ever() {
-    let has_asked = |cores| {
-        let mut stage = stalled_repair((0, cores));
-        (stage.upcoming, stage.hosts[3].transfers_stalled) = (vec![3], true);
-        [8, 24].map(|turns| {
-            run_turns(&mut stage, turns, (0, cores));
-            stage.hosts[3].fetch().is_some()
-        })
-    };
-    assert_eq!(has_asked(0.1), [false, true]);
-    assert_eq!(has_asked(16.0), [true, true]);
-}
-
-#[test]
-fn an_overloaded_host_puts_off_replaying_long_turns_during_a_repair_but_not_for_ever() {
-    let is_behind = |lag| lag > Duration::from_secs(2);
-    assert_eq!(lags_during_a_stalled_repair(0.1).map(is_behind), [true, false]);
-    assert_eq!(lags_during_a_stalled_repair(16.0).map(is_behind), [false, false]);
 }
 
 /// After a restart nobody has read the crew's bases. The simulator had all of them rot, and the former member that held the

@@ -159,7 +159,6 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
         is_repair: false,
         prefers_stored: false,
         rejoin_at: None,
-        is_repairing: false,
         via_site: false,
         objections_left: Default::default(),
         bundle: None,
