@@ -116,6 +116,7 @@ Every piece of every base passes through one socket thread, and that shared the 
 | Several donors | Not built. The receiver's core is then the limit |
 
 The turn's time limit already interrupts it every 25 ms, and it sleeps there. So that works in the middle of a turn, and a short turn pays nothing.
+It replaces the rules that put off replay and planned bases for 13 s, with their field in directives. Every repair is now sent at full speed, where one beside turns of under 250 ms was paced to take 7 s.
 
 These are debug builds, two clusters at a time on cores of their own, with a load average of 60 to 120 on the rest of the machine. Each figure is one loss. Without turns, the same hosts took 1 to 9 s.
 
