@@ -94,9 +94,17 @@ impl Bases {
         }
     }
 
-    pub fn is_outgrown(&self, ctx: &Context, consensus: &Consensus, state_bytes: u64) -> bool {
+    pub fn is_outgrown(
+        &self,
+        ctx: &Context,
+        consensus: &Consensus,
+        state_bytes: u64,
+        sets_soon: bool,
+    ) -> bool {
         let grown = consensus.log().appended_bytes.saturating_sub(self.log_bytes_then);
-        grown > ctx.host.settings.longest_log_bytes(state_bytes, ctx.host.replicas)
+        // Its whole log will soon be deleted, so it may take as much disk as if it were alone.
+        let sharers = if sets_soon { 1 } else { ctx.host.replicas };
+        grown > ctx.host.settings.longest_log_bytes(state_bytes, sharers)
     }
 
     /// Whether a base is on disk but the log has not yet reached or committed it.

@@ -158,6 +158,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
     let directive = Directive {
         is_repair: false,
         prefers_stored: false,
+        sets_soon: false,
         rejoin_at: None,
         via_site: false,
         objections_left: Default::default(),
