@@ -48,6 +48,10 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Repairing a crew sooner](repair.md) | A silent host is invited again and again, and taken back as soon as it accepts |
 | [A reopened client's backlog](pacing-a-backlog.md) | It runs at a rate that the source adjusts by its followers' delay |
 | [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
+| [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
+| [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
+| [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
+| [Timeouts that fit the crew](fitting-timeouts.md) | Modelled and tried, and not in the product yet |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
 
 ## Running apps

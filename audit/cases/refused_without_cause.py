@@ -2,13 +2,12 @@
 
 import time
 
-from harness import Cluster, advisory, apps, case, demand, expected_to_fail, machine, need, scenarios, sky_of, wait_for
+from harness import Cluster, advisory, apps, case, demand, machine, need, scenarios, sky_of, wait_for
 
 
 @case("T7", seconds=20, cores=4)
-@expected_to_fail("one failed turn left the client refused")
 def first_failed_turn():
-    """No other host is in range, or fast enough to be hot. The failure costs the source its copy, and 8 s of replay."""
+    """No other host is in range, or fast enough to be hot. The failure costs the source its copy, after 8 s of turns."""
     cluster = Cluster(sky=sky_of([(-10, 100_000), (-100, -10), (-100, -10)]), engines=["cranelift", "pulley", "pulley"])
     _, client = cluster.serve("spin", apps.spinner())
     speed = apps.steps_a_second(client)

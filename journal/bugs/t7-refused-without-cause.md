@@ -29,7 +29,7 @@ Up to 32 handshakes twice a second from each terminal, while a client that opene
 ## Tests
 `audit/cases/run refused_without_cause`.
 
-- `first_failed_turn` is expected to fail. At `171906a` the client was refused as `unreachable`. With a hot follower, even one out of range, it was
+- `first_failed_turn` passes since [R130](r130-long-replay-delays-reopening.md) has a small state save a base after 1 s of turns. A large state still replays for longer. At `171906a` the client was refused as `unreachable`. With a hot follower, even one out of range, it was
   not.
 - `restart_with_a_wrong_clock` has every client refused without the fix, and none with it.
 - `upgrade_of_256_mib` and `terminal_with_a_wrong_clock` run the audit with those two seeds. They depend on races and on a quiet machine, so they
