@@ -28,6 +28,7 @@ from stations import StationFaults
 
 # The lab takes any block of loopback addresses that it likes, with port 7400.
 PORT = 7600
+AMID = ("upgrades", "changes", "clocks", "power", "conflicts", "deltas", "priority")
 UNPOWERED = ("jumps", "disasters", "writes")
 
 
@@ -82,6 +83,7 @@ def operators(ground):
 def local(options):
     """Run hosts, network, ground and faults on this machine, then check."""
     out, net, sky = options.out, options.net, sky_for(options)
+    sky = sky._replace(text=sky.text + "link_priority = true\n" * ("priority" in options.amid))
     out.mkdir(parents=True)
     deployment, data, options.hosts = Deployment(options.statite, out / "cluster"), out.resolve() / "data", sky.hosts
     parties = range(FIRST_HOST, FIRST_HOST + options.hosts * options.cells)
@@ -176,7 +178,7 @@ def main():
         if action is not check:
             command.add_argument("--statite", default=Path(__file__).parent / "../target/release/statite")
             command.add_argument("--seed", type=int, required=True)
-            command.add_argument("--amid", nargs="+", default=[], choices=["upgrades", "changes", "clocks", "power", "conflicts", "deltas"])
+            command.add_argument("--amid", nargs="+", default=[], choices=AMID)
             command.add_argument("--state-mib", type=int, default=8)
         if action in (local, prepare):
             command.add_argument("--speedup", type=float, default=10, help="of the sky; a host rises every 70 s of its time")

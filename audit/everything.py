@@ -76,6 +76,9 @@ RUNS += [
     ("audit", "rebounds", 1, "--at-stations 1 --amid power"),
     ("audit", "stations-and-hosts", 1, "--at-stations 2 --duration 100 --amid power"),
     ("audit", "restless", 1, "--at-stations 1 --amid conflicts"),
+    ("audit", "bedlam", 1, "--at-stations 2 --amid deltas upgrades"),
+    ("audit", "stripes", 1, "--duration 120 --sessions 2 --rate 500 --amid deltas priority"),
+    ("attacks", "restless", 1, "--at-stations 2 --amid deltas"),
 ]
 
 

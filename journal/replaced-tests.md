@@ -37,3 +37,34 @@ A wrong guess on the last: that inputs wait only after a suspension. If a handle
 | Tests that now run without stations (O96, and three of operators) | Their demands are unchanged, and such a cluster is supported |
 | Changes without a majority, forced closes, HTTP answers, T19 | Each expects the new exit status or answer exactly |
 | `.ci/run` | Every earlier command is a step, and a step that did not run fails the run. The tests that need a toolchain now use the committed reference app and not the rebuilt one, which still gets its own tests |
+
+## Version 4, the new live path and the new movement of state
+
+The same reading, from `befd53dd` to **`LASTREAD`**, again by a model that wrote none of the changes. Every `#[test]` was compared by name with its earlier body, so that none could change
+without being seen. The cases, their harness, the simulator's checks, the scenarios and `.ci` were read as a difference. No test became ignored, advisory or an expected failure, and no scenario's limit changed.
+The move of the simulated hosts into `simhost` and the rewritten lease model were not compared line by line.
+
+### Looser
+
+| Change | What it lets through | Verdict |
+|---|---|---|
+| The simulator excused any refusal for 250 ms after its cause had ended, and after a client's first joining (`becd0afb`) | A refusal for any reason, whether or not one was due | **Narrowed** in `042c90d1` to three reasons, after 1.71 s without service. Promise 10 demands that refusal, so the old check asked for two things that cannot both be had |
+| The simulator lets a term fall if two disks were damaged and every station forgot the higher generation (`6c8f9d5b`) | A breach of promise 1 as it is worded | **Still looser.** [R222](bugs/r222-term-falls-after-everyone-forgets.md) shows that no design can avoid it, and the list of promises calls row 17 broken by it. Three other checks became stricter |
+| A closed log may lack entries that a station has marked (`6d0f634b`) | Entries after the close | Accepted. The oracle rejects any turn after a close, so those hold no input, output or effect. It would not notice a lost note of a later save or owner |
+| A true conflict is believed after 300 s, and not 25 s (O175) | A longer wait | A changed contract, stated as exactly |
+| The harness gives `--copy-will-never-run` when it resumes a session with a host down | | A changed contract. `site_without_stations` demands the refusal without the flag |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| The log's tests of io_uring | The two that still have a subject are in `real_disk.rs`, with the same assertions. The failed writes that one injected could strike only the ring |
+| Five tests of core affinity and one of old names of settings, which their authors had not listed | Their code is gone |
+| `a_tombstone_from_a_gap_that_an_earlier_build_merged_stops_nothing`, not listed either | Renamed, with the same demands. The migration's tests cover the field that it now sets |
+| Tests of old encodings in the running code | Real bases, logs and saves of each release go through the migration instead |
+| Two stories in which replay and planned bases were put off for a repair | The rules are gone. `repair_takes_too_long` now decides, with its limit unchanged |
+| A late objection, a station that runs twice, the operator's word without stations, and a token on a shared connection | The same faults, with the new contract's outcome demanded |
+| Two tests of operators whose stations now forget too | Stations would otherwise undo the set-up. The assertions are the same |
+| Helpers that find bytes in a log | They now also find bytes that span a stamp. A search for secrets would otherwise have passed wrongly |
+| The lease model | It keeps five terms, stepwise elections and all six flaws, and adds others |
+| Promise 17 in the simulator, and the cases of R4, R29, R141 and H42 | Stricter. Replay is excused only in proportion to the state, and those cases now decide |
