@@ -25,6 +25,8 @@ A source may send unnoted messages only to a client whose station will note them
 - Unnoted messages could all go over the station's connection. That puts a second thread in the way of every message. It belongs with a design that has one connection for all sessions.
 - **Chosen:** the station's key signs a value exported from the client's own TLS session, as a renewal does. The host looks again just before it sends. Until the proof arrives, the client is served as any other.
 
+[A shared connection](one-tick.md) has since replaced that proof.
+
 A headset's thread takes the station's lock, notes, and writes the record itself. Queueing the write for another thread was rejected: a second headset could then pass on a mark that was not written yet.
 A station whose sync hangs would starve its own headsets, although the other station is well. So it closes their connections, and opens the next ones without the proof.
 

@@ -26,4 +26,6 @@ Every run served all of its 8.6 million inputs, with no refusal. Each had only 1
 - **Its tail is worse.** Stalls of over 10 ms are 12 to 35 times as frequent. They were not traced. The suspect is the station's write, which a load thread makes before it passes a message on, to a file that is being synced on the disk that all hosts share.
 - **Holding adds 6.5 ms to the median,** which is the ground's round trip of 5.6 ms and its jitter. It also doubles the pause, which was not expected, since the pause is counted above the median. Probably the old source drops what it holds at the fence, and the successor must have it noted again. That was not checked.
 
+[Both suspects were traced later](one-tick.md): the second was right, and for the first the traces point to a lock instead.
+
 Runs of 90 s are too short for the stalls that come once bases have moved for a while.
