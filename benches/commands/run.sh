@@ -21,6 +21,8 @@ ln -sfn "$root/apps/sqlite-shell" shell
 measure="cargo run --quiet $* --manifest-path $root/Cargo.toml --example turn_cost --"
 echo "Echo"
 $measure hello hello reactor.toml command.toml
+echo "Echo of 60 kB"
+$measure hello "$(printf '%060000d' 0)" reactor.toml command.toml
 echo "One row inserted"
 $measure "create table t(n integer primary key, note);" "insert into t(note) values ('bolt') returning n;" library.toml shell
 echo "1,000 rows summed"

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use memchr::memchr;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -52,13 +53,21 @@ impl Stdin {
     /// How much of the first `most` bytes is the first line. Binary data has no lines.
     pub fn line_len(&self, most: usize) -> usize {
         let most = self.parts.front().map_or(most, |&part| part.min(most));
-        let bytes = || self.unread.iter().take(most);
-        let end = bytes().position(|&byte| byte == b'\n').filter(|_| bytes().all(|&byte| byte != 0));
-        end.map_or(bytes().len(), |end| end + 1)
+        let [head, tail] = self.first(most);
+        let find = |byte| memchr(byte, head).or_else(|| Some(head.len() + memchr(byte, tail)?));
+        find(b'\n').filter(|_| find(0).is_none()).map_or(head.len() + tail.len(), |end| end + 1)
+    }
+
+    fn first(&self, most: usize) -> [&[u8]; 2] {
+        let (head, tail) = self.unread.as_slices();
+        let head = &head[..head.len().min(most)];
+        [head, &tail[..tail.len().min(most - head.len())]]
     }
 
     pub fn read(&mut self, target: &mut [u8]) {
-        target.iter_mut().zip(&self.unread).for_each(|(to, &byte)| *to = byte);
+        let [head, tail] = self.first(target.len());
+        target[..head.len()].copy_from_slice(head);
+        target[head.len()..].copy_from_slice(tail);
         self.advance(target.len());
     }
 
@@ -78,5 +87,27 @@ impl Stdin {
     pub fn has_possible_parts(&self) -> bool {
         let rest = self.parts.iter().try_fold(self.unread.len(), |rest, &part| rest.checked_sub(part));
         rest.is_some() && !self.parts.contains(&0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A copy that was restored has the same bytes in one piece, and must read the same.
+    #[test]
+    fn a_line_is_the_same_wherever_the_buffer_wraps() {
+        for (text, most, line) in
+            [("abc\nde\n", 99, 4), ("abc\nde\0", 99, 7), ("abc\nde\0", 6, 4), ("abc\nde\n", 2, 2)]
+        {
+            for wrap in 0..=text.len() {
+                let mut stdin = Stdin { unread: VecDeque::with_capacity(16), ..Stdin::default() };
+                stdin.unread.extend(&text.as_bytes()[wrap..]);
+                text.bytes().take(wrap).rev().for_each(|byte| stdin.unread.push_front(byte));
+                let mut read = vec![0; stdin.line_len(most)];
+                stdin.read(&mut read);
+                assert_eq!((&read[..], stdin.len()), (&text.as_bytes()[..line], text.len() - line));
+            }
+        }
     }
 }
