@@ -326,7 +326,10 @@ fn wasm_toolchain_a_binary_input_that_was_recorded_as_part_of_one_stream_is_repl
     let tape = record(&mut wasm, &text("\0")).unwrap().tape;
     replay(&mut earlier, &text("\0"), &tape[..tape.len() - 1]).unwrap();
     let [new, old] = [wasm, earlier].map(|copy| copy.image().unwrap());
-    assert_eq!(new.header(), [old.header(), &[1, 1]].concat());
+    // They differ only in the list of parts, which has one of one byte, or is empty.
+    let same = new.header().iter().zip(old.header()).take_while(|(new, old)| new == old).count();
+    let after = old.header()[same..].strip_prefix(&[0]).unwrap();
+    assert_eq!(new.header()[same..], [&[1, 1], after].concat());
 }
 
 #[test]
