@@ -47,6 +47,21 @@ The shell's module is 1.3 MB before the transformation. What follows Asyncify ma
 | `-O1`, chosen | 2.1 MB | 23 s | 212 µs |
 | `-O2` | 2.1 MB | 41 s | 277 µs |
 
+## Large inputs
+
+Microseconds of processor time to echo one input, from `turn_cost`: the median of five rounds of 500 turns, on a busy machine.
+
+| | 80 bytes | 1,200 | 60,000 |
+|---|---|---|---|
+| A reactor in C | 0.3 | 0.3 | 2.1 |
+| A command, with its input searched and copied a byte at a time | 1.5 | 5.2 | 223 |
+| A command, with `memchr` and block copies | 1.3 | 1.3 | 6.5 |
+| JavaScript, as bytes | 8 | 5 | 16 |
+| JavaScript, through a string | 9 | 8 | 114 |
+
+A command copies an input four times where a reactor does twice, and unwinds its stack for about 1 µs. That is most of what is left.
+JavaScript was left alone. Its 5 to 8 µs for any input were not profiled.
+
 ## What is tested
 
 The shell and Boolector, taken unchanged from PyPI, run on a cluster through handovers and the loss of the source with its disk.
