@@ -11,7 +11,7 @@ Not traced in those runs. [T1](t1-jitter-starves-bases.md), [T2](t2-donors-flood
 
 ## Fix
 Since the fixes to those three, the 134 of draws 1000 to 1199 that have a load up to 1 have no late successor, and four of the case's five runs have none. The large runs have not been repeated.
-Successors are still late after the loss of a host ([T11](t11-repairs-crowd-a-link.md)), and where a copy needs most of a core, since its delta syncs are not booked on links.
+Successors are still late after the loss of a host ([T11](t11-repairs-crowd-a-link.md)). A copy that needs most of a core now [catches up by lines](../catching-up-by-lines.md), which are not booked on links.
 
 Bases now also cross the link of a host that is lost. In four seeds of draw 186 with thinner links that cut late successors from 39 to 14, and in draw 165 from 6 to 4.
 Those 14 are in the two seeds in which a base is given up when it has nearly crossed.
@@ -20,8 +20,8 @@ Those 14 are in the two seeds in which a base is given up when it has nearly cro
 None.
 
 ## Tests
-`audit/cases/run successors_are_late` is expected to fail for as long as any of five dry runs at planned loads under 1 has a successor that is not hot when it
-is needed. At `171906a` draw 100 had 5, and draw 165 had 7. Only draw 165 still has any. It has 4, after the loss of a host that takes its load to 1.41. The runs above are too large for a test, and it is not known whether their late successors
+`audit/cases/run successors_are_late` fails if any of five dry runs at planned loads under 1 has a successor that is not hot when it
+is needed. At `171906a` draw 100 had 5, and draw 165 had 7. None has any now. `slow_learner_takes_lines` checks lines on real hosts. The runs above are too large for a test, and it is not known whether their late successors
 have the same causes as these.
 
 ## Attacks
