@@ -14,6 +14,8 @@ It is what [R2's fix](r2-damage-taken-for-a-torn-tail.md) left. For up to 500 ms
 A whole newest segment went unnoticed in the same way if its first sector and the bounds both became zeros, since it then looked like a spare.
 
 ## Fix
+[Stamps](../one-sync.md) have since replaced the receipts that are described here, and need one sync.
+
 Once a frame is durable, a second write and sync puts a *receipt* beside the segment's header, and only then is the frame reported (`store/src/log/receipt.rs`).
 A power cut tears only what lies beyond the receipt, so sessions reopen by themselves as before. Anything that is missing before it is damage.
 

@@ -9,7 +9,7 @@ At `f10406c`, in one run each on an idle machine, the demo passed with 2.99 ms, 
 Probably the second sync before each acknowledgement. No run has had that change alone.
 
 ## Fix
-None has been tried. The second sync stays, since acknowledged inputs could be lost without it. Left to try: measure it alone, and have the kernel start it as soon as the first has ended.
+[The second sync has gone](../one-sync.md), which took 0.5 to 0.7 ms off the median of a small load. The farm has not been timed with that change alone.
 
 ## Cost
 None.

@@ -1,4 +1,4 @@
-//! Reads a log directory of versions 1 to 3, and writes it again in the current version. docs/formats.md has the layouts.
+//! Reads a log directory of versions 1 to 3, and writes it again in the current version.
 //!
 //! A log can be larger than memory, so it is read twice. The first pass finds what is left of each [`session`] at the end,
 //! and what damage may have cost it. The second copies the entries that are left.
