@@ -26,7 +26,8 @@ fn a_host_whose_log_rots_says_so_and_heals() {
     let mut technician = fleet.open_session();
     fleet.settled();
     technician.served_by(|_| true);
-    let input = 8_u64.to_le_bytes().repeat(150);
+    // This much of the input lies within one sector, between two stamps.
+    let input = 8_u64.to_le_bytes().repeat(60);
     eventually("an input rots", || (disk.corrupt_marker(&input) > 0).then_some(()));
 
     // Until a base can be saved, the damage stays.
