@@ -1,7 +1,8 @@
 //! One round's short jobs that clients are waiting for.
 //!
-//! Waking a thread costs as much as several such jobs. So the live thread runs them itself, and wakes helpers only for
-//! what exceeds its share. The reports are taken together, so that their entries share one packet and one sync.
+//! Waking a thread costs as much as several such jobs, so the live thread runs a few itself. If there are many, it has
+//! enough else to do, and helpers share them. The reports are taken together, so that their entries share one packet
+//! and one sync.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,13 +12,13 @@ use parking_lot::Mutex;
 use statite_protocol::{Input, JobReport};
 
 use super::LiveCopy;
-use super::pool::{Pool, Task};
+use super::pool::Task;
 use crate::mail::Mailbox;
 
 /// How much work there may be for each thread. A job that is expected to take longer is not short.
 pub(super) const SHARE: Duration = Duration::from_micros(250);
-/// The live thread waits this long for helpers without sleeping, which would cost more.
-const LONGEST_SPIN: Duration = Duration::from_micros(40);
+/// The live thread runs the jobs if together they should take less than this.
+pub(super) const OWN_SHARE: Duration = Duration::from_micros(200);
 /// After this long from their start, jobs that have finished stop waiting for the others.
 const LONGEST_WAIT: Duration = Duration::from_micros(700);
 
@@ -35,32 +36,15 @@ struct State {
 }
 
 impl ShortTurns {
-    /// Each of the copies has a job, and together those should take `expected`.
-    pub(super) fn start(
-        copies: Vec<Arc<LiveCopy>>,
-        expected: Duration,
-        helpers: &Arc<Pool>,
-        mailbox: Mailbox,
-    ) -> Arc<Self> {
+    /// Each of the copies has a job.
+    pub(super) fn new(copies: Vec<Arc<LiveCopy>>, mailbox: Mailbox) -> Arc<Self> {
         let count = copies.len();
         let state = State { waiting: copies, reports: Some(Vec::with_capacity(count)) }.into();
-        let turns = Arc::new(Self { state, unfinished: count.into(), began: Instant::now(), mailbox });
-        (0..expected.as_nanos() / SHARE.as_nanos()).for_each(|_| helpers.push(turns.clone(), SHARE));
-        helpers.wake();
-        turns
-    }
-
-    /// The live thread's part.
-    pub fn run(&self) {
-        self.take_jobs();
-        let spin_until = Instant::now() + LONGEST_SPIN;
-        while !self.have_finished() && Instant::now() < spin_until {
-            std::hint::spin_loop();
-        }
+        Arc::new(Self { state, unfinished: count.into(), began: Instant::now(), mailbox })
     }
 
     /// Returns whether this thread finished the last job.
-    fn take_jobs(&self) -> bool {
+    pub fn run(&self) -> bool {
         let mut was_last = false;
         let mut next = self.state.lock().waiting.pop();
         while let Some(copy) = next {
@@ -94,7 +78,7 @@ impl ShortTurns {
 
 impl Task for ShortTurns {
     fn work(self: Arc<Self>) {
-        if self.take_jobs() {
+        if self.run() {
             self.mailbox.wake();
         }
     }

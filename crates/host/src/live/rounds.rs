@@ -61,7 +61,7 @@ impl Rounds {
             let began = self.wait();
             outcome = self.live.round(began, &mut self.events, &mut self.actions);
             match self.live.copies.start_short_turns(|| outcome.is_ok() && standby.is_ready()) {
-                Some(turns) => match standby.cover(self, LONGEST_ABSENCE, || turns.run()) {
+                Some(turns) => match standby.cover(self, LONGEST_ABSENCE, || _ = turns.run()) {
                     Some(rounds) => self = rounds,
                     None => return,
                 },
