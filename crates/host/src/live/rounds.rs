@@ -26,6 +26,7 @@ pub(crate) struct Rounds {
     standby: Arc<Standby<Box<Self>>>,
     /// When packets last came, and when they did before that.
     arrivals: [Instant; 2],
+    spare_time: SpareTime,
     /// These two are kept for their allocations.
     events: Vec<Event>,
     actions: Vec<Action>,
@@ -41,6 +42,7 @@ impl Rounds {
             cadence: Cadence::new(least_interval),
             standby: Standby::new(Self::take_over)?,
             arrivals: [Instant::now(); 2],
+            spare_time: SpareTime { since: Instant::now(), asleep: Duration::ZERO, is_enough: true },
             events: Vec::new(),
             actions: Vec::new(),
             ended,
@@ -49,8 +51,8 @@ impl Rounds {
         Ok(end)
     }
 
-    fn take_over(mut self: Box<Self>) {
-        self.live.copies.stop_awaiting_turns();
+    fn take_over(self: Box<Self>) {
+        self.live.copies.leave_turns_to_pool();
         self.run();
     }
 
@@ -60,8 +62,11 @@ impl Rounds {
         while outcome.is_ok() && !self.live.has_left() {
             let began = self.wait();
             outcome = self.live.round(began, &mut self.events, &mut self.actions);
-            match self.live.copies.start_short_turns(|| outcome.is_ok() && standby.is_ready()) {
-                Some(turns) => match standby.cover(self, LONGEST_ABSENCE, || _ = turns.run()) {
+            let has_time = outcome.is_ok() && self.spare_time.is_enough;
+            let turns = self.live.copies.start_short_turns(|| has_time && standby.is_ready());
+            self.live.end_round(began);
+            match turns {
+                Some(turns) => match standby.cover(self, LONGEST_ABSENCE, || turns.run()) {
                     Some(rounds) => self = rounds,
                     None => return,
                 },
@@ -80,9 +85,29 @@ impl Rounds {
         let mail = self.live.inbox.deadline(now, is_busy.then(|| now + BUSY_WITHIN));
         self.live.endpoint.wait(self.live.deadline().into_iter().chain(mail).min());
         let woke = Instant::now();
+        self.spare_time.note_sleep(now, woke);
         if self.live.endpoint.may_have_arrivals() {
             self.arrivals = [woke, self.arrivals[0]];
         }
         woke
+    }
+}
+
+/// Whether the thread has lately slept for at least half of the time. Turns on a busier one would delay every session.
+struct SpareTime {
+    since: Instant,
+    asleep: Duration,
+    is_enough: bool,
+}
+
+impl SpareTime {
+    const WINDOW: Duration = Duration::from_millis(50);
+
+    fn note_sleep(&mut self, from: Instant, until: Instant) {
+        self.asleep += until - from;
+        let span = until - self.since;
+        if span >= Self::WINDOW {
+            *self = Self { since: until, asleep: Duration::ZERO, is_enough: self.asleep >= span / 2 };
+        }
     }
 }
