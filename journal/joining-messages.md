@@ -24,6 +24,7 @@ None of these shows a gain. The profile bounds all of them together at about 3 Â
 - **Four lanes, not one.** At 0.1% loss and 14 packets a tick, one lane would be held up for 13% of the time, and both followers' for 1.6%. With four that is 0.1%, and with 16 it was 0.02%. These are estimates. Choosing by measured loss would reorder appends at each change, which costs a round trip.
 - **Entries are copied out of the buffer.** A slice saves one copy of 1 KB, and lets a quiet session's 2 MiB of cached entries keep hundreds of megabytes of its neighbours' buffers alive.
 - **Acknowledgements keep their encoding.** Those of 18 sessions take about 1 KB, so an array of fixed records would save no packet.
+- **Sessions do not tick together yet.** That should save 40 wake-ups a second for each, but with it seed 945 of the simulator meets R225, which is open.
 - **Heartbeats stay while appends flow.** They are 2% of the messages, and Raft relies on their answers to repeat lost appends.
 
 ## The roofline

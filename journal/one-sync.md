@@ -50,4 +50,6 @@ So a sync is within about a quarter of what this machine allows. Their number is
 
 R22's tests are unchanged. `crates/store/tests/log/torn.rs` gives each sector of a last frame five fates (old, new, zeros, ones, inverted), in all 125 combinations, in new and in recycled files.
 
+A planted bug that takes a missing stamp for an earlier one fails that test and two of R22's.
+
 Tools that search a segment for text must allow for a stamp in the middle of it, as `audit/cases/harness/disks.py` does.
