@@ -75,6 +75,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 |---|---|
 | [One stored version](one-stored-version.md) | How earlier formats are converted, and what cannot be |
 | [The log store](log-store.md) | One write-ahead log for all of a host's sessions, in files that are written ahead, with direct I/O |
+| [One sync for each commit](one-sync.md) | A stamp in each sector tells a torn frame from a damaged one |
+| [Carrying less](carrying-less.md) | The cleaner leaves entries that are about to be trimmed. No saving has been shown yet |
 | [A full log disk](full-disks.md) | Eight segments are kept in reserve, and writes that free space go first |
 | [Entries that become unreadable](rotten-entries.md) | They stay as a marked gap until a later base lets the log be trimmed |
 | [The disk that a copy needs](disk-per-copy.md) | A busy host saves a base once its log has grown by half the state |
@@ -95,6 +97,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The tail, third part](a-core-and-a-queue.md) | A busy live thread gets a core of its own, and a base's writes wait after one that queued |
 | [The tail, fourth part](a-lookout.md) | A watchdog moves the live thread when something takes its core |
 | [Which measures against stalls pay](what-paid.md) | All five stay. The evidence is good for one, fair for one and weak for three |
+| [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
+| [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
+| [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |
 
 ## Testing
 

@@ -12,7 +12,7 @@ A turn's searches may pass 2,097,152 promises in all, and after that 32 each. A 
 Remembering a search's result was rejected, since any job can add to what waits for a promise.
 
 ## Cost
-In a turn that has used that up, as a chain of about 2,000 links does, a handler that is over 32 promises from all of its later jobs is not noticed. By reading, those jobs then count as work that no handler awaits, and [after a failure](../../docs/javascript.md#after-a-failure) not as its progress. The app must be built again.
+In a turn that has used that up, as a chain of about 2,000 links does, a handler that is over 32 promises from all of its later jobs is not noticed. By reading, those jobs then count as work that no handler awaits, and [after a failure](../../docs/javascript.md) not as its progress. The app must be built again.
 
 ## Tests
 `wasm_toolchain_a_long_chain_of_promises_fits_in_a_turn_while_a_handler_waits` has 100,000 links, and ran for over 20 s without the fix. The tester's case on real hosts passed with it.

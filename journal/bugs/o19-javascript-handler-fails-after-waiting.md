@@ -30,7 +30,7 @@ Delaying the acknowledgement was rejected, since a handler may wait for a later 
   The same limit applied to inputs that fail in their own turn.
 - **Inputs beyond 16,384 unfinished ones were not tracked.** Such an input now fails in its own turn.
 - **A loop could die of any failure that was not undone**, as in a timer's turn, and later inputs waited in its queue for ever. No search can find those: a queue that nobody will empty looks like one that a later input will.
-  So the prelude notes only that such a failure has happened. From then on a watchdog fails each input whose handler [makes no progress for 10 s](../../docs/javascript.md#after-a-failure), whatever it waits for,
+  So the prelude notes only that such a failure has happened. From then on a watchdog fails each input whose handler [makes no progress for 10 s](../../docs/javascript.md), whatever it waits for,
   and that handler's `await` throws if it ever wakes. The searches now decide only whether a loop survives and how soon an input is reported, and no longer whether it is.
   Refusing all inputs after such a failure was rejected, since one bad input would then stop a sound app until an upgrade.
 - **A loop that died behind a woken handler** did not suspend the session. It does now. One that died while `main.js` was loading is noticed by a new host call, `inputs_held`.
