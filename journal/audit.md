@@ -908,6 +908,50 @@ O202's fix made the documented order of the upgrade fail at `8d0638cd`. The orde
 **Not run:** most of `everything.py`, power cuts at the reference load or with a log that is slow to replay, the lab, the Rust and JavaScript clients, `up`, `dev` and `demo`. In the power cuts every member of the crew came back, learners too.
 The slow service that was to answer a repeated call with 409 never saw one, so conflicts were not tested.
 
+### Version 4 and the new paths, while they landed
+
+This check followed main from `c4d45de7` to `2a485992`, with debug builds. Load averages were 80 to 480, and up to 40% of the processors' time was taken by the machine's own host.
+**So no limit on time could be judged.** No run lost an acknowledged input, gave one number two values, applied an effect twice or diverged. Most had two sessions of 200 to 500 inputs a second.
+
+It found [O310](bugs/o310-reopening-claims-success.md) by trying a documented exit status, and [R311](bugs/r311-lines-against-another-cut.md), a possible silent divergence, by reading. Both are fixed. The random faults found neither.
+
+**What the audit gained.** [A change of release](../audit/README.md#a-new-release) under load, the plan `tails`, and `--amid power`, `conflicts`, `deltas` and `priority`. Its client at stations now keeps its seal, and stories can use stations.
+Before, only `power_cuts.py` lost unsynced writes, and no run tore one. The app is so cheap that a copy seldom takes lines unless `deltas` forces it. The case `headsets_share_a_station` is new too.
+
+| Commit, and what it added | Runs, with their seeds | Outcome |
+|---|---|---|
+| `c4d45de7`: version 4, R4, R220 to R222, O175 | Power cuts 1, disasters 2, eleven plans 3 to 13, a new release 21 and 22, `crews` 23, `tails` 24, `restless` 25 | 4 and 25 ended with a backlog. The others passed or were late |
+| `5504ce3c`: stations in one step, H42 | A new release 31 and 34, `stations-and-hosts` 32, `memory` 33, disasters 35, and 4 and 25 again | Passed or late |
+| `c52ce13b`: one sync | 41 to 49, mostly with volatile caches, and 51 to 57 at stations | 42 ended with a backlog. 46 and 54 were spoilt by the audit. 51 and 52 follow |
+| `f0993d9d`: the shared connection | 61 to 66, 71 to 75, and 52 to 54 again | Passed or late, but for 52. The tree was rebased while this binary was being built, so its commit is not certain |
+| `e98aedd6`: turns on the live thread, joined messages, lines | 71 to 74, with 152 rounds of lines, and 52 twice | Passed or late, but for the first 52 |
+| `2a485992`: parcels, messages passed on at a fence | 104 to 107 at loads of 270 to 310. Then 102 to 108, 111, 115 and 117, at 470 | **Ten of the fourteen ended with a backlog or without service** |
+| The same, at loads of 80 to 270 | 102, 104, 105, 107, 111, 113 to 115, 117 to 120, 122, 124, 125, 128, 42 and 51. 101 at the reference load and 256 MiB | 101 ended with a backlog, having served 258,789 of 280,780. The others passed or were late |
+
+Each run that the checker called wrong:
+
+- **A backlog at the end.** The sessions were serving, at times only tens of inputs a second. In the second 105 this showed as "effects once": effects were still being applied, in order, when the run stopped, and the sessions listed the rest as unanswered.
+  All these seeds but 101 later passed or were only late, which shows that they depend on load and no more. The one control, 107 on `befd53dd` beside 107 on `2a485992`, was about as late.
+- **The first 105 had no service for 97 s.** Hosts were so starved that sources kept stepping down, and commands said that no host answered. The checker takes that for a discarded session. The hosts' logs show the sessions to the end.
+- **25** was partly the new slow service's own backlog. It now stops being slow when the load ends, and demands the same.
+- **46 and 54:** the library behind `--amid power` aborts when writes are made to fail. The two are no longer combined.
+- **51:** after a forced close, a restore asked for `--accept-doubtful-effects`, as seed 65 did in the last check. Only stations had been struck, but starved hosts had left the session without a steady source. Nothing was lost.
+- **52 broke down three times.** In the one whose logs were read, a turn that loops needed over 20 s to use its 1 s of processor time, and the probe gave up. At a load of 90 it passed, in 9 s beside 10 s for `befd53dd`.
+
+**The migration.** Five runs took sessions from `bf8c219` with their clients, at up to 64 MiB, and a sixth did on `2a485992`. 96 kills left a host's conversion half done. Each run then put one host back on its old disk.
+
+**Power cuts on ext4.** All 39 reopened with no operator. Six took over 5 s, the worst 13 s.
+
+**By hand.** A late objection after two more recoveries and a move, and a dispute through a power cut. A left-out save, killed half way and restored. A cluster with every disk emptied, and one that was half started. A frozen crew at a site without stations. All behaved as documented.
+
+**Noticed and left alone.**
+
+- A starved session with a backlog still serves 10 to 100 inputs a second for many seconds, and then thousands. The last check saw the same. The cause is not known.
+- With three hosts, one revoked and one emptied, no change of configuration can be confirmed. The revoked host still counts, and cannot be removed from a book of three. The command says to wait for a majority, which cannot come. Adding a host was not tried.
+
+**Not run:** the lab, the simulator, the Rust and JavaScript clients, a release build, and a power cut during the migration. On `2a485992`, disasters 109, `hostile` 116, `gamble` 121 and `all-old` 123 were cut off before their verdicts.
+The audit's network ignores marks, and whether any base took a spare route was not counted. Only one run had the reference load. Resuming a base from another donor had not landed.
+
 ## The review's reproductions, at `35fac96`
 
 Of the independent review's 68 runs of scripts, 65 no longer showed their bug, and one showed [R17](bugs/r17-new-client-after-a-restart.md), which is open.

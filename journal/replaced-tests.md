@@ -40,7 +40,7 @@ A wrong guess on the last: that inputs wait only after a suspension. If a handle
 
 ## Version 4, the new live path and the new movement of state
 
-The same reading, from `befd53dd` to **`LASTREAD`**, again by a model that wrote none of the changes. Every `#[test]` was compared by name with its earlier body, so that none could change
+The same reading, from `befd53dd` to **`7112c21a`**, again by a model that wrote none of the changes. Every `#[test]` was compared by name with its earlier body, so that none could change
 without being seen. The cases, their harness, the simulator's checks, the scenarios and `.ci` were read as a difference. No test became ignored, advisory or an expected failure, and no scenario's limit changed.
 The move of the simulated hosts into `simhost` and the rewritten lease model were not compared line by line.
 
@@ -51,6 +51,7 @@ The move of the simulated hosts into `simhost` and the rewritten lease model wer
 | The simulator excused any refusal for 250 ms after its cause had ended, and after a client's first joining (`becd0afb`) | A refusal for any reason, whether or not one was due | **Narrowed** in `042c90d1` to three reasons, after 1.71 s without service. Promise 10 demands that refusal, so the old check asked for two things that cannot both be had |
 | The simulator lets a term fall if two disks were damaged and every station forgot the higher generation (`6c8f9d5b`) | A breach of promise 1 as it is worded | **Still looser.** [R222](bugs/r222-term-falls-after-everyone-forgets.md) shows that no design can avoid it, and the list of promises calls row 17 broken by it. Three other checks became stricter |
 | A closed log may lack entries that a station has marked (`6d0f634b`) | Entries after the close | Accepted. The oracle rejects any turn after a close, so those hold no input, output or effect. It would not notice a lost note of a later save or owner |
+| A dry run takes a cut at the end of copying, and not at its start (`d7c3830d`) | Every receiver is less far behind, so every dry run is easier | Accepted, since a real cut holds the state at its end. T8's dry runs now pass, and **how much of that is due to this was not measured.** T8 stays open |
 | A true conflict is believed after 300 s, and not 25 s (O175) | A longer wait | A changed contract, stated as exactly |
 | The harness gives `--copy-will-never-run` when it resumes a session with a host down | | A changed contract. `site_without_stations` demands the refusal without the flag |
 
@@ -66,5 +67,8 @@ The move of the simulated hosts into `simhost` and the rewritten lease model wer
 | A late objection, a station that runs twice, the operator's word without stations, and a token on a shared connection | The same faults, with the new contract's outcome demanded |
 | Two tests of operators whose stations now forget too | Stations would otherwise undo the set-up. The assertions are the same |
 | Helpers that find bytes in a log | They now also find bytes that span a stamp. A search for secrets would otherwise have passed wrongly |
+| The test of a rotting log looks for 480 bytes of its input, and not 1,200 | Stamps split a longer run. The flipped bit and the assertions are the same |
+| A command's list of parts is no longer at the end of its header | The test still demands that the two headers differ in that list alone |
+| T7's `first_failed_turn` lost its mark | Its set-up and demand are unchanged. It covers only a small state, and T7 stays open for large ones |
 | The lease model | It keeps five terms, stepwise elections and all six flaws, and adds others |
 | Promise 17 in the simulator, and the cases of R4, R29, R141 and H42 | Stricter. Replay is excused only in proportion to the state, and those cases now decide |
