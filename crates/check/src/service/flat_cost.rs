@@ -26,6 +26,7 @@ pub struct Usage {
     pub disk_bytes: u64,
     /// Disk space in the file pool, which `disk_bytes` does not include.
     #[serde(default)]
+    #[serde(alias = "scrap_bytes")]
     pub file_pool_bytes: u64,
     pub open_files: u64,
 }

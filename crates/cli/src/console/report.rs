@@ -71,9 +71,11 @@ fn read_run(out: &Path, machines: &[impl AsRef<Path>]) -> Result<Finished> {
     // Read as plain JSON and not as a `Report`, so that a report from an earlier version can be shown.
     let mut report: Value = read_json(&out.join(Report::FILE))?;
     let mut scenario = report.get_mut("scenario").map(Value::take).unwrap_or_default();
-    // The page does not depend on the hosts' tuning, whose keys differ between versions.
-    if let Some(Value::Object(tuning)) = scenario.pointer_mut("/hosts/protocol") {
-        tuning.clear();
+    // The page does not depend on how the hosts or the lab were tuned, and those keys differ between versions.
+    for table in ["/hosts/protocol", "/lab"] {
+        if let Some(Value::Object(tuning)) = scenario.pointer_mut(table) {
+            tuning.clear();
+        }
     }
     let scenario: Scenario =
         serde_json::from_value(scenario).into_diagnostic().wrap_err("its scenario is not valid")?;

@@ -16,6 +16,7 @@ pub struct Usage {
     pub disk_bytes: u64,
     /// Belongs to the machine, and to no one host.
     #[serde(default)]
+    #[serde(alias = "scrap_bytes")]
     pub file_pool_bytes: u64,
     pub open_files: u64,
 }
