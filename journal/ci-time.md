@@ -79,3 +79,8 @@ network, and would fail a commit that has not changed.
 - `backlog_hides_the_end:dense_on_two_cores`, which is advisory, ran into its limit of 300 s on the busy machine. It now starts first.
 - The browser's test "under orbits" failed in 4 of 13 runs at a load of 100 or more, with `bf8c219`'s binary too. `statite up` says that its 60 hosts are up, and
   `session create` then finds that no host answers. I did not find the cause.
+
+## The transfer tests take turns
+Two of them once failed as `Lost` at their start, on a machine that was also compiling. That error is one second without an answer. Alone, those two passed 40 times of 40.
+With all 28 started at once on two busy cores, 7 runs of 8 failed, each in other tests, and some of those send no piece at all. So the tests starved each other, and now three run at a time. No limit or assertion changed.
+A starved host in a real cluster loses its transfers in the same way, and begins them again. That was left alone.

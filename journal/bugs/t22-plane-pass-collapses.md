@@ -1,3 +1,14 @@
 Open. **T22: a plane pass of 200 sessions refuses 17 to 148 of them, where `171906a` refused 0 to 8.** On a slower machine it collapsed, and 81 were never served again. No check of safety failed.
 
 An independent review of `bf8c219` saw it in three pairs of three, in a scenario like `plane-pass.toml`. It is not traced. The log's second sync and the looser throttle are suspects, since full queues dropped many more packets.
+
+## Runs with and without link priority
+`plane-pass.toml` was cut to 122 s, with no fault, on two seeds. No run had a refusal, so the collapse was not reproduced. Each filled a machine of 32 cores, and failed the check of a complete record.
+
+| Build | Pause p95, ms |
+|---|---|
+| `befd53dd` | 97, 138 |
+| Pieces beside QUIC and the new live path, without priority | 150, 151 |
+| The same with `link_priority` | 98, 71 |
+
+The longer pause without priority is not explained. One run with priority still dropped 9 MiB of live traffic.

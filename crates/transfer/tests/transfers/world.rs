@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rand::{RngCore, SeedableRng};
 use statite_emulator::{Emulator, Lane};
 use statite_membrane::{Image, Lines};
@@ -18,11 +18,34 @@ use statite_transfer::{Base, Donor, Error, Fetched, Settings, Transfer, Transfer
 
 pub const POSITION: Position = Position { term: Term(2), index: Index(40) };
 
+/// Each world has several hosts with real timeouts. If all tests fill their memories at once, threads wait for longer.
+const WORLDS_AT_ONCE: usize = 3;
+static WORLDS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+struct Permit;
+
+impl Permit {
+    fn take() -> Self {
+        let mut running = WORLDS.0.lock();
+        WORLDS.1.wait_while(&mut running, |running| *running == WORLDS_AT_ONCE);
+        *running += 1;
+        Self
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        *WORLDS.0.lock() -= 1;
+        WORLDS.1.notify_one();
+    }
+}
+
 pub struct World {
     pub emulator: Emulator,
     sky: Arc<Sky>,
     authority: Authority,
     credentials: Vec<Credential>,
+    _permit: Permit,
 }
 
 pub struct Host {
@@ -72,6 +95,7 @@ impl Donor for Apps {
 impl World {
     /// `sky` gives the links. Its hosts are always in reach.
     pub fn new(hosts: u32, sky: SkyConfig, loss: f64) -> Self {
+        let _permit = Permit::take();
         let passes =
             (0..hosts).map(|host| WrittenPass { host, set_s: 3600.0, ..Default::default() }).collect();
         let sky = Arc::new(SkyConfig { sites: vec!["farm".into()], passes, ..sky }.build().unwrap());
@@ -84,6 +108,7 @@ impl World {
             sky,
             authority: key.authority(),
             credentials,
+            _permit,
         }
     }
 
