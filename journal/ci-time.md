@@ -84,3 +84,7 @@ network, and would fail a commit that has not changed.
 Two of them once failed as `Lost` at their start, on a machine that was also compiling. That error is one second without an answer. Alone, those two passed 40 times of 40.
 With all 28 started at once on two busy cores, 7 runs of 8 failed, each in other tests, and some of those send no piece at all. So the tests starved each other, and now three run at a time. No limit or assertion changed.
 A starved host in a real cluster loses its transfers in the same way, and begins them again. That was left alone.
+
+## A test that raced the cleaner
+`neighbours_overwrite_each_others_pooled_files_and_inherit_nothing` failed in 1 to 2% of runs on a busy machine. It closed a store before the cleaner's thread had started, which left `statite.unused` in a directory that it expected to empty.
+It now waits for the cleaner's first pass. Its assertions are unchanged.

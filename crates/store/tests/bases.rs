@@ -325,6 +325,8 @@ fn neighbours_overwrite_each_others_pooled_files_and_inherit_nothing() {
     let (old, (first, _, enrol)) = (state(1, 300), start(&disk, "all/first"));
     (0..40).for_each(|n| enrol(&first, SessionId([n + 2; 16])));
     first.bases.save(&old.0, &old.1).unwrap();
+    // The cleaner's first pass replaces this marker with the bounds.
+    eventually(|| files(&disk, Path::new("all/first"), "unused").is_empty());
     drop(first);
     let shared = Settings { shares_file_pool: true, ..Settings::default() };
     let file_pool = FilePool::open(Arc::new(disk.clone()), Path::new("all/first"), shared).unwrap();
