@@ -952,6 +952,10 @@ Each run that the checker called wrong:
 **Not run:** the lab, the simulator, the Rust and JavaScript clients, a release build, and a power cut during the migration. On `2a485992`, disasters 109, `hostile` 116, `gamble` 121 and `all-old` 123 were cut off before their verdicts.
 The audit's network ignores marks, and whether any base took a spare route was not counted. Only one run had the reference load. Resuming a base from another donor had not landed.
 
+**Afterwards, on `7112c21a`.** Twenty runs went beside a run of CI, at loads of up to 257: 101 to 117, 120, 121 and 123. None lost an input, gave two values or diverged. Six passed and nine were late. All 19 power cuts reopened within 4.1 s.
+Five were wrong, since not every input was served. 103, 107, 108 and 112 were still working off a backlog, or had only just done so. In 101 the last input was not served in the 4.6 s that were left: the successors were too slow, and the source had set before one was hot.
+**So no run at the reference load has passed in this check.**
+
 ## The review's reproductions, at `35fac96`
 
 Of the independent review's 68 runs of scripts, 65 no longer showed their bug, and one showed [R17](bugs/r17-new-client-after-a-restart.md), which is open.

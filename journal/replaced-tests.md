@@ -70,5 +70,6 @@ The move of the simulated hosts into `simhost` and the rewritten lease model wer
 | The test of a rotting log looks for 480 bytes of its input, and not 1,200 | Stamps split a longer run. The flipped bit and the assertions are the same |
 | A command's list of parts is no longer at the end of its header | The test still demands that the two headers differ in that list alone |
 | T7's `first_failed_turn` lost its mark | Its set-up and demand are unchanged. It covers only a small state, and T7 stays open for large ones |
+| The transfer tests run three at a time (`90efe35e`) | No fault, timeout or assertion changed. They lose only the load that they happened to put on each other |
 | The lease model | It keeps five terms, stepwise elections and all six flaws, and adds others |
 | Promise 17 in the simulator, and the cases of R4, R29, R141 and H42 | Stricter. Replay is excused only in proportion to the state, and those cases now decide |
