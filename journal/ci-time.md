@@ -88,3 +88,5 @@ A starved host in a real cluster loses its transfers in the same way, and begins
 ## A test that raced the cleaner
 `neighbours_overwrite_each_others_pooled_files_and_inherit_nothing` failed in 1 to 2% of runs on a busy machine. It closed a store before the cleaner's thread had started, which left `statite.unused` in a directory that it expected to empty.
 It now waits for the cleaner's first pass. Its assertions are unchanged.
+
+`no_damage_makes_up_a_history_or_passes_for_a_whole_log` failed in 3 of 8 such runs, while it looked for its own marker in the log. A sector's stamp can split that, so it is now written twice.

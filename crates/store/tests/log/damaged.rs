@@ -610,7 +610,8 @@ proptest! {
         let history = play(&mut host, &single_writes, 1, &mut 0);
         // The end of a log that is still busy has tests of its own. A restart begins a segment, which is spared.
         let mut host = host.lose_power(0);
-        host.write(session(9), Write::Retire("the end".into()));
+        // Twice, since a sector's stamp can split one.
+        host.write(session(9), Write::Retire("the end, the end".into()));
         let disk = host.disk.after_power_loss(0);
         let mut all = segments(&disk);
         all.truncate(all.iter().position(|path| *path == find(&disk, b"the end").0).unwrap());
