@@ -31,7 +31,9 @@ fn build_one(name: &str) -> Result<()> {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Part {
-    /// All but the reference app, and the SDKs
+    /// Only build the SDKs' packages, and all but the reference app
+    Build,
+    /// Test what `build` has made
     Examples,
     /// The reference app. Its committed module is replaced meanwhile, so run no other tests beside this
     Reference,
@@ -39,15 +41,19 @@ pub enum Part {
 
 pub fn test(part: Option<Part>) -> Result<()> {
     match part {
+        Some(Part::Build) => build_examples(),
         Some(Part::Examples) => test_examples(),
         Some(Part::Reference) => test_reference(),
-        None => test_examples().and_then(|()| test_reference()),
+        None => build_examples().and_then(|()| test_examples()).and_then(|()| test_reference()),
     }
 }
 
-fn test_examples() -> Result<()> {
+fn build_examples() -> Result<()> {
     build(&Vec::from_iter(all()?.into_iter().filter(|name| name != stamp::APP)))?;
-    package::build()?;
+    package::build()
+}
+
+fn test_examples() -> Result<()> {
     shell(repository(), "cargo test --locked --no-fail-fast --tests -- --ignored wasm_toolchain")
 }
 

@@ -46,6 +46,8 @@ const SAFETY_CODE: &[&str] = &[
     "source/effects.rs",
     "source/channel.rs",
     "source/pipeline.rs",
+    "source/pipeline/batches.rs",
+    "source/pipeline/emit.rs",
     "source/hello.rs",
     "driver/copies.rs",
     "driver/mod.rs",

@@ -46,11 +46,17 @@ def keep_logs(directory, results):
 
 def main(file, name, directory, results):
     machine.enter(Path(directory))
-    kind, text = outcome_of(getattr(importlib.import_module(file), name))
+    function = getattr(importlib.import_module(file), name)
+    if function.timed:
+        machine.go_first()
+    kind, text = outcome_of(function)
     for program in [*machine.programs, *multiprocessing.active_children()]:
         program.kill()
+    for program in machine.programs:
+        program.wait()
     keep_logs(Path(directory), Path(results))
-    Path(results, "outcome.json").write_text(json.dumps([kind, one_line(text, 600)]))
+    processor_s = sum(os.times()[:4])
+    Path(results, "outcome.json").write_text(json.dumps([kind, one_line(text, 600), processor_s]))
     sys.stdout.flush()
     # The clients' and the service's threads are still running.
     os._exit(0)

@@ -1,5 +1,6 @@
 //! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
 
+mod api;
 mod cluster_files;
 mod commands;
 mod console;
@@ -15,6 +16,7 @@ mod progress;
 mod project;
 mod scenario_args;
 mod server;
+mod service_args;
 mod story;
 
 use std::io::{self, Write};

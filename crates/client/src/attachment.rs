@@ -21,7 +21,8 @@ pub(crate) struct Attachment {
     pub rejection: Option<String>,
     /// The token that it rejected, and whether it said that it is revoked.
     rejected: Option<(Certificate, bool)>,
-    origin: Instant,
+    /// When the client's clock read zero.
+    pub origin: Instant,
     /// The latest hello to each host that is being dialled. It leaves as soon as the host answers.
     pending_hellos: Vec<(HostId, ClientMessage)>,
     news: Vec<News>,

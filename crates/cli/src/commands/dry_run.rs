@@ -76,7 +76,10 @@ fn run_one(args: &Args, mut setup: Setup) -> miette::Result<bool> {
     print_line(&report.to_string());
     real.iter().for_each(|real| print_line(&format!("\n{}", real.compare(&report))));
     args.json.as_deref().map_or(Ok(()), |path| save(path, &report))?;
-    Ok(report.contains_overload())
+    let expect = &setup.scenario.expect;
+    let allows_refusals =
+        expect.limits_latency() && !expect.no_refusal && expect.kept_under_overload.is_none();
+    Ok((allows_refusals || report.contains_overload()) && report.missed_latencies.is_empty())
 }
 
 fn run_many(args: &Args, seeds: std::ops::Range<u64>) -> miette::Result<bool> {

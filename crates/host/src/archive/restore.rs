@@ -1,8 +1,7 @@
 //! Restores a save as a new session. The log is replayed here, so hosts get nothing but a base.
 
-use bytes::Bytes;
-use statite_admin::{NewSession, Operator, OperatorError};
-use statite_membrane::Engine;
+use statite_admin::{AssetSource, NewSession, Operator, OperatorError};
+use statite_membrane::{Bundle, Engine};
 use statite_protocol::{Ancestor, BaseMetadata, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
 use statite_transfer::Base;
 
@@ -19,7 +18,7 @@ pub struct SavedState {
     /// How many of the unanswered effects may never have been committed. The original may have made others under their
     /// keys, and the service would give the answers to those.
     pub doubtful_effects: u64,
-    bundle: Bytes,
+    pub bundle: Bundle,
     base_metadata: BaseMetadata,
     first_base: Base,
 }
@@ -35,12 +34,13 @@ impl Archive {
         }
         let (ledger, base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
-        machine.app.leave_session(ledger.last_answer_told());
+        machine.app.leave_session(&ledger.effects);
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
-        let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));
+        let doubtful_effects =
+            ledger.effects.awaited_by_app().filter(|&(effect, _)| effect > committed_effects).count() as u64;
         statite_membrane::admit(machine.app.program().bundle()).map_err(app_error)?;
-        let bundle = machine.app.program().bundle().bytes().clone();
+        let bundle = machine.app.program().bundle().clone();
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base =
             Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
@@ -59,7 +59,7 @@ impl Archive {
 impl SavedState {
     /// How many effects the app has not had the answers to.
     pub fn unanswered_effects(&self) -> u64 {
-        self.ledger.effects.last().beyond(self.ledger.last_answer_told())
+        self.ledger.effects.awaited_by_app().count() as u64
     }
 
     /// Those of them that it calls, unless another session has had them rejected since.
@@ -83,8 +83,9 @@ impl SavedState {
             args: original.args.clone(),
             needs: Needs { state_bytes: self.first_base.image.memory().len() as u64, ..Needs::default() },
             claims_name: true,
-            ..NewSession::new(name, site, self.bundle.clone())
+            ..NewSession::new(name, site, self.bundle.bytes().clone())
         };
+        operator.assets = AssetSource::Memory(self.bundle.loaded_parts());
         operator.restore(&new, &ancestors, &|session, output| self.first_base.write(session, output))
     }
 }

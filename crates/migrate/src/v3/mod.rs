@@ -10,6 +10,7 @@
 //! | renamed | `#[serde(rename = "...")]` |
 //! | of another type | `#[serde(serialize_with = "...")]`, or `#[serde(into = "...")]` on its type |
 
+mod effects;
 mod header;
 mod ledger;
 mod member;
@@ -17,6 +18,7 @@ mod recording;
 
 use serde::{Deserialize, Serialize};
 
+pub use effects::*;
 pub use header::*;
 pub use ledger::*;
 pub use member::*;

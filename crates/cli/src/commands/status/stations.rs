@@ -18,17 +18,19 @@ pub struct Stations {
 #[derive(Serialize)]
 pub struct Row {
     #[serde(rename = "station")]
-    id: StationId,
-    state: State,
+    pub id: StationId,
+    pub state: State,
     /// Of the configuration.
     version: Option<u64>,
     sessions: Option<u64>,
     expires_soon: bool,
+    #[serde(skip)]
+    pub info: Option<StationInfo>,
 }
 
 #[derive(PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum State {
+pub enum State {
     Up,
     Damaged,
     Lagging,
@@ -100,6 +102,7 @@ impl Row {
             version: info.map(|it| it.stamp.version),
             sessions: info.map(|it| it.sessions),
             expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < now),
+            info: info.cloned(),
         }
     }
 }

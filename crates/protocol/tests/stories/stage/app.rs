@@ -71,14 +71,17 @@ impl App for Tally {
             std::iter::repeat_n(Emission::Output { to, payload }, MIB / MAX_PAYLOAD)
         };
         match payload.split(|&byte| byte == b' ').next() {
-            Some(b"effect") => {
-                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
-            }
+            Some(b"effect") => emitted.push(Emission::Effect(Effect::post("/", payload.clone()).into())),
             Some(b"load") => {
                 self.is_loading = true;
-                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
+                emitted.push(Emission::Effect(Effect::post("/", payload.clone()).into()))
             }
             Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
+            Some(b"frame") => {
+                let (track, is_dependent, payload) =
+                    (Track::default(), payload != "frame 1", payload.repeat(2000).into());
+                emitted.push(Emission::Transient(Transient { to: None, track, is_dependent, payload }))
+            }
             Some(b"flood") => emitted.extend(mib(Some(*client))),
             Some(b"shout") => emitted.extend(mib(None)),
             Some(b"begin") => {
@@ -88,7 +91,7 @@ impl App for Tally {
                 self.awaiting.push_back((*client, self.digest.0));
                 emitted
                     .push(Emission::Handling(Handling::Continues { client: *client, ticket: self.digest.0 }));
-                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
+                emitted.push(Emission::Effect(Effect::post("/", payload.clone()).into()))
             }
             Some(b"abandon") => {
                 let failure = Some("it was abandoned".into());

@@ -66,11 +66,15 @@ impl Stage {
         assert_eq!(self.operate(source, Request::Close { session, force }), Response::Done);
     }
 
-    /// Tells the hosts that are up.
     pub fn revoke(&mut self, host: u32) {
+        self.revoke_all(&[host]);
+    }
+
+    /// Tells the hosts that are up.
+    pub fn revoke_all(&mut self, hosts: &[u32]) {
         let now = self.time();
         for node in self.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
-            node.handle(now, Input::RevokedHosts([HostId(host)].into()));
+            node.handle(now, Input::RevokedHosts(hosts.iter().copied().map(HostId).collect()));
         }
     }
 
