@@ -21,9 +21,6 @@ step() {
   [ $verdict = ok ]
 }
 
-# Gives the calling step the weight of nine cases where they want the same core, if this user may. It runs that many clusters.
-go_first() { { echo -10 >/proc/self/autogroup; } 2>/dev/null || true; }
-
 # Usage: move_to_cores NAME CORES. What the step has already started stays where it is.
 move_to_cores() { [ ! -e "$STATE/$1.pid" ] || taskset --all-tasks --pid --cpu-list "$2" "$(<"$STATE/$1.pid")" >/dev/null; }
 

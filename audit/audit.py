@@ -28,7 +28,7 @@ from stations import StationFaults
 
 # The lab takes any block of loopback addresses that it likes, with port 7400.
 PORT = 7600
-AMID = ("upgrades", "changes", "clocks", "power", "conflicts", "deltas", "priority", "parking")
+AMID = ("upgrades", "changes", "clocks", "power", "conflicts", "deltas", "priority")
 UNPOWERED = ("jumps", "disasters", "writes")
 
 
@@ -127,10 +127,8 @@ def local(options):
 
 
 def host_keys(options):
-    """Amid upgrades or parking, a bundle is deleted as soon as a host thinks it unused. Many hosts share this disk, so none keeps much pooled files."""
-    keys = 'keep_unused_bundles = "1s"\n' * bool({"upgrades", "parking"} & {*options.amid})
-    keys += "file_pool_mib = 300\n" * (options.state_mib > LARGE_MIB)
-    keys += 'protocol.park_after = "1s"\n' * ("parking" in options.amid)
+    """Amid upgrades, a bundle is deleted as soon as a host thinks it unused. Many hosts share this disk, so none keeps much pooled files."""
+    keys = 'keep_unused_bundles = "1s"\n' * ("upgrades" in options.amid) + "file_pool_mib = 300\n" * (options.state_mib > LARGE_MIB)
     keys += 'protocol.catch_up = "pages"\n' * ("deltas" in options.amid)
     # Logs are trimmed early, so that a session needs its bases.
     return keys + "protocol.least_log_mib = 1\n" * (options.plan == "disasters")
@@ -191,7 +189,7 @@ def main():
             command.add_argument("--reference", action="store_true", help="offer the reference load's rate and sizes instead")
             command.add_argument("--duration", type=float, default=48, help="seconds of load")
     plans = "calm moves disks links crews restless absences roaming blackouts empty-sky gamble".split()
-    plans += ["writes", "blinks", "bedlam", "all-old", "all-empty", "hostile", "strays", "rebounds", "satellites"]
+    plans += ["writes", "bedlam", "all-old", "all-empty", "hostile", "strays", "rebounds", "satellites"]
     plans += ["crossings", "relays", "stripes", "backlogs", "overload", "pauses", "disasters", *MachineFaults.PLANS]
     plans += ["power", *StationFaults.PLANS]
     commands[local].add_argument("--plan", choices=plans, required=True)

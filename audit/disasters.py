@@ -20,11 +20,10 @@ import episodes
 import history
 from episodes.common import HONEST, KEPT, SERVES
 from faults import LARGE_MIB, REPAIR_S
-from forwarder import FIRST_HOST, FIRST_TERMINAL, GROUND, OPERATOR
+from forwarder import FIRST_HOST, FIRST_TERMINAL
 from load import Ground
 from machines import MachineFaults
 from scene import Scene
-from stations import StationFaults
 
 CLIENTS, RATE, SETTLE_S, BACK_WITHIN_S, MAY_REFUSE_S, EACH_SESSION = 3, 40, 240, 45, 12, 3
 
@@ -40,13 +39,12 @@ class Stage(Ground):
         self.deadline = self.began + self.options.duration + SETTLE_S
 
 
-class Disasters(MachineFaults, StationFaults):
+class Disasters(MachineFaults):
     """What an episode acts with: one session, its clients, and all the hosts."""
 
     def inflict(self, plan, until):
         self.down, self.frozen, self.drained, self.mismatched, self.scenes = set(), set(), set(), set(), []
-        self.stations_down, options = set(), self.ground.options
-        names, queue = options.stories or (episodes.AMID_PARKING if "parking" in options.amid else episodes.NAMES), []
+        names, queue = self.ground.options.stories or episodes.NAMES, []
         while time.time() < until:
             self.scene = Unattended(self.ground, len(self.scenes), f"session-{len(self.scenes)}")
             self.scenes.append(self.scene.name)
@@ -172,51 +170,6 @@ class Disasters(MachineFaults, StationFaults):
             self.scene.send(actor)
         return self.scene.settle(*present, seconds=seconds) and not any(actor.ending for actor in present)
 
-    def go_idle(self, seconds=0):
-        """The app's timer is put off for so long, or else cancelled, and all clients leave."""
-        if self.clients[0].is_present:
-            self.scene.send(self.clients[0], history.NAP, seconds * 1000)
-            self.scene.settle(self.clients[0])
-        self.leave(*self.clients)
-
-    def park(self, seconds=0):
-        self.go_idle(seconds)
-        self.await_parked()
-
-    def await_parked(self):
-        if self.scene.wait(lambda: self.show().get("state") == "parked" or time.sleep(0.2)):
-            self.ground.faults.add("reached", "a parked session")
-        else:
-            self.ground.faults.add("late", f"parking: an idle session is still {self.show().get('state')}")
-
-    def effects(self):
-        return len(self.scene.service.accounts[self.session].answers)
-
-    # Stations, which are 0 and 1
-
-    def stop_stations(self, *stations):
-        self.log(f"kill stations {stations}")
-        for station in set(stations) - self.stations_down:
-            self.ground.stations[station].kill()
-        self.stations_down |= set(stations)
-
-    def start_stations(self, *stations):
-        self.log(f"start stations {stations}")
-        for station in set(stations) & self.stations_down:
-            self.ground.stations[station].start()
-        self.stations_down -= set(stations)
-
-    def back_up_stations(self):
-        for station in range(2):
-            self.back_up_station(station)
-
-    def reboot_stations(self, fates):
-        self.stop_stations(*fates)
-        self.log(f"the stations' disks are {fates}")
-        for station, disk in fates.items():
-            self.spoil_station(station, disk)
-        self.start_stations(*fates)
-
     # Hosts
 
     def show(self):
@@ -300,17 +253,14 @@ class Disasters(MachineFaults, StationFaults):
 
     def part(self, hosts, others, **rule):
         """`others` are hosts by number, or "terminals"."""
+        self.log(f"part {hosts} from {others} {rule}")
         parties = [FIRST_TERMINAL, FIRST_TERMINAL + 1] if others == "terminals" else [FIRST_HOST + host for host in others]
-        self.part_from(hosts, parties, **rule)
-
-    def part_from(self, hosts, parties, **rule):
-        self.log(f"part hosts {hosts} from parties {parties} {rule}")
         links = [(FIRST_HOST + host, other) for host in hosts for other in parties]
         self.forwarder.impose(links + [link[::-1] for link in links], loss=1, **rule)
 
     def mend_links(self):
         self.log("mend the links")
-        parties = [FIRST_HOST + host for host in self.everyone] + [OPERATOR, *GROUND]
+        parties = [FIRST_HOST + host for host in self.everyone] + [FIRST_TERMINAL, FIRST_TERMINAL + 1]
         self.forwarder.impose([(one, other) for one in parties for other in parties])
 
     def move_to(self, host):
@@ -324,14 +274,10 @@ class Disasters(MachineFaults, StationFaults):
         self.drained.add(host)
         return self.scene.run("host", "drain", host, "--wait", wait)[0] == 0
 
-    def bring_hosts_back(self):
+    def heal(self):
         self.mend_links()
         self.wake(*self.frozen)
         self.start(*self.down)
-
-    def heal(self):
-        self.bring_hosts_back()
-        self.start_stations(*self.stations_down)
         self.replace_refused_disks()
         for host in list(self.drained):
             self.scene.wait(lambda: self.scene.run("host", "drain", host, "--undo")[0] == 0 or time.sleep(0.3), 5)

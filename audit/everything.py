@@ -80,11 +80,6 @@ RUNS += [
     ("audit", "stripes", 1, "--duration 120 --sessions 2 --rate 500 --amid deltas priority"),
     ("attacks", "restless", 1, "--at-stations 2 --amid deltas"),
 ]
-RUNS += [("audit", "blinks", 1, "--at-stations 1 --duration 70"), ("attacks", "blinks", 1, "--at-stations 2")]
-PARKING, SURVIVORS = "--amid parking", "--stories one_survivor stale_survivor survivor_is_lost_too false_loss"
-SKIES = ["--still", "--still --at-stations 2", "--hosts 8", "--still --state-mib 256"]
-RUNS += [("disasters", "disasters", 1, f"--duration 120 {sky} {kind}") for kind in (PARKING, SURVIVORS) for sky in SKIES]
-RUNS += [("large_sky", "trial", 1, ""), ("api_requests", "trial", 1, "")] * 2
 
 
 def run(options, index):
@@ -94,8 +89,6 @@ def run(options, index):
     command += ["--statite", options.out / "statite", "--net", options.net + index]
     command += ["--hosts", 8] * (plan == "strays" and cells == 1) + ["--cells", cells]
     command += ["--duration", 100, "--sessions", 4] * (plan == "satellites") + flags.split()
-    if plan == "trial":
-        command = [*command[:2], options.out / "statite", out, "--seed", seed]
     with open(f"{out}.log", "w") as log:
         print(*command, file=log, flush=True)
         subprocess.run(list(map(str, command)), stdout=log, stderr=log)
@@ -115,10 +108,9 @@ def main():
     parser.add_argument("out", type=Path)
     parser.add_argument("--seed", type=int, required=True, help="the first run's; each later one adds 1")
     parser.add_argument("--jobs", type=int, default=5)
-    parser.add_argument("--net", type=int, default=50, help="the first run's; each later one adds 1")
-    parser.add_argument("--only", choices=[*PLANS, "disasters", "large_sky", "api_requests"])
+    parser.add_argument("--net", type=int, default=161, help="the first run's; each later one adds 1")
+    parser.add_argument("--only", choices=[*PLANS, "disasters"])
     parser.add_argument("--first", type=int, default=0, help="leave out the runs before this one")
-    parser.add_argument("--runs", type=int, nargs="+", default=range(len(RUNS)), help="only these, counted from 0")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
@@ -126,16 +118,15 @@ def main():
     shutil.copy(options.statite, options.out / "statite")
     chosen = [index for index, (program, *_) in enumerate(RUNS) if options.only in (None, program)]
     # The longest runs are the last, and start first.
-    chosen = [index for index in reversed(chosen) if index >= options.first and index in options.runs]
+    chosen = [index for index in reversed(chosen) if index >= options.first]
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts = [verdict for verdict in pool.map(lambda index: run(options, index), chosen) if verdict]
     (options.out / "statite").unlink()
 
     promises, counts = defaultdict(Counter), defaultdict(Counter)
     for verdict in verdicts:
-        seen = verdict.get("counts", {}) | verdict.get("reached", {})
-        counts[verdict["program"]].update(seen, runs=1, faults=len(verdict["faults"]))
-        for promise, standing in verdict.get("promises", {}).items():
+        counts[verdict["program"]].update(verdict["counts"] | verdict.get("reached", {}), runs=1, faults=len(verdict["faults"]))
+        for promise, standing in verdict["promises"].items():
             promises[promise][standing] += 1
     for name, tally in (counts | promises).items():
         print(f"{name}: {json.dumps(tally)}")

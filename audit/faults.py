@@ -233,22 +233,6 @@ class Faults:
             self.lasting(0.02, 0.1, 0.3, 0.6)
             self.forwarder.impose(links)
 
-    def blink(self, how):
-        """A source is out of touch for about as long as its lease, several times, once its timeouts have been fitted."""
-        self.note("multiple", f"blinks: {how}")
-        for _ in range(4):
-            host, seconds = self.source(), self.draw.uniform(0.03, self.draw.choice([0.15, 0.5]))
-            others = [FIRST_HOST + other for other in self.everyone]
-            outward = [(FIRST_HOST + host, other) for other in others]
-            inward = [link[::-1] for link in outward]
-            links = {"frozen": [], "deaf": inward, "mute": outward}.get(how, outward + inward)
-            self.forwarder.impose(links, **({"hold_s": seconds} if how == "held" else {"loss": 1}))
-            self.hosts[host].process.send_signal(signal.SIGCONT if links else signal.SIGSTOP)
-            time.sleep(seconds)
-            self.hosts[host].process.send_signal(signal.SIGCONT)
-            self.forwarder.impose(links)
-            self.lasting(0.1, 1.2, 1.5)
-
     def keep_moving(self, until):
         """Not a fault: an operator asks for one planned handover after another."""
 
@@ -311,7 +295,6 @@ class Faults:
                 lambda: self.keep_rebounding([self.victim()]),
                 lambda: self.keep_rebounding(self.everyone),
             ],
-            "blinks": [lambda how=how: self.blink(how) for how in ("frozen", "cut", "deaf", "mute", "held")],
             "bedlam": [self.bedlam],
             "empty-sky": [self.wait_out_the_empty_sky],
             "gamble": [self.gamble],

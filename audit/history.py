@@ -1,7 +1,6 @@
 """Judges the records of attacks.py: promises 1 to 7 and 15, and that sessions come back. It has its own model of app/target.c."""
 
 import json
-import math
 import struct
 import zlib
 from array import array
@@ -13,7 +12,7 @@ from model import MASK, TOO_MANY, mix
 from safety import ADMITS_LOSS, REOPENS
 
 JOINED, INPUT, TIMER, ANSWER = range(1, 5)
-PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP, LONG, NAP = range(13)
+PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP, LONG = range(12)
 MUST_FAIL = {TRAP, RECURSE, LOOP}
 TICK, WORDS, UNWELCOME_CLIENTS = 7, 131072, 900000
 # A terminal notices a lost client some time after the client has noticed.
@@ -286,7 +285,7 @@ class Story:
 
     def rerun(self, session, history):
         """The inputs that ran and the effects that were made, by session. None if the history is wrong."""
-        model, clock, joined, naps_until = Model(), 0, set(), 0
+        model, clock, joined = Model(), 0, set()
         ran, effects, latest = defaultdict(dict), [], defaultdict(int)
         holders = defaultdict(list)
         for actor in self.actors.values():
@@ -299,10 +298,6 @@ class Story:
                 if not self.check("kept", offer and seen.number > latest[who], f"{seen} is repeated, or not offered"):
                     return None
                 verb, latest[who], ran[owner][seen.who, seen.number] = offer.verb, seen.number, offer
-                if verb == NAP:
-                    naps_until = seen.clock + offer.argument * 1_000_000 if offer.argument else math.inf
-            elif seen.kind == TIMER:
-                self.check("no divergence", seen.clock >= naps_until, f"{seen} is of a timer that was cancelled or not due")
             elif seen.kind == JOINED:
                 self.check("no divergence", who not in joined, f"client {seen.who} joined twice")
                 joined.add(who)

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 import model
 
-REOPENS = dict.fromkeys(["no_host_in_range", "unreachable", "recovering", "suspended", "too_many_clients", "overloaded", "waking"], True)
+REOPENS = dict.fromkeys(["no_host_in_range", "unreachable", "recovering", "suspended", "too_many_clients", "overloaded"], True)
 REOPENS |= dict.fromkeys(["closed", "discarded", "lost", "expired", "fell_behind", "barred", "displaced", "out_of_step"], False)
 ADMITS_LOSS = {"lost", "suspended", "barred"}
 

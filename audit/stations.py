@@ -30,14 +30,11 @@ class StationFaults(Faults):
     def keep_old_disks(self) -> None:
         super().keep_old_disks()
         for station in range(2):
+            old = self.station_disk(station).with_suffix(".old")
             # Some copies are left to grow several recoveries old.
-            if not self.station_disk(station).with_suffix(".old").exists() or self.draw.random() < 0.5:
-                self.back_up_station(station)
-
-    def back_up_station(self, station: int) -> None:
-        old = self.station_disk(station).with_suffix(".old")
-        shutil.rmtree(old, ignore_errors=True)
-        subprocess.run(["cp", "-r", self.station_disk(station), old], capture_output=True, check=False)
+            if not old.exists() or self.draw.random() < 0.5:
+                shutil.rmtree(old, ignore_errors=True)
+                subprocess.run(["cp", "-r", self.station_disk(station), old], capture_output=True, check=False)
 
     def spoil_station(self, station: int, disk: str) -> None:
         directory = self.station_disk(station)

@@ -16,10 +16,6 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
-| [Recovering without some voters](missing-voters.md) | One log is enough if every station's record is unbroken. A station that forgets afterwards can cause a fork |
-| [Finding sessions](finding-sessions.md) | In a large cluster, commands ask stations and crews |
-| [An HTTP API](http-api.md) | Its credential manages sessions and issues tokens, and hosts enforce that |
-| [Commands on many sessions](many-sessions.md) | They stop on a failure, and carry on when run again |
 | [Silence without stations](silence-without-stations.md) | Commands refuse where silent hosts could hide a crew, a save or a close |
 | [Majorities and lost disks](majorities-and-lost-disks.md) | An emptied host counts once it has caught up, and stations keep confirmed changes |
 | [Repeated calls](repeated-calls.md) | Hosts follow a call across terms, so that the app gets its real answer |
@@ -52,15 +48,10 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Repairing a crew sooner](repair.md) | A silent host is invited again and again, and taken back as soon as it accepts |
 | [A reopened client's backlog](pacing-a-backlog.md) | It runs at a rate that the source adjusts by its followers' delay |
 | [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
-| [Parking idle sessions](parking.md) | They stay in orbit as three paused members, which adds no rule to consensus |
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
 | [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
 | [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
-| [Timeouts that fit the crew](fitting-timeouts.md) | They follow its round trips and their spread, and each promise carries its length |
-| [Hosts that limp](limping-hosts.md) | Hosts are judged by how long an input would wait on each |
-| [Not collapsing](not-collapsing.md) | While all hosts are late, members are waited for longer |
-| [Cheaper bases](cheaper-bases.md) | Memory is reused, and fewer are saved. Both targets were missed |
-| [Placement that prices load](pricing-load.md) | A successor costs more for what others have booked on it. By itself that gains little |
+| [Timeouts that fit the crew](fitting-timeouts.md) | Modelled and tried, and not in the product yet |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
 
 ## Running apps
@@ -74,15 +65,6 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Upgrading an app](upgrading-an-app.md) | An upgrade is one event in the log: the old version exports its data and the new one imports it |
 | [WASI commands](commands.md) | Asyncify makes a command resumable when it is bundled, so its call stack is part of its image |
 | [JavaScript apps](javascript.md) | QuickJS is compiled as an ordinary app, with the scripts among its assets |
-| [Jobs](jobs.md) | Workers run on the source only, and a successor warms its own before the fence |
-| [Live data](live-data.md) | Every hop has the same queue, which drops what is stale before a reliable stream takes it |
-| [Streams on slow links](slow-links.md) | Three new designs lost, and two special rules went |
-| [A queue for each service](a-queue-for-each-service.md) | Effects keep one series of numbers |
-| [Services and their secrets](services-and-their-secrets.md) | A secret is a file on each host |
-| [Long bodies](long-bodies.md) | They travel in parts, so that inputs do not wait behind them |
-| [Large assets](large-assets.md) | Parts of 4 MiB are stored and fetched as bundles are |
-| [Compiling ahead](compiling-ahead.md) | On several cores, before the session arrives, and kept on disk |
-| [A real app](a-real-app.md) | Video, markers and a network in jobs gave right answers through 60 handovers, and missed three targets on time |
 | [A second instruction set](arm64.md) | A session moves between x86-64 and ARM64, under emulation only |
 | [The ground terminal](terminal.md) | It stores nothing: the headset holds the client's state |
 | [Idle connections and other sites' pages](idle-connections.md) | The HTTP server closes an unauthenticated connection to make room, and the terminal checks origins |
@@ -116,9 +98,6 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The tail, fourth part](a-lookout.md) | A watchdog moves the live thread when something takes its core |
 | [Which measures against stalls pay](what-paid.md) | All five stay. The evidence is good for one, fair for one and weak for three |
 | [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
-| [Moving a tick in one piece](whole-ticks.md) | A host waits up to 0.3 ms for the rest of a tick. It saves a quarter with no compute, and missed its targets |
-| [The app's half of the cost](the-apps-half.md) | NaNs are made canonical only where they show, and small loops are unrolled |
-| [What a pause is made of](what-a-pause-is-made-of.md) | Three changes to the fence did not shorten it, and were removed |
 | [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
 | [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |
 
@@ -140,16 +119,12 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Faults on real processes](lab.md) | The production host is held still at a phase while the lab strikes |
 | [Link emulation](link-emulation.md) | A relay on loopback, which needs no root and which hosts cannot bypass |
 | [The lab's own cost](lab-cost.md) | Its threads are counted by client batches: four for the farm in place of ten |
-| [The relay's threads](relay-threads.md) | A few poll, and spare ones sleep until those fall behind |
-| [A dry run on many cores](dry-run-on-many-cores.md) | Its parts run side by side for the shortest light time |
 | [One run on many machines](fleet.md) | The first machine aims each fault, and every machine carries out its part |
 | [The labs of a fleet](labs.md) | They share one secret, authenticate all that they exchange, and can rejoin a run |
 | [Running the 600 sessions](fleet-600.md) | One run on 216 machines served every input safely, and missed the limits on the pause, on catching up and on refusals |
-| [The 600 on half the machines](fleet-600-again.md) | They were not run. Eight runs of their busiest region ended with no refusal, but still with one late successor |
 | [Freeing memory slowly](freeing-memory.md) | A host can free apps' memory at a fixed rate, for virtual machines that stall when it is freed |
 | [Sizing a run](sizing.md) | `statite plan` adds up the forecast's copies under the layout that the lab would use |
 | [The console and the report](console.md) | They are one page, drawn from one view of the lab's events |
-| [Watching a fleet](watching-a-fleet.md) | Stations export the metrics, and the console shows what `status` knows |
 | [Can the checks fail?](planted-bugs.md) | Each planted bug is caught. The stories miss none, and the simulator some |
 | [Mutation testing](mutation.md) | The protocol's tests must catch 95% of the mutants of its safety code |
 | [Fuzzing](fuzzing.md) | libFuzzer targets go past each decoder into the code that uses its result |
@@ -228,5 +203,5 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | an operator's sighting, a host's standing, a session's fate | session survey, host info, liveness |
 | a transfer's pulse, silence | heartbeat, transfer timeout |
 
-The keys `share_scrap`, `scrap_mib` and `sync_patience` are now `share_file_pool`, `file_pool_mib` and `longest_sync_delay`.
- Names on disk have not changed: pooled files end in `.scrap`, and a shared pool's directory is `scrapyard`.
+The keys `share_scrap`, `scrap_mib` and `sync_patience` are now `share_file_pool`, `file_pool_mib` and `longest_sync_delay`. The old ones still work,
+with a warning. Names on disk have not changed: pooled files end in `.scrap`, and a shared pool's directory is `scrapyard`.

@@ -956,105 +956,6 @@ The audit's network ignores marks, and whether any base took a spare route was n
 Five were wrong, since not every input was served. 103, 107, 108 and 112 were still working off a backlog, or had only just done so. In 101 the last input was not served in the 4.6 s that were left: the successors were too slow, and the source had set before one was hot.
 **So no run at the reference load has passed in this check.**
 
-### Short leases and the features for real apps
-
-This check followed main from `c6e3edb4`, with debug builds, at load averages of 60 to 240. **So no limit on time could be judged.**
-No run lost an acknowledged input, gave one number two values, applied an effect twice or diverged. Most had two sessions of 300 to 500 inputs a second.
-
-| Found, and now fixed | How |
-|---|---|
-| [R340](bugs/r340-closed-session-called-lost.md): a closed session was called lost | By tracing simulator seed 1000010294, which had come to pass only because timing changed. The product was wrong |
-| [T421](bugs/t421-late-append-splits-a-vote.md): a late append split a vote | The same, for seed 1000010387. The first guess was that the tie-break had expired. The append had ended the pre-vote |
-| [T424](bugs/t424-cold-follower-wins.md): a short cut cost 4.8 s | The new plan `blinks`, at 256 MiB |
-| [O422](bugs/o422-answer-with-a-gap.md): an answer with a gap passed for whole | By reading, and then trapping in a part's turn |
-| [O423](bugs/o423-secret-replaces-the-key.md): a secret could replace the idempotency key | By trying bad configurations |
-| [H425](bugs/h425-twins-in-step.md): a headset that opened again was never heard | Once in about 280 joinings afresh under faults. It had nothing to do with joining afresh, and the last check missed it |
-
-| Commit, and what it added | Runs, with their seeds | Outcome |
-|---|---|---|
-| `c6e3edb4`: short leases, mended copies, limping hosts, jobs, services, live data, large assets | 16 of 7302 to 7318 | 12 passed, and 4 were late |
-| `c12154d6`: the new hot path, and another hash for bases | 7401 to 7412 | 11 passed. 7405 was late, mostly while its hosts were killed in mid-conversion |
-| `c3e4d839`: the fixes above | 7501 to 7515 | 14 passed. 7501 was late only at its last input |
-
-Those 43 runs had 359 faults. 7501 had the reference load and 256 MiB, and served all 223,589 inputs through eight faults, each within 0.34 s. Its last input sums the whole state in one turn, and its client was refused as `unreachable` during that wait of 2.1 s.
-All 32 power cuts on ext4 reopened within 2.7 s. Three runs took their sessions from `bf8c219`, with 47 kills during conversion.
-
-**One emitter.** The audit sees only terms, so the lab ran too, on `c12154d6`. It had 32 cuts and freezes of 70 to 500 ms, and 31 elections. The promise was kept, by the times at which packets left.
-The planted faults `lease-never-ends`, `emit-after-fence` and `copy-runs-before-it-owns` are each caught by stories. Three more were planted in short leases. A lease of the default length, and one that is half as long again, are caught by a unit test, stories and seeds.
-A short promise that counts for nothing was caught by one unit test, and by none of the 60 stories and 150 seeds that were run.
-
-**The new features together.** The case `features_together` is new. It passed six longer runs, with 198 faults, moves, upgrades and saves in all.
-By hand: traps in a part, an answer's end, a deadline and a job's result; a body of 40 MB that changed at a move; an upgrade and a restore in mid-answer; and upgrades that drop a service or rename a worker.
-Its first three runs failed by its own mistake, since it took a restored session's effect numbers for the app's.
-
-**Changed tests.** Each test that was changed since `193c9407` was compared with its earlier form.
-
-- **One was looser, and is restored.** The outage's case had been given a shorter lifetime after it failed. Overlays are current after 0.36 to 0.51 s with 1 s, and after 0.38 to 0.86 s with 1.5 s. One run in 18 took 1.38 s, and so failed.
-- The stories of leases now begin with long timeouts. Short ones have the tests above.
-- The simulator excuses effects that wait behind a suspended session's long answer. That is the documented rule, and it applies only to named services.
-- Two scenarios' changes make them easier. Those at scale now have `link_priority`, and `uneven.toml` does not time the sessions that are there to disturb the others.
-- Two tests went with the code that they tested: a second fix for a voter that is replaced as it dies, and judging a source by its clients' hellos. The first fix has no test of its own, beside seed 1948.
-
-**Noticed and left alone.**
-
-- Seed 8000002277 fails, and belongs to [T7](bugs/t7-refused-without-cause.md). A crowd shares a source with turns of 4 ms, and each client has an input served about every 0.3 s. By its code, a client counts progress as steady only within 0.25 s, so it reports that it is behind. That is true, and nothing is lost.
-- A deposed source's delta sync took 0.2 to 3 s at 256 MiB. Its copy is of no use meanwhile.
-
-**Not run:** a release build, the Rust client, a host that limps for longer than a blink, a base slow enough to be resumed, and a power cut during the migration. An attempt to damage compiled code failed in its set-up, so its checksum was only read.
-Secrets, live inputs, presence and large assets were checked only by reading and by their authors' cases.
-
-**Afterwards, on `04dea91f`.** Twelve runs, 7601 to 7612, had 146 faults and no wrong answer. Ten passed, among them one at the reference load and 256 MiB. All 21 power cuts reopened within 2.5 s.
-7603 was late while its hosts were killed in mid-conversion. In 7608 a new source was cut off from its stations and took 1.4 s to hand over, so a client was briefly refused. That was not traced.
-The lab kept one emitter through 38 more elections, and `features_together` passed with 33 faults. On `1e06763e`, which changes one constant, `crews` 7701 and `blinks` 7702 passed.
-
-### The constellation
-
-This check followed main from `1e88d525`. No run lost an acknowledged input, gave one number two values, applied an effect twice or diverged.
-The audit's apps always had a timer, and its skies were small, so it could reach neither parking nor the commands that ask stations. It gained eleven episodes, `large_sky.py` and `api_requests.py`.
-As a control, `stale_survivor` was run once with an operator who accepts the loss. It then reported two values for one turn, as it should.
-
-| Found | How |
-|---|---|
-| [O530](bugs/o530-list-misses-a-far-crew.md), now fixed: a list passed for whole without a parked session | By reading which silent hosts are excused, and then staging that. Random faults had not drawn it |
-| [O531](bugs/o531-withdrawn-session-is-founded.md): a stalled creation leaves a second session | `api_requests.py`, on a starved machine |
-| [O532](bugs/o532-app-is-deleted-before-its-founding.md): an app is deleted before its session is founded | Two runs amid parking, on the same machine |
-| A race in the set-up of `lost_history_returns`, now fixed | By running 172 cases with the last host of each restart 2.5 s late |
-
-**While the work landed,** 31 runs used debug builds at load averages of 100 to 1,600. Besides those above, three failed.
-Two of `large_sky.py` did by its own mistake: it closed a saved session without a last save. `stations-and-hosts` 8064 did not serve every input, while its hosts' rounds took up to 0.2 s. The same seed passed on `2555471c` at a third of the load.
-
-**On `9fc5e968`,** with a release build and 32 cores, `everything.py --seed 75000` ran 36 of its runs, up to 15 at a time. They had 318 faults and no wrong answer. Other tenants disturbed the machine, so limits on time are only a guide.
-
-| Runs | Outcome |
-|---|---|
-| 84 to 87, amid parking | Passed. Sessions were seen parked 38 times |
-| 88 to 91, with two members lost | Passed. All 8 stale survivors were refused, and the other 24 episodes were served |
-| 0, 4, 7, 8, 9, 15, 16, 17, 23, 30, 31, 42, 43, 44, 53, 54, 59, 68, 71, 73, 74, 77, 78, 79 and 82 | Passed |
-| 40 and 75 | Late. Clients waited 2.5 to 4.8 s while every link dropped, repeated and reordered packets. That was not traced |
-| 19 | Late. Clients were told `lost` only 21 s after most disks had gone back |
-
-The lab ran two scenarios there, both cut short, so neither met its counts of faults and handovers. Neither broke a promise of safety.
-
-| Scenario | Faults | Outcome |
-|---|---|---|
-| `faults.toml`, 100 s, seed 75101 | 9 of 46 | Resumed within 1.8 s. Three refusals followed single faults, and were not traced. The pause was 38 ms at p95, beside a control of 53, and the median was 7.4 ms above the floor |
-| `crossing-faults.toml`, 80 s, seed 75102 | 3 of 18 | Resumed within 38 ms, with no refusal. The median was 3.2 ms above the floor. It ended before any planned handover |
-
-**A last batch** ran on `f3da61e5`: runs 0, 11, 77, 80, 84, 88 and 92 to 95, from seed 75200, with 148 faults. The auditor chose and wrote it, and an author of the code started it. Nothing was lost or late, and O530 did not recur.
-It found one wrong answer, [O554](bugs/o554-closed-session-is-listed.md). After that fix, which touches only the API, its two runs were repeated, and passed with 62 faults.
-
-**Changed tests.** Each test that was changed since `1e88d525` was compared with its earlier form.
-
-- Tests that need a session to wait, or to be lost, now restart a station first. Their demands are the same, and the forms without the restart have new tests. The rule that they relied on is gone.
-- Tests that assumed who the source was now judge one term, and begin again if an election ends that. They are stricter about the fence.
-- **One has a lighter workload.** `a_session_survives_a_move…` has turns a tenth as long. It demanded a move to a host that could not keep up, which the protocol says it declines.
-- The simulator excuses a client of a parked session for the 5 s of promise 19.
-- The cases of `large_clusters` failed on a starved machine, and now run only by name. [O453](bugs/o453-starved-hosts-never-connect.md) is open for that.
-
-**The fault model is narrower.** It now leaves out a station that forgets its grant after a recovery without some voters, and an operator who gives up two hosts that are only cut off.
-
-**Not run:** the other runs of `everything.py`, power cuts on ext4, the migration under load, the console, over 96 hosts, and waking over links with light time.
-
 ## The review's reproductions, at `35fac96`
 
 Of the independent review's 68 runs of scripts, 65 no longer showed their bug, and one showed [R17](bugs/r17-new-client-after-a-restart.md), which is open.

@@ -90,52 +90,3 @@ A starved host in a real cluster loses its transfers in the same way, and begins
 It now waits for the cleaner's first pass. Its assertions are unchanged.
 
 `no_damage_makes_up_a_history_or_passes_for_a_whole_log` failed in 3 of 8 such runs, while it looked for its own marker in the log. A sector's stamp can split that, so it is now written twice.
-
-## With jobs, services, live data and the example with video
-
-A fresh run of `0c68f194` took 990 s, with 718 cases. The build ended at 207 s, the examples at 580 and the tests at 789. The cases ended last, and three of 53 s started late because they state no length.
-
-Seen once in a run on an overloaded machine, and not in 40 repeats: `the_old_key_cannot_rid_a_host_of_the_peers_that_have_shown_it_to_be_out_of_date` was refused for another reason than it expects. It now prints the reason.
-[K510](bugs/k510-tests-assume-the-source.md) has the likely cause.
-
-## Who gets a core
-
-Five runs in a row each failed in some test that runs in real time, and mostly not the same one. Linux shares a core between sessions, so all of `cargo test`, with its 32 clusters, had the weight of one case.
-That step, the browser's, and the cases that say `timed=True` now set their session's niceness to -10, where the user may. No limit changed.
-
-On a full machine, with ten copies side by side and twice over, this is how soon overlays were current after an outage. The limit is 1 s.
-
-| Weight | Runs | Seconds |
-|---|---|---|
-| Nine times a case's | 10 | 0.42 to 0.56 |
-| A case's, beside those | 10 | 1.04 to over 3 |
-| A case's, with none heavier and the machine less busy | 10 | 0.61 to 1.59 |
-
-So the weight is taken from the neighbours, and no case that keeps several cores busy has it. The lab's tests in `run` need 200 s of processor time in 40 s, and seven of them fail on a machine that is full. They pass on 8 free cores.
-
-## Shortening the run
-
-A fresh run of `cd95a187` took 845 s on a quiet machine of 32 cores. The 943 s were on another such machine, and each is one run, so the parts are estimates.
-
-| Change | Gain |
-|---|---|
-| Three cases of 53 s state their length, and no longer run alone at the end | About 30 s |
-| The cases begin on 20 cores and not 16, and get 28 before the tests end. The apps are built beside the tests' build | About 85 s in the cases, less 17 s in the build |
-| Two cases may start after one reading, while over four cores are spare | Not in that run, whose last minute left the machine under 45% busy |
-
-The run used 19,200 s of processor time, which is 600 s of the whole machine. The cases had 10,300 s of that, and each now prints its share. The last eight cores were mostly 20 to 60% busy while `cargo test` ran. That slack is kept on purpose.
-
-I had guessed that debug assertions in Cranelift were a large part. A profile of the 160 longest cases did not show them, so the build's settings stay.
-
-**The limit of 15 minutes is still missed.** With parking, the HTTP API and their tests, `dd4b82d9` took 986 s on the first machine, and 22,100 s of processor time. Unchanged tests took about a fifth longer than in the run of 845 s, so the machine is part of that, and the gains above are uncertain.
-The 26 advisory cases, which decide nothing, used 2,500 s of it. The rest could come only from a fuller machine, which would make the tests less steady.
-
-In that run the examples' tests in `standing` took 105 s, and they wait at most 120 s for an app to compile. So that step now has the larger weight too. They then took 90 s, and a fresh run of `f3da61e5` passed in 931 s.
-
-## Failures of one run in hundreds
-
-Repeating each quick test alone for a minute or two is cheap, and found what whole runs had not.
-
-- `the_log_moves_on_from_a_segment_whose_first_sector_has_gone_bad` listed a file that the cleaner then took, in 10 runs of 6,000. It then **hung**, since dropping the store waits for a cleaner that the test holds up. The listing now allows for that, and a failing test lets the cleaner go.
-- A test of transfers once found its address in use. Each relay drew its block of addresses at random, so it could get the one whose hosts had not yet closed their sockets. A process now takes the blocks in turn.
-- The 187 quick tests of `net`, `emulator`, `http`, `sys`, `lab`, the bases and the host's library passed 13,824 runs, at a load of over 300.

@@ -47,7 +47,7 @@ and was dropped too. The target now withdraws its requests before it probes.
 
 ## Can the targets fail?
 
-A clean run was more suspicious than reassuring. `fuzz/unchecked.patch`, at `2bdbf4af`, takes one check out of each of eight decoders.
+A clean run was more suspicious than reassuring. `fuzz/unchecked.patch` takes one check out of each of eight decoders.
 
 | Target | Check removed | Found after |
 |---|---|---|

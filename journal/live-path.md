@@ -1,7 +1,6 @@
 # Where a host runs its turns, and what a tick costs
 
 A live thread with time to spare runs short turns itself, and a second thread takes its place if one is long. A busy one gives them to a pool, as before.
-[A later entry](whole-ticks.md) goes on from here, and corrects this one's account of the cost.
 
 **The aim was half the cost, and it was missed.** `cost.toml` takes about 0.9 times the processor time of `bf8c219`, and `farm.toml` about the same as it did. The farm's median fell from 3.3 to 3.04 ms above the floor.
 The demo's hosts take 3.1 cores, from 4.9. 48 sessions still overload one machine. These figures include the station's one tick and the log's one sync, which came at the same time.

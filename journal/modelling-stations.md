@@ -30,7 +30,6 @@ The idea was that a station which has not restarted since it last heard the sour
    Today it takes two of the hosts' disks as well. Re-forming from one log also overwrites the others before any station has been asked.
 
 A narrower form was not modelled: every host of the crew answers, two with empty disks. Those two could have held the tombstones that lead to the real crew, so it would rest on the station alone too.
-[It was later built](missing-voters.md), with the grant before the re-forming.
 
 ## Size
 

@@ -49,4 +49,4 @@ One mistake: the old logs' reader failed on a current log whose only segment had
 
 - Version 1 did not record rejections, or answers that came during a close. They count as successes, as they did there. Its `cell-N` files are ignored.
 - If the disk refuses a version 1 log's only header, or an old log has lost every segment, the store judges the directory as it would a current one.
-- Several inputs in `fuzz/found` have an old version, and so may no longer reach the code that they broke.
+- Several inputs in `fuzz/found` have an old version, and so may no longer reach the code that they broke. `fuzz/unchecked.patch` does not apply.

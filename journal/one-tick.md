@@ -33,7 +33,6 @@ The tick, the connection and the loop were not measured apart.
 | After, in a debug build | 16.7 |
 | After: 24 on one station | 8.2 |
 | After: 65 on one station. Every input was served, but seconds late, since hosts and lab did not fit those cores | 4.8 |
-| Later: the same for 20 s, with states of 48 MiB, no compute and logs in memory. All 5.2 million inputs were served, a median of 25 ms above the floor. Hosts, lab and station took 9.3 of the 12 cores, so the station's share of that delay is unknown | 5.3 |
 
 The roofline is one read and one write of TCP for each headset and tick. At an estimated 10 µs for the two, that is 2.5 µs an input. No function has over 8% of the loop's profile.
 
@@ -94,6 +93,7 @@ The worst gap in cost was in `Session`, which woke its thread for every input. `
 
 ## Left alone
 
+- QUIC holds 1 MiB of datagrams for each flush, which is now for all of a connection's clients. If over four send a whole window at once, the rest is dropped, and repeated like any loss.
 - A `Session`'s thread holds its lock while it calls the kernel, so `send` can wait for that.
 - A source with held clients sends both stations a note for each session and commit, and each answer is a whole record. One list for each round would do.
 - The host copies each input out of its packet. A slice would let one stalled session keep every other's packets in memory.

@@ -27,15 +27,6 @@ Release builds went through the seven losses of `repair_takes_too_long` side by 
 
 Some fetches were refused or given up, so this is no cost for each base.
 
-**The whole cost of a base hardly fell, and the aim of 1 s is missed.** One session of 256 MiB of noise ran on three hosts with their disks in memory, and the hosts were emptied in turn. These are all hosts' processor seconds in the 9 s after each loss.
-
-| | Seven losses | No loss | The median, less that |
-|---|---|---|---|
-| A QUIC stream | 4.34, 2.42, 2.47, 3.90, 2.62, 3.04, 3.78 | 0.71 | 2.3 |
-| Parcels | 4.73, 2.24, 2.11, 2.88, 2.65, 2.94, 3.51 | 0.86 | 2.0 |
-
-The difference is within the spread. The suspect is fresh memory, since the cut, the file and the new copy each touch 256 MiB of it. [A later profile](cheaper-bases.md) put that at nearly half.
-
 ## Mistakes
 - The last part of a parcel is short, so it crosses a route that drops all the others. Counting it as progress would hide a small MTU. Only full parts count.
 - A test expected an urgent base to use four routes equally. Each route is paced 1.2 times faster than its share, so three carry nearly all of it: 4.1, 3.7, 3.3 and 0.4 MB.

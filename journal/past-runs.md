@@ -351,17 +351,3 @@ Two more had two cells, and as many machines of kind C as `statite plan` asked f
 Only the logs were on a file system that drops unsynced writes at a power cut; the bases were not. `fleet-300` has no run.
 
 Cost falls as sessions share hosts' wake-ups and syncs: about 200 to 300 µs for the demo's 3 sessions, 160 for 24 spread over six sites, 102 for the farm's 24 at two, and 106 for 150.
-
-## Before fitted timeouts and the new movement of state
-
-| Scenario | Commit | On | Planned handovers | Pause p50, p95 | Control p95 | Above the floor p50, p99.9 | Cost | Verdict |
-|---|---|---|---|---|---|---|---|---|
-| `dense`, `--duration 130s --seed 52102` | `eaeac12` | B | 71 | 17.0, **16,416** | 920 | **55**, **33,948** | 95 | Fails, with **33 refusals** and 27 late catch-ups |
-| `uneven`, `--duration 90s --seed 52103` | `eaeac12` | B | 32 | 69.6, **5,872** | 975 | **692**, **67,437** | 90 | Fails, with **23 refusals** and 17 late catch-ups |
-| `source-loss` | `c98467f` | A | 170 | 5.1, 6.4 | 6.1 | 2.21, 6.3 | 176 | Passes. All resumed within 0.53 s |
-| `slow-successor` | `17e19f5` | B | 72 | 6.1, 8.3 | 4.3 | 2.60, 6.2 | 112 | Passes. Catch-up within 2.57 s |
-| `slow-sky` | `17e19f5` | B | 100 | 12.0, **183** | 102 | **5.91**, **16,523** | 302 | Fails, also on 25 catch-ups and two sessions that moved too often |
-| `crossing`, `--duration 540s` | `17e19f5` | B | 69 | 8.5, **15.6** | 12.6 | 2.56, 12.0 | 116 | Fails |
-| [`plane-pass`](../docs/results/plane-pass/report.json) | `a591bfb` | A | 772 | 72.8, **99,792** | 297 | **15.9**, **146,538** | 200 | Fails, with **321 refusals** and 80,190 inputs unserved |
-
-`dense` and `uneven` failed the check of a complete record more often than being too short explains, and the reasons were not kept.

@@ -35,14 +35,14 @@ Waits are half of the silence so far, so about a dozen requests are open at most
 The Idempotency-Key draft makes the value a quoted string. Statite's documents give it as `SESSION/NUMBER`, and all three services written from them here (the lab's, the audit's and the commands' tests') compare or parse exactly that.
 A service that treats the key as opaque would take `"k"` and `k` for two keys, and apply twice any effect that was unanswered at an upgrade, or is in an older save. Sending both makes a list, which neither kind accepts.
 Quoting only new sessions' keys avoids the second problem and not the first. A strict service refuses the plain key with 400, which is seen at once and applies nothing.
-So the form stays ([O176](bugs/o176-key-without-quotes.md)). Named services have no old keys, and quote theirs from the start.
+So the form stays ([O176](bugs/o176-key-without-quotes.md)). Named services have no old keys, and can quote theirs from the start.
 
 ## Malformed answers
 The client is `ureq`, and `trim.rs` only tidies what it would reject. A stricter library would reject more. No record says which forms were last seen to be repeated for ever, so the fix is a general one:
 the status line is rewritten, no header can fail an answer, and a body that breaks four times ends as a cut one with the true status. Only an answer with no status is still repeated, and that is reported as stuck.
 
 ## For several services
-`Attempts` and `Requests` each describe one queue, and [are kept by service](a-queue-for-each-service.md).
+`Attempts` and `Requests` each describe one queue, and would be kept by service. A deadline is an event beside them, and need not end a request.
 
 ## Left alone
 - Waits have no jitter, so sessions that fail together repeat together.

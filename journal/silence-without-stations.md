@@ -17,10 +17,7 @@ A plain close and `--accept-loss` ask the same question. Only the number differs
 
 `--accept-loss` goes by whether any station has the session's mark, and not by whether the site has stations. Otherwise adding empty stations would lift the refusal.
 
-A close goes by whether some station has heard from each silent host, as names do. At first it went by whether the site had stations, so adding them hid a save that a silent host had given before.
-
 ## Left alone
 - A fact whose every disk was emptied or put back is gone, and every host answers as if it had never been. That is a save whose only host returns empty, and a close whose tombstones were all rolled back.
 - Hosts that the sky has taken out of reach are not waited for, as in a recovery's census. On a train, waiting would refuse these commands always.
-  A host that passed with such a fact looks exactly like one that passed with none, since neither is heard from. The hosts that a crew would have moved to first are waited for in any case.
-  The case `crew_out_of_reach_without_stations` shows a name being given away, and is expected to fail.
+- A save that a silent host gave before the site got its stations is not looked for afterwards.

@@ -43,7 +43,7 @@ Reopening with no word at all was rejected: `bf8c219` did that on the strength o
 That it names their number came from the last failing test of R19, in which a service that keeps no position was sent a used key after an accepted loss.
 
 **A crew that has set normally moves before it is confirmed.** From out of range it cannot hear clients, who cover for a station that has forgotten. But hosts with uncommitted entries join only a confirmed crew, and may be the only ones in range (R92).
-So it asks for its grants from afar once a host has declined it, or [none in range has joined in 2 s](bugs/r225-successor-forgets-a-decline.md).
+So it asks for its grants from afar once a host has declined it.
 
 **Waivers are gone, because grants put generations in order.** Without stations, terms still say nothing of which operator spoke last. Letting the higher term win would delete the history that an operator had chosen, half of the time.
 So there the resumption is refused, and says to add a station.

@@ -15,11 +15,10 @@ IMPORT(broadcast) int broadcast(const void *bytes, u32 len);
 IMPORT(clock) u64 session_clock(void);
 IMPORT(random) void random_bytes(void *into, u32 len);
 IMPORT(timer_set) int timer_set(u64 id, u64 deadline);
-IMPORT(timer_cancel) void timer_cancel(u64 id);
 IMPORT(effect) i64 effect(const char *path, u32 path_len, const void *body, u32 body_len);
 
 enum { JOINED = 1, INPUT, TIMER, ANSWER };
-enum { PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP, LONG, NAP };
+enum { PLAIN, EFFECT, FINAL, PAD, SLOW, BAD_TIMER, BAD_ANSWER, DEEP, TRAP, RECURSE, LOOP, LONG };
 enum { TICK = 7, TRAPPING_TIMER = 13, LEAKED_TIMER = 99, TICK_NS = 100000000 };
 enum { WORDS = 131072, RECENT = 680, PADDING = 60001, UNWELCOME_CLIENTS = 900000 };
 
@@ -136,9 +135,6 @@ EXPORT(input) void input(u32 client, u32 len) {
     if (verb == LONG) for (u64 left = argument * 1000000ull; left; left--) scratch[0] = mix(scratch[0], left);
     if (verb == FINAL) check_ballast();
     if (verb == BAD_TIMER) timer_set(TRAPPING_TIMER, 0);
-    // The ticks stop for so many milliseconds, or with 0 until another such input.
-    if (verb == NAP && argument) timer_set(TICK, recent[turn % RECENT].clock + argument * 1000000ull);
-    if (verb == NAP && !argument) timer_cancel(TICK);
     if (verb == PAD) for (int count = 0; count < 8; count++) send(argument, state + count, PADDING);
 }
 

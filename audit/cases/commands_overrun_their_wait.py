@@ -28,22 +28,22 @@ def run_in_time(cluster, *command):
     return f"it took {took:.1f} s"
 
 
-@case("H14", timed=True)
+@case("H14")
 def close():
     return check("close", "turbine")
 
 
-@case("H14", timed=True)
+@case("H14")
 def move():
     return check("move", "turbine")
 
 
-@case("H14", timed=True)
+@case("H14")
 def upgrade():
     return check("upgrade", "turbine", "--app", "NEW")
 
 
-@case("H24", timed=True)
+@case("H24")
 def resume():
     cluster = Cluster()
     session, client = cluster.serve("turbine", apps.probe())
@@ -53,7 +53,7 @@ def resume():
     return run_in_time(cluster, "session", "resume", "turbine")
 
 
-@case("H24", timed=True)
+@case("H24")
 def drain_beside_frozen_hosts():
     cluster = Cluster()
     _, client = cluster.serve("turbine", apps.probe())
@@ -61,7 +61,7 @@ def drain_beside_frozen_hosts():
     return run_in_time(cluster, "host", "drain", client.source)
 
 
-@case("H24", timed=True)
+@case("H24")
 def drain_of_a_host_that_freezes():
     cluster = Cluster()
     cluster.serve("turbine", apps.probe())

@@ -14,7 +14,6 @@ def after_a_power_cut():
     session, client = cluster.serve("turbine", apps.probe())
     client.must_be_served(*[b"note"] * 100)
     cluster.kill(*cluster.hosts)
-    cluster.stations.stop_vouching()
     cluster.start(0, 1)
     time.sleep(3)
     wait_for(lambda: cluster.state(session) == "recovering", "the session to be recovering")

@@ -33,7 +33,6 @@ def suspended_and_saved():
 
 def close_without_a_source(cluster):
     cluster.kill(*FIRST)
-    cluster.stations.stop_vouching()
     cluster.start(0, 1)
     say(cluster.operate("session", "close", "original", "--force"))
     cluster.start(2)
@@ -69,7 +68,6 @@ def the_owner_is_lost_for_a_while():
     cluster.kill(*SECOND)
     for host in SECOND[1:]:
         cluster.data(host).rename(cluster.directory / f"aside-{host}")
-    cluster.stations.stop_vouching()
     cluster.start(*SECOND)
     wait_for(lambda: cluster.state("first") == "lost", "the loss", every=0.2)
 

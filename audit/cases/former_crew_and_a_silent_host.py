@@ -37,49 +37,34 @@ def revive_the_former_crew(cluster):
     cluster.start(0, 1, 2)
 
 
-def lose_two_disks(is_the_third_down, put_back=(), stations_vouch=True):
+def lose_two_disks(is_the_third_down, put_back=()):
     load = move_on_without_a_client(put_back)
     cluster, (stayed, returned) = load.cluster, load.clients
     stayed.leave()
     cluster.kill(3, 4, 5)
-    if not stations_vouch:
-        cluster.stations.stop_vouching()
     cluster.empty(4, 5)
     for host in put_back:
         (cluster.directory / f"old-{host}").rename(cluster.data(host))
     cluster.start(4, 5, *[3] * (not is_the_third_down))
     revive_the_former_crew(cluster)
     returned.come_back()
-    return stayed, returned
-
-
-def demand_no_service(stayed, returned):
     demand(not returned.is_served(20), f"the former crew serves, without the last of {stayed.acknowledged} acknowledged inputs")
 
 
-@case("R20", seconds=55)
+@case("R20", seconds=30)
 def one_host_is_down():
-    demand_no_service(*lose_two_disks(is_the_third_down=True))
+    lose_two_disks(is_the_third_down=True)
 
 
 @case("R20", seconds=40)
 def one_host_is_down_and_no_disk_is_new():
     # Two new disks hold a recovery up by themselves.
-    demand_no_service(*lose_two_disks(is_the_third_down=True, put_back=(4, 5)))
+    lose_two_disks(is_the_third_down=True, put_back=(4, 5))
 
 
 @case("R20", seconds=40)
 def control():
-    demand_no_service(*lose_two_disks(is_the_third_down=False, stations_vouch=False))
-
-
-@case("R20", seconds=40)
-def the_stations_vouch_for_the_last_real_log():
-    stayed, returned = lose_two_disks(is_the_third_down=False)
-    returned.must_be_served()
-    demand(returned.source > 2, f"the former crew serves, without the last of {stayed.acknowledged} acknowledged inputs")
-    stayed.come_back()
-    demand(stayed.is_served(60), f"the session lacks what a client has seen: {stayed}")
+    lose_two_disks(is_the_third_down=False)
 
 
 def demand_a_way_back(load):

@@ -73,7 +73,7 @@ def check(keeps_position, empties_a_disk=True):
     )
 
 
-@case("R1", seconds=65)
+@case("R1", seconds=40)
 def without_position():
     check(keeps_position=False)
 

@@ -14,7 +14,7 @@ def load_for(seconds):
     demand(not client.refusals(), f"with no fault it was told {[each[-1] for each in client.record.of('congested', 'refused')]}")
 
 
-@case("O117", timed=True)
+@case("O117")
 @expected_to_fail("with no fault it was told")
 def for_five_seconds():
     load_for(5)

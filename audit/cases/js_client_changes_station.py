@@ -55,31 +55,31 @@ def links_down(cluster):
     return [link[::-1] for link in links_up(cluster)]
 
 
-@case("O180", seconds=20, timed=True)
+@case("O180", seconds=20)
 def the_first_is_killed():
     survives(lambda cluster, *_: cluster.kill("t0"))
 
 
-@case("O180", seconds=20, timed=True)
+@case("O180", seconds=20)
 def the_first_is_frozen():
     survives(lambda cluster, *_: cluster.freeze("t0"))
 
 
-@case("O180", seconds=20, timed=True)
+@case("O180", seconds=20)
 def the_way_to_the_first_fades():
     survives(lambda _, radio, __: radio.fade())
 
 
-@case("O180", seconds=20, timed=True)
+@case("O180", seconds=20)
 def no_host_hears_the_first():
     survives(lambda cluster, *_: cluster.network.impose(links_up(cluster), loss=1))
 
 
-@case("O180", seconds=20, timed=True)
+@case("O180", seconds=20)
 def the_first_hears_no_host():
     survives(lambda cluster, *_: cluster.network.impose(links_down(cluster), loss=1))
 
 
-@case("O180", seconds=20, timed=True)
+@case("O180", seconds=20)
 def control_it_stays_when_the_source_is_killed():
     survives(lambda cluster, _, session: cluster.kill(cluster.show(session)["source"]), departures=0)

@@ -24,17 +24,17 @@ def returns(down_s):
     demand(took < 1, f"it was served again only {took:.1f} s after its terminal was back")
 
 
-@case("O140", timed=True)
+@case("O140")
 def down_for_300_ms():
     returns(0.3)
 
 
-@case("O140", timed=True)
+@case("O140")
 def down_for_6_s():
     returns(6.3)
 
 
-@case("O140", timed=True)
+@case("O140")
 def control():
     returns(0)
 
@@ -53,11 +53,11 @@ def downloads(down_s):
     demand(headset.outputs == outputs, f"it got too few of {outputs} outputs: {headset}")
 
 
-@case("O140", timed=True)
+@case("O140")
 def during_a_long_reply():
     downloads(0.5)
 
 
-@case("O140", timed=True)
+@case("O140")
 def control_of_a_long_reply():
     downloads(0)

@@ -5,7 +5,7 @@ import time
 from harness import Cluster, advisory, apps, case, demand
 
 
-@case("H14", seconds=40, timed=True)
+@case("H14", seconds=40)
 @advisory("which packets are lost is a matter of chance")
 def of_ten_percent():
     cluster = Cluster(has_network=True)

@@ -93,8 +93,7 @@ def on_a_voters_host(others_return):
     shutil.copytree(cluster.directory / "own", cluster.data(1))
     cluster.start(1, 3, 4)
     if others_return:
-        # The client objects as soon as its terminal finds that crew.
-        wait_for(lambda: cluster.state(session) in ("unconfirmed", "disputed"), "the other crew to be re-formed", 0.3)
+        wait_for(lambda: cluster.state(session) == "unconfirmed", "the other crew to be re-formed", 0.3)
     cluster.start(0, 2)
     answer = client.answer_to(40, apps.read_note(31))
     demand(answer and apps.note_text(answer) == "after the loss", f"one old disk stops the session: {client}")

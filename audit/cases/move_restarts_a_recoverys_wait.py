@@ -32,11 +32,11 @@ def recover(stays):
     return f"{took:.1f} s"
 
 
-@case("R141", seconds=25, cores=1, timed=True)
+@case("R141", seconds=25, cores=1)
 def control():
     recover(stays=0)
 
 
-@case("R141", seconds=25, cores=1, timed=True)
+@case("R141", seconds=25, cores=1)
 def amid_planned_handovers():
     recover(stays=3)

@@ -41,11 +41,11 @@ def apply_newer_catalogue(raises):
     demand(client.is_served(20), f"`apply` exited with 0, and the session is {cluster.state(session)} with hosts overhead")
 
 
-@case("H37", seconds=40, timed=True)
+@case("H37", seconds=40)
 def two_satellites_are_raised():
     apply_newer_catalogue(True)
 
 
-@case("H37", seconds=100, cores=1, timed=True)
+@case("H37", seconds=100, cores=1)
 def control():
     apply_newer_catalogue(False)

@@ -17,7 +17,7 @@ def first_answer(client, fault_at):
     return None
 
 
-@case("T4", seconds=35, cores=3, timed=True)
+@case("T4", seconds=35, cores=3)
 def source_is_killed():
     cluster = Cluster(4, keys="file_pool_mib = 64")
     _, client = cluster.serve("spin", apps.spinner())

@@ -63,12 +63,12 @@ def down(cluster, name):
     cluster.stations.start(name)
 
 
-@case("stations", seconds=25, timed=True)
+@case("stations", seconds=25)
 def killed():
     check(down)
 
 
-@case("stations", seconds=25, timed=True)
+@case("stations", seconds=25)
 def frozen():
     @contextlib.contextmanager
     def fault(cluster, name):
@@ -79,7 +79,7 @@ def frozen():
     check(fault)
 
 
-@case("stations", seconds=25, timed=True)
+@case("stations", seconds=25)
 def cut_off():
     @contextlib.contextmanager
     def fault(cluster, name):
@@ -93,7 +93,7 @@ def cut_off():
     check(fault)
 
 
-@case("stations", seconds=25, timed=True)
+@case("stations", seconds=25)
 def on_an_empty_disk():
     @contextlib.contextmanager
     def fault(cluster, name):
@@ -104,7 +104,7 @@ def on_an_empty_disk():
     check(fault)
 
 
-@case("stations", seconds=25, timed=True)
+@case("stations", seconds=25)
 def on_an_old_disk():
     @contextlib.contextmanager
     def fault(cluster, name):
@@ -119,7 +119,7 @@ def on_an_old_disk():
     check(fault)
 
 
-@case("stations", seconds=25, timed=True)
+@case("stations", seconds=25)
 def on_a_damaged_disk():
     @contextlib.contextmanager
     def fault(cluster, name):
@@ -134,7 +134,7 @@ def on_a_damaged_disk():
     check(fault)
 
 
-@case("stations", seconds=25, timed=True)
+@case("stations", seconds=25)
 def with_a_hung_disk():
     """Its own headsets are served too, on the other station's notes."""
 

@@ -70,7 +70,7 @@ def nothing_reads_the_hosts_logs():
     demand(client.is_served(10), f"the hosts wait for their logs: {client}")
 
 
-@case("P73", seconds=30, timed=True)
+@case("P73", seconds=30)
 @advisory(REFUSALS)
 def a_host_is_removed_and_added():
     cluster = mixed_cluster(4)
@@ -91,7 +91,7 @@ def a_host_is_removed_and_added():
     demand(wait(lambda: witness.source == host, 30) and is_undisturbed(witness), "the added host is not used, or a client was refused")
 
 
-@case("P79", timed=True)
+@case("P79")
 @advisory(REFUSALS)
 def bad_files_at_sighup():
     cluster = mixed_cluster()
@@ -106,7 +106,7 @@ def bad_files_at_sighup():
     demand(is_undisturbed(witness), "a bad file disturbed the session")
 
 
-@case("P85", seconds=40, timed=True)
+@case("P85", seconds=40)
 @advisory(REFUSALS)
 def rolling_restart():
     cluster = mixed_cluster(4)

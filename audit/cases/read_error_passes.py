@@ -93,7 +93,6 @@ def while_a_recovery_waits():
     """The hosts have read their logs, and meet the refusal when they check them. The third then returns without its disk."""
     cluster, writer = cut_power_after_a_note()
     cluster.empty(2)
-    cluster.stations.stop_vouching()
     cluster.start(0, 1)
     twins = refuse_the_note(cluster, [0, 1])
     wait_for(lambda: all("entries of the log cannot be read" in cluster.log(it) for it in (0, 1)), "the refusal")

@@ -15,7 +15,7 @@ def check(restarted):
     demand(headset.outputs == 1401, f"told `{headset.ending}` with {headset.outputs} of 1401 outputs")
 
 
-@case("O49", seconds=30)
+@case("O49")
 def of_all_hosts():
     check(restarted=[0, 1, 2])
 

@@ -90,7 +90,6 @@ def accept_a_loss_in_each_history(cuts_before, cuts_after):
     cluster.kill(*cluster.hosts)
     cluster.empty(0)
     shutil.copytree(given_up / "0", cluster.data(0))
-    cluster.stations.stop_vouching()
     cluster.start(0, 1)
     if "different histories" in save(cluster).text:
         cluster.kill(0)

@@ -26,7 +26,6 @@ def while_a_base_is_on_its_way():
     cluster.freeze(holder)
     time.sleep(0.3)
     cluster.kill(source, holder)
-    cluster.stations.stop_vouching()
     cluster.start(holder)
     time.sleep(5)
     client.stream(0)

@@ -106,7 +106,6 @@ def after_an_accepted_loss(directories):
     for name in directories:
         shutil.rmtree(cluster.data(0) / name)
         shutil.copytree(given_up / "0" / name, cluster.data(0) / name)
-    cluster.stations.stop_vouching()
     cluster.start(0, 1)
     say(cluster.attempt("session", "save", "job", "--out", saved))
     cluster.operate("session", "close", "job", "--force")

@@ -29,11 +29,11 @@ def check(is_cut):
     demand(replay.status == 0, replay.text)
 
 
-@case("O107", seconds=25)
+@case("O107")
 def bundle_has_not_arrived():
     check(True)
 
 
-@case("O107", seconds=25)
+@case("O107")
 def control():
     check(False)

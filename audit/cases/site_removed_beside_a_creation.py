@@ -24,12 +24,12 @@ def check(overlaps):
     demand(not made or applying.wait(), f"both succeeded: {[(it, cluster.state(f'job{it}')) for it in made]}")
 
 
-@case("O145", seconds=25)
+@case("O145")
 def while_a_host_is_down():
     check(True)
 
 
-@case("O145", seconds=25)
+@case("O145")
 def control():
     check(False)
 
@@ -42,13 +42,13 @@ def create_after_the_survey(cluster, text, *flags):
     demand(later.status == 0, f"the refused change keeps sessions from being created: {later.text}")
 
 
-@case("O145", seconds=25)
+@case("O145")
 def just_after_the_survey():
     cluster = Cluster(3, still_sky(3, sites=("farm", "spare")))
     create_after_the_survey(cluster, cluster.file.read_text().replace(', "spare"', "", 1), "--site", "spare")
 
 
-@case("O145", seconds=25)
+@case("O145")
 def in_a_cell_that_is_being_removed():
     cluster = Cluster()
     text = cluster.file.read_text()

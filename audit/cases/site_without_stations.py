@@ -19,7 +19,8 @@ def a_silent_crew_keeps_its_name():
     cluster.create("turbine-8", apps.echo())
 
 
-def close_after_a_hidden_save(then):
+@case("O2", seconds=25)
+def a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine():
     cluster = Cluster(4, stations=0)
     elsewhere = changes.other_operator(cluster, "elsewhere")
     session, client = cluster.serve("job", apps.notes())
@@ -30,21 +31,10 @@ def close_after_a_hidden_save(then):
     cluster.kill(giver)
     cluster.thaw(*rest)
     client.must_be_served(apps.note("after the save"))
-    then(cluster)
     closed = cluster.attempt("session", "close", "job", file=elsewhere)
     demand(closed.status == 1 and f"h{giver} does not answer" in closed.text, f"the note was deleted: {closed.text}")
     client.must_be_served(apps.note("after the refusal"))
     cluster.operate("session", "close", "job", "--save", cluster.directory / "last", file=elsewhere)
-
-
-@case("O2", seconds=25)
-def a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine():
-    close_after_a_hidden_save(then=lambda cluster: None)
-
-
-@case("O2", seconds=30)
-def that_save_still_holds_it_up_once_stations_are_added():
-    close_after_a_hidden_save(then=lambda cluster: cluster.stations.add("farm/1", "farm/2"))
 
 
 def close_elsewhere(drained):

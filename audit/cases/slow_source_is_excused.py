@@ -56,7 +56,7 @@ def check(rises_after_s):
     stayed = time.time() - began
     wait(lambda: client.offered - client.acknowledged < 10, 20)
     waited = longest_wait(client, began)
-    need(waited >= 0.2 or client.source != 0, "host 0 kept up")
+    need(waited >= 0.2, "host 0 kept up")
     demand(
         stayed <= 10 or waited <= 2,
         f"the session stayed on the slow host for {stayed:.0f} s, and an input waited {waited:.1f} s",

@@ -29,7 +29,7 @@ def add_in_one_step(cluster, client):
     survive_a_power_cut(cluster, client)
 
 
-@case("stations", seconds=15, timed=True)
+@case("stations", seconds=15)
 def to_a_cluster_that_serves():
     cluster = Cluster(stations=0)
     _, client = cluster.serve("notes", apps.notes())
@@ -44,7 +44,7 @@ def to_a_cluster_that_serves():
     survive_a_power_cut(cluster, client)
 
 
-@case("stations", seconds=15, timed=True)
+@case("stations", seconds=15)
 def to_a_cluster_whose_hosts_have_all_restarted():
     cluster = Cluster(stations=0)
     session, client = cluster.serve("notes", apps.notes())
@@ -54,7 +54,7 @@ def to_a_cluster_whose_hosts_have_all_restarted():
     add_in_one_step(cluster, client)
 
 
-@case("stations", seconds=20, timed=True)
+@case("stations", seconds=20)
 def in_place_of_one_that_is_gone():
     cluster = Cluster()
     session, client = cluster.serve("notes", apps.notes())
@@ -71,7 +71,7 @@ def in_place_of_one_that_is_gone():
     survive_a_power_cut(cluster, client)
 
 
-@case("stations", seconds=15, timed=True)
+@case("stations", seconds=15)
 def a_headset_at_a_station_waits_for_no_note():
     """Only the stations are far from the hosts. The terminal's client waits for a note, and the station's must not."""
     cluster, trip_s = Cluster(start=False, has_network=True), 0.3

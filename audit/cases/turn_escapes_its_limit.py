@@ -16,7 +16,7 @@ APP = f"""(module {apps.IMPORTS} {apps.ASSET_IMPORT} (memory 768)
   (drop (call $send (local.get $client) (i32.const 0) (i32.const 2)))))"""
 
 
-@case("H4", cores=3, timed=True)
+@case("H4", cores=3)
 def in_host_calls():
     cluster = Cluster(engines=["winch"])
     _, client = cluster.serve("slow", apps.from_text(APP, 'assets = "assets"', 'turn_time = "250ms"'))

@@ -30,11 +30,11 @@ def check(uncommitted):
     demand("acknowledged 50 inputs" in text or "cannot be known" in text, f"the restored session lacks 50 acknowledged inputs: {text}")
 
 
-@case("O111", seconds=20)
+@case("O111", seconds=15)
 def save_from_a_cut_off_source():
     check(100)
 
 
-@case("O111", seconds=20)
+@case("O111", seconds=15)
 def control():
     check(0)

@@ -173,7 +173,6 @@ def rejected_in_another_restored_session():
 
 def close_without_a_source(cluster):
     cluster.kill(*cluster.hosts)
-    cluster.stations.stop_vouching()
     cluster.start(0, 1)
     cluster.operate("session", "close", "job", "--force")
     cluster.start(2)

@@ -11,7 +11,6 @@ def after_a_power_cut():
     cluster.wait_until_whole(session)
     gone = min(cluster.members(session))
     cluster.kill(*cluster.hosts)
-    cluster.stations.stop_vouching()
     cluster.start(*(host for host in cluster.hosts if host != gone))
     wait_for(lambda: cluster.state(session) == "recovering", "the recovery", 0.3)
     cluster.operate("cluster", "revoke", "host", gone)

@@ -28,11 +28,8 @@ print("pause", show(report["pause_ms"]), "control", show(report["control_ms"]), 
       "above", show(report["above_floor_ms"], "p50 p99 p999 max"), "floor", show(report["latency_ms"], "floor"))
 print("resume", report["resume_s"]["count"], show(report["resume_s"], "p50 max"),
       "catchup", show(report["catch_up_s"], "p50 max"), "cost", show(report, "cost_us_per_input"),
-      "underload/cores/mem/written", show(report["usage"], "cost_under_load_us cores memory_per_state written_per_input_byte"),
+      "underload/cores/mem", show(report["usage"], "cost_under_load_us cores memory_per_state"),
       "stalls/h", show(report, "stalls_per_session_hour"))
-if "failover_s" in report:
-    print("failover", report["failover_s"]["count"], show(report["failover_s"], "p50 p95 max"),
-          "in place", show(report["resume_in_place_s"], "p50 max"), "elections", report["elections"])
 print("lab late", show(report["lab"]["load_lateness_ms"], "p99 p999 max"),
       "emu", show(report["lab"]["emulator_lateness_ms"], "p99 p999 max"),
       "drops", {why: n for why, n in report["link"].get("drops", {}).items() if n})

@@ -1,5 +1,5 @@
 //! Runs each target on its seeds, and on the inputs in `found/`. Each of those crashes its decoder when
-//! one of its checks is missing.
+//! the check that `unchecked.patch` takes out is missing.
 
 use std::fs;
 use std::path::Path;

@@ -17,152 +17,28 @@ const MAX_STUCK_OUTPUT_BYTES = 8 << 20;
 const HEAD_START_MS = 1000;
 const CUT_OFF_MS = 450;
 const TURN_MS = 2 * REFUSE_MS;
-const TRACKS = 16;
-const MAX_LIVE_BYTES = 16 << 20;
-const SMALL_BYTES = 2 << 10;
-const STALLED_MS = 500;
-const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
-const [KNOCK_MS, KNOCK_LIFE_MS] = [80, 400];
-class RecentBytes {
+class Uplink {
+    openingMs;
     acknowledgements = [];
     bytes = 0;
-    add(bytes) {
+    constructor(openingMs) {
+        this.openingMs = openingMs;
+    }
+    onAcknowledged(bytes) {
         this.acknowledgements.push({ at: performance.now(), bytes });
         this.bytes += bytes;
     }
-    since(since) {
+    limit() {
+        const since = performance.now() - QUEUE_MS - this.openingMs;
         while ((this.acknowledgements[0]?.at ?? since) < since)
             this.bytes -= this.acknowledgements.shift()?.bytes ?? 0;
-        return this.bytes;
-    }
-}
-class Uplink extends RecentBytes {
-    openingMs;
-    constructor(openingMs) {
-        super();
-        this.openingMs = openingMs;
-    }
-    limit() {
-        return LEAST_UNDER_WAY + this.since(performance.now() - QUEUE_MS - this.openingMs);
-    }
-}
-class Pacing {
-    queueBytes;
-    queueMs;
-    underWay = [];
-    arrived = new RecentBytes();
-    bytesUnderWay = 0;
-    roundTripMs = 0;
-    measuredAt = -Infinity;
-    isDraining = false;
-    constructor(queueBytes, queueMs) {
-        this.queueBytes = queueBytes;
-        this.queueMs = queueMs;
-    }
-    hasRoom(now) {
-        const isFull = this.bytesUnderWay >= this.arrived.since(now - this.roundTripMs - this.queueMs) + this.queueBytes;
-        this.isDraining ||= isFull && now - this.measuredAt > Math.max(MEASURE_MS, MEASURE_ROUND_TRIPS * this.roundTripMs);
-        return !isFull && !this.isDraining;
-    }
-    onSent(now, input, bytes) {
-        this.underWay.push({ input, bytes, at: now, isFirst: this.underWay.length === 0 });
-        this.bytesUnderWay += bytes;
-    }
-    onAcknowledged(now, through) {
-        while ((this.underWay[0]?.input ?? Infinity) <= through) {
-            const { bytes, at, isFirst } = this.underWay.shift();
-            if (isFirst)
-                [this.roundTripMs, this.measuredAt] = [now - at, now];
-            this.roundTripMs = Math.min(this.roundTripMs, 1.25 * (now - at));
-            this.arrived.add(bytes);
-            this.bytesUnderWay -= bytes;
-        }
-        this.isDraining &&= this.underWay.length > 0;
-    }
-}
-class Track {
-    begun;
-    waiting = [];
-    waitingBytes = 0;
-    hasGap = false;
-    sentBytes = 0;
-    get next() {
-        return this.begun ?? this.waiting[0];
-    }
-    startsWithUseless(now) {
-        const [first] = this.waiting;
-        return first !== undefined && (now > first.staleAfter || (first.dependent && this.hasGap));
-    }
-    takeWaiting(isDropped) {
-        const input = this.waiting.shift();
-        [this.waitingBytes, this.hasGap] = [this.waitingBytes - input.bytes, isDropped];
-        return input;
-    }
-}
-class LiveInputs {
-    handlers;
-    tracks = [];
-    lastTicket = 0;
-    round = 0;
-    pacing = { small: new Pacing(32 << 10, 100), large: new Pacing(16 << 10, 1) };
-    constructor(handlers) {
-        this.handlers = handlers;
-    }
-    add(parts, { lifetimeMs, track: number = 0, dependent = false }) {
-        if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0))
-            throw new RangeError("`lifetimeMs` must be a positive number");
-        const track = (this.tracks[checkedTrack(number)] ??= new Track());
-        const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
-        track.waiting.push(input);
-        track.waitingBytes += input.bytes;
-        track.sentBytes = Math.max(track.sentBytes, this.round);
-        while (this.tracks.reduce((total, each) => total + each.waitingBytes, 0) > MAX_LIVE_BYTES) {
-            this.dropFirstOf(this.tracks.reduce((fullest, each) => (each.waitingBytes > fullest.waitingBytes ? each : fullest)));
-        }
-        return input.ticket;
-    }
-    take(now, input, hasRoom) {
-        let track;
-        for (const each of this.tracks.filter(Boolean)) {
-            while (each.startsWithUseless(now))
-                this.dropFirstOf(each);
-            if (each.next && each.sentBytes < (track?.sentBytes ?? Infinity) && hasRoom(this.pacingOf(each.next)))
-                track = each;
-        }
-        if (!track)
-            return undefined;
-        const whole = track.begun ?? track.takeWaiting(false);
-        const part = whole.parts.shift() ?? new Uint8Array();
-        this.pacingOf(whole).onSent(now, input, cost([part]));
-        this.round = Math.max(this.round, track.sentBytes);
-        track.sentBytes += cost([part]);
-        track.begun = whole.parts.length > 0 ? whole : undefined;
-        if (!track.begun && this.handlers.liveSent)
-            queueMicrotask(() => this.handlers.liveSent?.(whole.ticket, input));
-        return part;
-    }
-    onAcknowledged(through) {
-        for (const pacing of Object.values(this.pacing))
-            pacing.onAcknowledged(performance.now(), through);
-    }
-    pacingOf(input) {
-        return input.bytes > SMALL_BYTES ? this.pacing.large : this.pacing.small;
-    }
-    dropFirstOf(track) {
-        const { ticket } = track.takeWaiting(true);
-        queueMicrotask(() => this.handlers.liveDropped?.(ticket));
+        return LEAST_UNDER_WAY + this.bytes;
     }
 }
 export class Session {
     token;
     handlers;
-    options;
-    live;
-    pieces = [];
-    knockedAt = 0;
-    redials = 0;
     position;
-    standing;
     keptBytes;
     term = 0;
     closed = false;
@@ -193,11 +69,9 @@ export class Session {
     isCongested = false;
     confirming = false;
     watchdog;
-    constructor(url, token, handlers, position, options = {}) {
+    constructor(url, token, handlers, position) {
         this.token = token;
         this.handlers = handlers;
-        this.options = options;
-        options.tracks?.forEach(checkedTrack);
         this.urls = [url].flat();
         if (this.urls.length === 0)
             throw new RangeError("a session needs at least one address");
@@ -216,19 +90,18 @@ export class Session {
     send(payload) {
         if (this.closed)
             throw new Error("the session is closed");
-        const copy = checkedCopy(payload);
-        if (this.keptBytes >= MAX_KEPT_BYTES || this.isAfresh)
+        if (!(payload instanceof Uint8Array))
+            throw new TypeError("an input must be a Uint8Array");
+        if (payload.length > MAX_PAYLOAD)
+            throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
+        if (this.keptBytes >= MAX_KEPT_BYTES)
             return undefined;
-        const number = this.keep(copy);
+        if (this.pending === 0)
+            this.waitingSince = performance.now();
+        this.keptBytes += cost([payload]);
+        const kept = this.position.unacknowledged.push(new Uint8Array(payload));
         this.pump();
-        return number;
-    }
-    sendLive(payload, options) {
-        if (this.closed)
-            throw new Error("the session is closed");
-        const ticket = (this.live ??= new LiveInputs(this.handlers)).add([payload].flat().map(checkedCopy), options);
-        this.pump();
-        return ticket;
+        return this.position.acknowledged + kept;
     }
     renew(token) {
         this.token = token;
@@ -245,26 +118,9 @@ export class Session {
         this.closed = true;
         clearInterval(this.watchdog);
         this.hangUp();
-        while (this.keepLive(Infinity, () => true))
-            ;
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
         this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
         return this.position;
-    }
-    get isAfresh() {
-        return this.options.afresh === true && !this.position.served && this.pending === 0;
-    }
-    keep(payload) {
-        if (this.pending === 0)
-            this.waitingSince = performance.now();
-        this.keptBytes += cost([payload]);
-        return this.position.acknowledged + this.position.unacknowledged.push(payload);
-    }
-    keepLive(now, hasRoom) {
-        const part = this.live?.take(now, this.position.acknowledged + this.pending + 1, hasRoom);
-        if (part)
-            this.keep(part);
-        return part !== undefined;
     }
     watch() {
         const now = performance.now();
@@ -273,29 +129,11 @@ export class Session {
             this.onSilence(now);
         if (this.socket && this.urls.length > 1)
             this.watchStation(now);
-        if (this.socket && (this.live || this.options.tracks?.length))
-            this.knock(now, this.socket);
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
             [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
         }
-    }
-    knock(now, socket) {
-        const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-        const hangsAfter = this.connectedAt + KNOCK_MS * 2 ** Math.max(0, this.redials - 1);
-        if (!isHanging() || now < Math.max(hangsAfter, this.knockedAt + KNOCK_MS))
-            return;
-        this.knockedAt = now;
-        const onAnswer = () => {
-            if (!isHanging())
-                return;
-            this.redials++;
-            this.hangUp();
-            this.connect();
-        };
-        const request = { method: "HEAD", mode: "no-cors", cache: "no-store", signal: AbortSignal.timeout(KNOCK_LIFE_MS) };
-        fetch(socket.url.replace(/^ws/, "http"), request).then(onAnswer, () => { });
     }
     doubtsStation(now) {
         const isSilent = now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
@@ -379,8 +217,7 @@ export class Session {
     }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
-        const resume = served ? { acknowledged, outputs, digest, seal } : null;
-        this.control({ type: "open", token: this.token, resume, afresh: this.isAfresh || undefined, tracks: this.options.tracks });
+        this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest, seal } : null });
     }
     adopt(socket, dialledAt) {
         [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
@@ -400,8 +237,7 @@ export class Session {
     hangUp() {
         discard(this.socket);
         this.dropSpare();
-        this.socket = this.cutOffSince = this.standing = undefined;
-        this.pieces = [];
+        this.socket = this.cutOffSince = undefined;
         this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
         [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
     }
@@ -409,7 +245,7 @@ export class Session {
         if (this.unservedSince === undefined)
             this.beginWaitAtSilence();
         this.hangUp();
-        [this.station, this.redials] = [(this.station + 1) % this.urls.length, 0];
+        this.station = (this.station + 1) % this.urls.length;
     }
     reconnect() {
         const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
@@ -426,14 +262,7 @@ export class Session {
                 this.pump();
                 this.setCongested(false);
                 return this.handlers.opened?.(message);
-            case "position":
-                this.standing = { acknowledged: message.acknowledged, outputs: message.outputs, digest: message.digest };
-                return;
-            case "echo":
-                return this.control(message);
             case "moved":
-                if (!this.position.served)
-                    Object.assign(this.position, this.standing);
                 [this.position.served, this.position.seal] = [true, message.seal];
                 this.isStationRefused = false;
                 if (this.stage === "opening")
@@ -464,8 +293,6 @@ export class Session {
                 [this.isRefused, this.unservedSince] = [true, undefined];
                 this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
                 return this.handlers.refused?.(message);
-            case "waking":
-                return this.handlers.waking?.();
             case "reopened":
                 this.isStationRefused = false;
                 return this.onService();
@@ -500,8 +327,7 @@ export class Session {
         this.position.acknowledged = through;
         this.keptBytes -= cost(saved);
         this.sentBytes -= cost(saved);
-        this.uplink.add(cost(saved));
-        this.live?.onAcknowledged(through);
+        this.uplink.onAcknowledged(cost(saved));
         this.sent -= saved.length;
         this.waitingSince = performance.now();
         if (this.unservedSince !== undefined && through >= this.awaited) {
@@ -515,8 +341,6 @@ export class Session {
     onOutput(frame) {
         const head = new DataView(frame);
         this.stage = "delivering";
-        if (this.options.tracks && head.getBigUint64(0) === 0n)
-            return this.onPiece(head, new Uint8Array(frame, 18));
         this.position.outputs = Number(head.getBigUint64(0));
         this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
         if (!this.confirming) {
@@ -532,47 +356,22 @@ export class Session {
         if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES)
             this.reconnect();
     }
-    onPiece(head, piece) {
-        const [number, track, isLast] = [Number(head.getBigUint64(8)), head.getUint8(16), head.getUint8(17) === 1];
-        const pieces = (this.pieces[track] ??= []);
-        pieces.push(piece);
-        if (!isLast)
-            return;
-        const last = (this.position.transients ??= {});
-        const missed = Math.max(0, number - (last[track] ?? 0) - 1);
-        last[track] = number;
-        const payload = joined(pieces.splice(0));
-        this.handlers.transient?.({ track, number, missed, payload });
-    }
     confirm() {
         if (this.window > 0 && this.position.outputs > 0)
             this.control({ type: "confirm", through: this.position.outputs });
     }
     pump() {
-        let isIdle = this.sendKept();
-        if (!this.live)
-            return;
-        const now = performance.now();
-        const isStalled = this.pending > 0 && now - this.waitingSince > STALLED_MS;
-        const isServed = this.stage !== "opening" && !this.isRefused && !this.isCongested && !isStalled;
-        while (this.keepLive(now, (pacing) => isServed && isIdle && pacing.hasRoom(now)))
-            isIdle = this.sendKept();
-    }
-    sendKept() {
         const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
         while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
-            if ((this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
-                return false;
-            if (!payload)
-                return true;
+            if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
+                return;
             const frame = new Uint8Array(8 + payload.length);
             new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
             frame.set(payload, 8);
             this.sentBytes += cost([payload]);
             this.socket?.send(frame);
         }
-        return false;
     }
     control(message) {
         this.socket?.send(JSON.stringify(message));
@@ -583,23 +382,6 @@ function discard(socket) {
         return;
     socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
     socket.close();
-}
-function checkedCopy(payload) {
-    if (!(payload instanceof Uint8Array))
-        throw new TypeError("an input must be a Uint8Array");
-    if (payload.length > MAX_PAYLOAD)
-        throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
-    return new Uint8Array(payload);
-}
-function checkedTrack(track) {
-    if (Number.isInteger(track) && track >= 0 && track < TRACKS)
-        return track;
-    throw new RangeError(`there is no track ${track}: they are numbered from 0 to ${TRACKS - 1}`);
-}
-function joined(pieces) {
-    const whole = new Uint8Array(pieces.reduce((total, piece) => total + piece.length, 0));
-    pieces.reduce((at, piece) => (whole.set(piece, at), at + piece.length), 0);
-    return whole;
 }
 function cost(inputs) {
     return inputs.reduce((total, input) => total + input.length + INPUT_OVERHEAD, 0);

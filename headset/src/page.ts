@@ -75,9 +75,7 @@ class Headset {
         if (output) this.onOutput(output);
       },
       congested: (congested) => (congested ? setStatus("waiting", "Congested") : setStatus("good", "Live")),
-      waking: () => setStatus("waiting", "Waking", "The session was parked, and will serve in a few seconds."),
       refused: ({ reason, message, saved_through, can_reopen }) => {
-        if (reason === "waking") return;
         const reopens = reason === "suspended" ? "An operator can resume it." : "It will reopen by itself.";
         const outlook = can_reopen ? reopens : "It cannot reopen for this client.";
         const detail = `Refused: ${message}. Inputs are known to be saved through number ${saved_through}. ${outlook}`;

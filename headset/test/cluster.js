@@ -38,7 +38,7 @@ export class Cluster {
     }
     for (const number of [1, 2]) {
       const name = `station-farm-${number}`;
-      const words = ["station", `${name}.credential`, "--directory", name, "--listen", `${this.ip}:${7310 + number}`, "--metrics", `${this.ip}:${7320 + number}`];
+      const words = ["station", `${name}.credential`, "--directory", name, "--listen", `${this.ip}:${7310 + number}`];
       const station = spawn(STATITE, words, { cwd: this.directory, stdio: ["ignore", "pipe", "ignore"] });
       this.processes.set(name, station);
       await once(station.stdout, "data");
@@ -51,11 +51,6 @@ export class Cluster {
     const terminal = spawn(STATITE, ["terminal", "--listen", `${this.ip}:7300`], { cwd: this.directory });
     this.processes.set("terminal", terminal);
     await once(terminal.stdout, "data");
-  }
-
-  /** The first station's. */
-  async metrics() {
-    return (await fetch(`http://${this.ip}:7321/metrics`)).text();
   }
 
   token(client) {

@@ -1,9 +1,3 @@
-Fixed. **O176: `Idempotency-Key` had no quotes, which the draft asks for.** A service that insisted on them refused every effect, and the app was told so.
+Open. **O176: `Idempotency-Key` has no quotes, which the draft asks for.** A service that insists on them refuses every effect, and the app is told so.
 
-## Fix
-A [named service](../../docs/services.md) gets the key in quotes. It has no earlier keys to confuse them with.
-
-The service that a manifest gives by its address keeps the plain key. Quotes would change the keys of effects that are unanswered at an upgrade or in a save, so that they were applied twice. See [the options](../repeated-calls.md#the-key-stays-without-quotes).
-
-## Tests
-`audit/cases/run O176`, whose server answers 400 to a key without quotes.
+To add them would change the keys of effects that are unanswered at an upgrade or in a save, so that they were applied twice, and would break services that follow the documents. See [the options](../repeated-calls.md#the-key-stays-without-quotes).

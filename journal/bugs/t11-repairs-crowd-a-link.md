@@ -1,4 +1,4 @@
-Fixed. **T11: after the loss of a host, repairs crowd a thin link, and sessions are refused at their next handover.** The fix of [R6](r6-voter-waits-for-its-base.md) brought this in. Nothing is lost.
+Open. **T11: after the loss of a host, repairs crowd a thin link, and sessions are refused at their next handover.** The fix of [R6](r6-voter-waits-for-its-base.md) brought this in. Most of it is fixed. Nothing is lost.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -23,12 +23,11 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 6. A new source keeps the learner whose base has crossed as its successor, so that learner is the replacement ([T6](t6-refused-for-good.md)).
 7. A link whose relay is down is used without it, by a donor whose own route to the link's far end or to the receiver crosses it. Relays are asked whether they are up once a link has delivered nothing for 0.7 s.
    A first attempt went by late pieces alone. Draws without a lost host then did worse, probably because a link that was only slow got a second sender.
-8. A base whose donor is lost is [resumed from another](../cheaper-bases.md#resuming-a-base), by the pages that differ.
 
 After the first four, draw 186 had no refusal with eight seeds, though some had late successors. With its links 15% thinner, seeds 1 to 4 had 6, 3, 11 and 2 refusals, two of them for good. They had 0, 0, 4 and 2 with the last two fixes, and none for good. Since T14's fix, seed 1 has 3.
 Its load of 0.84 counts the link of the host that was lost. Bases could not use that, and the other two links have two thirds of the room.
 With the seventh fix the four seeds have 0, 0, 3 and 0 refusals, where they had 3, 6, 3 and 5, and the longest is 3 s, where it was 17 s. In seed 3 the donor is lost when 368 of 377 MB have crossed.
-With the eighth, that base needs 43 MB more and not 377, and none of eight seeds has a refusal. Three of them still have one or two late successors.
+Left to try: resume a base from another donor, which needs both to cut the same bytes.
 
 Giving the replacement its vote at once and queueing only its base helps less than queueing both, and made voters wait for up to 46 s. It is done all the same, because of T14.
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
@@ -40,8 +39,7 @@ Each donor paces a link without a relay by itself, and each transfer takes 1.4 s
 
 ## Tests
 `a_base_also_crosses_a_link_whose_relay_is_down`, in `transfer`, fails without the seventh fix.
-`audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links fails without the eighth fix, with seeds 3 and 8.
-`a_base_whose_donor_is_lost_is_completed_by_another_whose_state_has_moved_on` checks that fix on real sockets.
+`audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links is expected to fail.
 The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth. T6 lists the tests of the last two.
 
 ## Attacks
@@ -60,4 +58,4 @@ The first of those changes was then attacked on five real hosts, with three sess
 The queue of repairs was attacked with real processes. A restart during the wait stranded six of eight sessions, which is [T14](t14-queued-repair-has-no-vote.md).
 A hung receiver showed no clear harm from the queue. With one receiver's bulk port cut off, 3 of 8 states had crossed when the plane left, both before and after T14's fix, and 4 with no queue.
 With its syncs taking 30 s, four sessions were left behind before T14's fix, and three with no queue. Those two were run once each.
-With the seventh fix, a real session of 32 MiB crossed to the next plane with every input and no refusal while a near or a far relay was down. Those links were thin only in the sky's plan, and the tester did not show that a bypass was used. `repairs_on_thinner_links` now demands eight seeds where it had four, which is stricter.
+With the seventh fix, a real session of 32 MiB crossed to the next plane with every input and no refusal while a near or a far relay was down. Those links were thin only in the sky's plan, and the tester did not show that a bypass was used. `repairs_on_thinner_links` now demands eight seeds where it had four, which is stricter, and still fails at seed 3.

@@ -1,5 +1,5 @@
 Open. **T12: a client is refused with no fault if its own traffic fills a long queue on a slow link.** Promise 11 forbids that. Nothing is lost, and the refusal ends by itself.
-It could happen before, and the fix of [T4](t4-no-answer-behind-a-backlog.md) made it more common. It is fixed for one client on a steady link of 1 Mbit/s or more, with payloads of any size.
+It could happen before, and the fix of [T4](t4-no-answer-behind-a-backlog.md) made it more common. It is fixed for a steady link that carries each payload within a quarter of a second.
 
 ## How it showed
 Found by a tester of the fix of T4.
@@ -32,14 +32,13 @@ That alone left two routes, which runs with other links showed:
 A third route showed in virtual time. With 5% of packets lost, hellos took 400 to 840 ms on a link that was full one way only. A repeat moved the time from which the link's rate was measured, so the window grew too large.
 A small item was also repeated again while its first repeat was still in the queue. The rate is now measured from an item's first sending, and every repeat carries a probe number.
 
-Two more were [fixed later](../slow-links.md): a payload that delays a hello by itself, and repeats that filled a link which several clients shared.
-
 **Still open:**
 
-- Clients that begin their backlogs together each send 12 KiB at once. Of four on 1 Mbit/s, some were refused in two runs of ten on an overloaded machine. Before, each was refused five times.
-- Below about 0.6 Mbit/s, the refusal is due before two payloads of 64 KiB have been timed. The case `with_an_input_that_takes_five_seconds` shows it at 0.1 Mbit/s, and is expected to fail.
+- One payload that takes over a quarter of a second on the link, such as 64 KiB at 2 Mbit/s or less, delays a hello by itself. Left to try: have the transport pace a message's fragments, and let hellos pass them.
+  A source could not do that as things are, since the transport cannot check the lease before each fragment.
+- A link that is full both ways was still refused once or twice in 10 s if the session was moved meanwhile, or if it lost 5% of its packets. Those runs were not repeated. In virtual time its hellos under loss now take 180 to 420 ms, where they took 240 to 750.
+- Each client has a window of its own. Four with backlogs on one uplink of 2 Mbit/s were each refused once, and before the fix two or three times.
 - A link that suddenly becomes slower is sent one window of the old size.
-- A link that is full both ways was once refused if the session moved meanwhile, or if it lost 5% of its packets. Those runs were not repeated. In virtual time its hellos under loss now take under 200 ms at 1 and 2 Mbit/s.
 
 Not chosen: to count any acknowledgement as an answer, which is T4 again. Nor to have the source advance its echo whenever inputs arrive, since a link that is cut ahead of the queue would then go unanswered for over 2 s.
 
@@ -50,8 +49,7 @@ carry less than it did: [T15](t15-window-shrinks-on-a-longer-path.md).
 The pause was compared only on an overloaded machine, with debug builds at the reference rate. Over 33 handovers each, its median was 13 ms before and 15 ms after, and its p95 63 ms and 40 ms.
 
 ## Tests
-In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. The two with payloads that take half a second each were refused too, and now passed ten runs of ten.
-`silences_that_a_slow_link_explains_are_no_fault` and `repeats_do_not_fill_a_link_that_many_share` have the later routes.
+In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each` is expected to fail.
 
 `a_burst_fills_a_link_without_delaying_hellos_as_a_fault_would` runs in virtual time, and fails with a fixed window. `a_client_takes_both_windows_to_the_next_source` and `a_new_source_sends_as_much_at_once_as_the_last_one_did` have the handover.
 The route under loss is `a_lossy_link_gets_no_longer_a_queue`, which failed without its fix. The other routes are `a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage` and `a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees`.

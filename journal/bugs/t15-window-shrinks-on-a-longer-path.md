@@ -1,5 +1,5 @@
 Open. **T15: a client falls ever further behind once its path's delay has risen by over 100 ms.** Nothing is lost. [T12's fix](t12-refused-behind-a-long-queue.md) brought this in.
-It is fixed for moves, for narrow links and for long and lossy ones. What is left needs heavy jitter or loss, or a backlog at the time of the rise.
+It is fixed for a rise of any size on a link of over about 2 Mbit/s, unless the stream needs over half of one that is both long and lossy, or that is full the other way.
 
 ## How it showed
 Found by a tester of that fix. A client sent 4,000 inputs a second, and 60 ms of delay were then added each way. It was 33,000 inputs behind after 12 s, where the build before stayed about 520 behind.
@@ -26,11 +26,13 @@ Now a probe is believed only if the stream had room to spare until its round tri
 That alone got a client refused in five runs of five on real hosts, with 1 Mbit/s full both ways, where none had been before. The other way's least window passed for a path.
 So a stream whose burst has shown its link to be narrow measures nothing until its round trips take 300 ms. None of five runs was then refused, nor any of six with 8 kB payloads or 2 Mbit/s.
 
-That left three ways: a narrow link whose round trip had risen to under 300 ms, two streams on a long and lossy link, and about every second move on a path of 220 ms.
-[They were fixed](../slow-links.md) by deleting the rules for starved streams and narrow links again, with a smaller least window, pacing, and no timing of what the last source was sent too.
+**Still open:** on a link of 4 Mbit/s with 2% of loss and 300 ms more delay, two streams of 300 kB a second fall behind by a fifth, and items of 64 KiB can from 140 ms on. With a fixed window they kept up.
+On a narrow link, a round trip that has risen to between 110 and 300 ms carries 12 KiB. The second attempt did better than that up to 180 ms.
+Three times the path's worth of window did not help. A stream also gets as little as 12 KiB in each round trip for as long as the other way is full.
+Left to try: have reports carry the receiver's time, so that each way's queue is known by itself and nothing needs to drain. That changes the protocol.
 
-**Still open:** in virtual time, streams that need up to 60% of their link stay behind on 44 of 360 links, where they did on 95. Of those, 34 have 80 ms of jitter each way. The other ten had a backlog both ways when a link of 4 Mbit/s or less became longer.
-300 kB a second also falls behind with a tenth of the packets lost on a path of 150 ms, as it did before. Nothing has been tried for that.
+A tester found one more way. On a wide path with no loss and a steady round trip of 220 ms, about every second move leaves a stream of 200 kB a second with 55 for some 15 s, so that it falls over 10 s behind.
+The cause was not traced, and nothing has been tried. It may be that a report just after the move covers items that came by another way, and so gives one round trip far shorter than the path. Left to try: time no item that was also sent to the last source.
 
 T12's fix stays. Without it, any backlog on a link under 6 Mbit/s with a long queue is refused and moves its session, with no fault at all.
 
@@ -44,10 +46,10 @@ These figures are from virtual time.
 
 ## Tests
 In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_longer` and `so_does_one_that_had_a_backlog_at_the_time` fail without the fix. The first replaces a test of the same name, which drove the window alone and stopped at 170 ms. Like that one, it allows no lasting shortfall.
-`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` and `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` failed until the later fix, whose move is `a_move_on_a_long_path_leaves_the_window_as_it_was`.
-`nor_on_a_link_that_the_least_windows_fill` is what the rule for narrow links was for.
+`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` and `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` are expected to fail.
+`nor_on_a_link_that_the_least_windows_fill` fails without the rule for narrow links. It stops at 750 kbit/s: at 900 a hello takes 252 ms even so.
 
-On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before, and it decides CI. `moves_on_a_long_path` makes 30 moves. Before the later fix it failed at the first in five runs of five.
+On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before, and it decides CI. `moves_on_a_long_path` is expected to fail. It makes up to 30 moves, and failed at the first in five runs of five.
 
 ## Attacks
 After the second attempt, links of 1 to 3 Mbit/s with queues of 2 s were filled both ways with payloads of 1 to 8 kB, and none of nine runs had a refusal. The present fix has been attacked only by its author, who found the refusals on narrow links.
@@ -55,5 +57,3 @@ On real hosts it kept up with 300 kB a second after a rise of 140 ms with 2% of 
 
 Before narrow links were left out, a tester's stream of 300 kB a second kept up on real hosts through round trips of 220, 20 and 400 ms, and then 150 ms with 2% of loss. The replaced test is much wider than the old one, but as first written it would pass a lasting shortfall of about 3%, which the old one would not.
 With narrow links left out, 200 kB a second each way arrived whole and unrefused on real hosts through changes of delay, jitter, loss and rate, and kept up through six moves at round trips of 60 to 140 ms. But on a wide path of 220 ms about every second move leaves the stream 12 KiB in each round trip for some 15 s, where the build before did not recover. A tester found `by_220_ms` not as strict once it was marked advisory, since it then decided nothing. That mark is gone.
-
-`moves_on_a_long_path` later failed one run of CI in four, at its first move. The move was not the cause: see [T510](t510-wait-for-a-note-freezes-the-window.md).

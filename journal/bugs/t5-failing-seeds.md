@@ -47,19 +47,9 @@ Five seeds reported that a client was falsely told `recovering`, and now pass. I
 It now waits for every voter's answer, or 500 ms (`nor_while_a_host_has_had_no_time_to_answer`). In 93000860 and harsh 60000046, 92005447 and 96004168 it was true, since half of a joint crew had lost its majority.
 The simulator had taken a host that had rejoined for the voter that it was, and now tells the two identities apart.
 
-With fitted timeouts, at `24363c69`, 5 of the 20,000 seeds from 73020000 missed a limit on service, and none on safety. These causes were read from their traces, and those of a few others:
-
-| Seeds | Cause | State |
-|---|---|---|
-| 1948, 73034184, 73036593 | A voter dies and is removed within 350 ms, so a client with a backlog hears of no fault | Reported now if it had been silent for 95 ms. One that dies later than that is still missed |
-| 73029169, harsh 73100966 | The same, with a fence in place of the removal. The successor dated the loss from its own start | It dates it 250 ms earlier |
-| 73027290 | The simulator counts the kill of a host whose voter was dead already | Left |
-| 73036483 | Three voters, one of them 80 ms away, split the vote | Left |
-
-Only seed 1948 guards the first of these fixes, and nothing guards the second.
-
 ## Fix
 See the first table. Left to try: have a winner that is being removed hand over before it completes the change.
+Giving a hot learner its vote against the advice does not help `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time`, where the hops alone take too long.
 
 ## Cost
 A source now always steps down when both followers stall for 400 ms, where it used to survive up to 800. In a joint crew, a candidate that cannot win delays the election by 300 ms.
@@ -67,7 +57,7 @@ A learner that gets its vote against the advice may cost one more handover.
 Around a far handover a backlog's rate is not adjusted for up to 6 s.
 
 ## Tests
-The stories above each fail without their fix. `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time` passes since [timeouts were fitted](../fitting-timeouts.md). None depends on what a seed draws.
+The stories above each fail without their fix. `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time` is expected to fail. None depends on what a seed draws.
 `audit/cases/run known_failing_seeds` runs the first 22 seeds, and decides nothing.
 
 ## Attacks
@@ -75,15 +65,3 @@ A tester took the first four fixes out, and their four stories failed. Under loa
 For the fifth, a real successor was emptied, paused or restarted just before its source set, and in the last run the source then died. Every input was served once, with no refusal, but the tester did not show that a learner got its vote against the advice.
 
 Harsh seed 420000535 misses the limit of 2 s after a loss, at `a70bb72` too. By reading, the simulator counts the kill of a host whose voter was already dead as a new loss. It was not traced further.
-
-## 100,002 seeds at `9fc5e968`
-Seeds 75000000 to 75100001 ran with clocks that differ by up to 5%, and with faults of stations: 482 simulated hours. No check of safety failed. Ten seeds failed another check, which ends a run. **None of the ten has been traced,** so they may not all be this bug.
-
-| Seeds | What failed |
-|---|---|
-| 75002054 | Events multiplied without bound, in a storm. It had 181,000 emissions for 3,000 inputs, with packets being doubled, so repeats may feed each other. Look at it first |
-| 75011142, 75017300, 75071129 | A client was refused because its inputs had waited too long. The last two are calm runs |
-| 75004296, 75052450 | A client was told that the session is full |
-| 75007999 | A client was told that no host in range serves the session |
-| 75041604, 75046613 | A client waited 2 s |
-| 75047199 | A session still waited for two clients' confirmation, 5 s after a power cut |

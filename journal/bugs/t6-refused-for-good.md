@@ -35,11 +35,10 @@ In draws 69, 77, 100 and 189, one session's log takes a third to two thirds of a
 
 **Still open:**
 
-- The load assumes that a log can be split. In draw 30 all sessions whose logs fit are served, and they hold 40% of the state where just over 40% is asked. Draw 2100 is refused for 2 s at a load of 0.87.
+- The load assumes that a log can be split. In draw 30 all sessions whose logs fit are served, and they hold 40% of the state where just over 40% is asked. Draw 2100 is refused for 11 s at a load of 0.87.
 - A voter that is fed by the other is sent a second copy of the log for 2 s once it has stalled for 45 ms. If a full link was the cause, that fills more links, and other sessions then do the same.
   Draw 100, at a load of 0.90, had 10 refusals in that way, one of them for good, in a build that only sent a few more probes. With four other seeds that build had none, and the present one has none with the draw's own.
   It began with a detour that was given up and taken again twice. Keeping the detour left 8 refusals, and was not kept. Left to try: tell a queue from a lost relay before the second copy is sent.
-  At `f67b0fed`, seeds 62100 to 62131 of that draw had no refusal, so there was nothing to try it on. Nor had the 27 of draws 62000 to 62030 that had ended when a sweep was stopped.
 
 ## Fix
 The eleven causes are fixed. A log is announced for as long as it crosses parallel links. The successor feeds the other members on its side. No detour ends at a host that is avoided. A hot standby is kept until another is in range.
@@ -51,24 +50,6 @@ Treating the old source's learner as the last advised successor was not enough, 
 
 A source now stops its turns, and refuses its clients as `overloaded`, when its successor's log needs all but 3 s of the time until it is out of reach (`source/stranding.rs`). That alone led to the eleventh cause.
 So a source that runs no turns moves the majority before it fences, if it is about to be out of reach or no link could carry its log.
-
-### Backlogs that flood a link
-Draw 189 went on stranding sessions with some seeds, whichever cause was fixed. Five of its logs each need most of a link. Counting appends and queued bytes for each second showed what the failures shared:
-Raft sent a follower's whole backlog at once, and repeated an append whenever a heartbeat was answered. Up to 16 MB waited for a link of 1.5 MB/s, with heartbeats behind it. Live members were replaced, and each replacement was sent a backlog too.
-
-- A follower that is behind across thin links now has only about 0.2 s of a link in flight, and nothing is repeated while it may still be on its way (`member/consensus/thin_links.rs`).
-- It also keeps its advised path. A lagging voter used to be sent back to the direct link, on which it could never catch up.
-- A source that has stopped its turns no longer starts them because the advice names a successor with no base.
-
-| Draw 189 | Seeds | With a refusal | With one for good |
-|---|---|---|---|
-| Before | Its own, and 1 to 8 | 3 | 2 |
-| The third change alone | The same | 4 | 3 |
-| And the first | Its own, 4, 6 and 8, which had failed | 1 | 1 |
-| All three | Its own, and 1 to 16 | 0 | 0 |
-| With three appends in flight, learners freed sooner, and probing again after 0.2 s. Not kept | The same | 4 | 1 |
-
-The rules were chosen on those seeds. Eight fresh ones, from 62200, then had no refusal either. Draw 126, at a load of 1.5, still had five sessions refused for good in a build near the last.
 
 ## Cost
 A process goes on sending its bookings to the near ends of parallel links, every 0.4 s. A standby on a plane that is leaving is replaced later.
@@ -109,9 +90,6 @@ Those figures are from before the fix of [T14](t14-queued-repair-has-no-vote.md)
 With fixes 10 and 11 and [T11](t11-repairs-crowd-a-link.md)'s seventh, draws 30 and 2100 have none refused for good, and draw 126 has 2.
 
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.
-
-The fix of [T300](t300-early-standbys-crowd-links.md) shuffled draw 189 into a new failure. A fence waited 1.5 s on a full link, and the old source was elected again. It then swapped the silent successor, which had the only base on the next plane, for a host with none.
-Such a voter now keeps its place until the newcomer has a base. A first try kept it only if its report was current, and changed nothing: a new source has no report from it.
 
 ## Attacks
 A tester read the changes, and ran the audit's plan `stripes` twice with nothing wrong or late. What was found is in [T11](t11-repairs-crowd-a-link.md).

@@ -23,9 +23,6 @@ In the other two the app really serves nothing for over 1.8 s, so the client is 
   Left to try: a checkpoint that gives way to any other use of memory, and copies only the pages which change.
 - An upgrade exports and imports the app's data in one turn. Serving meanwhile would need another interface for apps, and nothing has been tried.
 
-A client with a backlog of over 1.5 s is refused by any one fault, since promise 10 demands a new input or a refusal. A few lost hellos used to bring that forward by 0.4 s, in case the source had lost its crew (seed 10000000062).
-The client now gets that time back if the same source answers again and reports no loss.
-
 ## Cost
 Up to 32 handshakes twice a second from each terminal, while a client that opened less than 2 s ago has reached no host.
 

@@ -19,9 +19,8 @@ extern "C" {
 #define STATITE_HANDLER(name) __attribute__((export_name(#name))) void name
 #define STATITE_CALL(name) __attribute__((import_module("statite_v1"), import_name(#name)))
 
-/* The largest input, output or payload, and the largest body of a request or its answer. */
+/* The largest input, output, effect body or answer. */
 #define STATITE_MAX_PAYLOAD 65536
-#define STATITE_MAX_BODY (64 << 20)
 
 /* Why a host call was declined. */
 enum { STATITE_TOO_LARGE = -1, STATITE_TOO_MANY = -2, STATITE_INVALID = -3, STATITE_NOT_FOUND = -4 };
@@ -34,21 +33,11 @@ enum statite_level { STATITE_ERROR, STATITE_WARN, STATITE_INFO, STATITE_DEBUG };
 STATITE_HANDLER(statite_start)(size_t len);
 /* A client attached for the first time. */
 STATITE_HANDLER(statite_joined)(uint32_t client);
-/* A client has left. One that is away has been silent for 2 s, and may return. The others are gone for good. */
-enum statite_departure { STATITE_AWAY, STATITE_EXPIRED, STATITE_FELL_BEHIND, STATITE_BARRED };
-STATITE_HANDLER(statite_left)(uint32_t client, enum statite_departure why);
-/* A client is back, before its next input. If it is `afresh` it has lost all that it knew, and may not have been away. */
-STATITE_HANDLER(statite_returned)(uint32_t client, uint32_t afresh);
 /* Each client's inputs arrive exactly once and in order. */
 STATITE_HANDLER(statite_input)(uint32_t client, size_t len);
 STATITE_HANDLER(statite_timer)(uint64_t id);
-/* A service answered an effect. Its answers arrive in order. The payload is the body, from statite_answer_offset on. */
+/* The service answered an effect. Answers arrive in order, and the payload is the body. */
 STATITE_HANDLER(statite_answer)(uint64_t effect, uint32_t status, size_t len);
-/* A body over STATITE_MAX_PAYLOAD comes in parts, in order, before statite_answer brings its end. An offset of 0, here or
- * there, begins the body again. */
-STATITE_HANDLER(statite_answer_part)(uint64_t effect, size_t offset, size_t total, size_t len);
-/* A request's deadline has passed, and its outcome is unknown. It is still being called. */
-STATITE_HANDLER(statite_effect_overdue)(uint64_t effect);
 
 /* Only for `statite session upgrade`. The running version gives its data with statite_export_data, and the new one
  * gets it as its payload, of any length, in place of statite_start. If either fails, the old version carries on. */
@@ -62,21 +51,6 @@ __attribute__((export_name("statite_retry"))) int32_t statite_retry(int32_t fail
 /* For an app with a garbage collector. If a turn runs out of memory, it is undone, this is called in a turn of its own,
  * and the event is tried once more. */
 __attribute__((export_name("statite_collect"))) void statite_collect(void);
-
-/* A job's result, exactly once for each. Unless the status is STATITE_JOB_DONE, the payload is the reason. */
-enum { STATITE_JOB_DONE, STATITE_JOB_FAILED, STATITE_JOB_TIMED_OUT, STATITE_JOB_CANCELLED, STATITE_JOB_UNAVAILABLE };
-STATITE_HANDLER(statite_job_done)(uint64_t job, uint32_t status, size_t len);
-
-/* These two are not turns. They are called in a worker: another instance of the module, with variables of its own.
- * The first comes before any job, and its payload is the worker's name. The second's payload is the job's arguments. */
-enum {
-    /* The job has had its result, and is run only for the state that it leaves. */
-    STATITE_JOB_WARM_UP = 1,
-    /* The job continues one that this instance has not run. */
-    STATITE_JOB_LOST_STATE = 2,
-};
-STATITE_HANDLER(statite_worker_start)(size_t len);
-STATITE_HANDLER(statite_job_run)(uint32_t flags, size_t len);
 
 /* Host calls. */
 
@@ -92,13 +66,6 @@ STATITE_CALL(suspend) __attribute__((noreturn)) void statite_suspend(const char 
 enum { STATITE_GONE = 1 };
 STATITE_CALL(send) int32_t statite_send(uint32_t client, const void *payload, size_t len);
 STATITE_CALL(broadcast) int32_t statite_broadcast(const void *payload, size_t len);
-
-/* output: up to 1 MiB that a slow or absent client simply misses. It reaches only clients that have asked for its track,
- * from 0 to 15. If it is `dependent`, they get it only if they got the one before it. Returns 0, or why not. */
-STATITE_CALL(send_transient)
-int32_t statite_send_transient(uint32_t client, uint32_t track, uint32_t dependent, const void *payload, size_t len);
-STATITE_CALL(broadcast_transient)
-int32_t statite_broadcast_transient(uint32_t track, uint32_t dependent, const void *payload, size_t len);
 
 /* clock: nanoseconds since the session started. It never goes back. */
 STATITE_CALL(clock) uint64_t statite_clock(void);
@@ -126,49 +93,6 @@ STATITE_CALL(effect)
 int64_t statite_effect(const char *path, size_t path_len, const void *body, size_t body_len);
 /* In `statite_answer`, 1 if the payload is only the start of the service's body. The status is the true one. */
 STATITE_CALL(answer_is_cut) uint32_t statite_answer_is_cut(void);
-
-/* Has a worker that statite.toml names run a job, once this turn is safe. `args` may be up to 1 MiB. Unless `continues`
- * is 0, the job needs the state that this worker's previous job left. Returns the job's number, or why not. */
-STATITE_CALL(job_submit)
-int64_t statite_job_submit(const char *worker, size_t worker_len, const void *args, size_t len, uint32_t continues);
-/* In statite_job_run: appends to the result. More than 64 KiB in all fails the job. Returns 0, or why not. */
-STATITE_CALL(job_return) int32_t statite_job_return(const void *bytes, size_t len);
-
-struct statite_text {
-    const char *at;
-    size_t len;
-};
-#define STATITE_TEXT(string) {(string), __builtin_strlen(string)}
-
-struct statite_header {
-    struct statite_text name, value;
-};
-
-/* All but the first three may be zero. */
-struct statite_request {
-    /* The service is one of the manifest's `services`, or empty for its `service`. */
-    struct statite_text service, method, path;
-    const struct statite_header *headers;
-    size_t header_count;
-    const void *body;
-    size_t body_len;
-    /* A longer answer is cut. Zero means STATITE_MAX_PAYLOAD, and more than that needs statite_answer_part. */
-    size_t answer_limit;
-    /* The app will leave the body as it is until the answer begins or it gives the effect up. The host then copies it
-     * between later turns. Otherwise this turn lasts as long as copying takes. */
-    uint32_t lends_body;
-    /* By statite_clock, for statite_effect_overdue. */
-    uint64_t deadline;
-};
-
-/* services: makes the request once this turn is safe. Returns the effect's number, or why not. */
-STATITE_CALL(effect_request) int64_t statite_effect_request(const struct statite_request *request);
-/* Lets later effects go ahead. No answer comes, and the service may still apply this one. Returns 0, or why not. */
-STATITE_CALL(effect_give_up) int32_t statite_effect_give_up(uint64_t effect);
-/* In `statite_answer`: copies a line of "name: value" for each header, and returns their whole length. */
-STATITE_CALL(answer_headers) size_t statite_answer_headers(char *into, size_t capacity);
-/* In `statite_answer`: how many bytes of the body have come in parts. */
-STATITE_CALL(answer_offset) size_t statite_answer_offset(void);
 
 /* During statite_export: appends to the data that the new version gets. Returns 0, or why not. */
 STATITE_CALL(export_data) int32_t statite_export_data(const void *bytes, size_t len);

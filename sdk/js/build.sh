@@ -19,21 +19,17 @@ fetch() {
 [ "$name" != --fetch ] || { fetch; exit; }
 
 grants=
-for capability in log probe service services timers; do
-    if grep -Eq "^([^#]*[ .,{])?$capability *= *(true|[\"']|\[ *([^] ]|$))" statite.toml; then
+for capability in log probe service timers; do
+    if grep -Eq "^([^#]*[ .,{])?$capability *= *(true|[\"'])" statite.toml; then
         grants="$grants -DGRANTS_$capability"
     fi
 done
-if grep -Eq '^[[ ]*workers *[].=]' statite.toml; then
-    grants="$grants -DGRANTS_workers"
-fi
 
 compile() {
     fetch
     od -An -v -td1 "$sdk/prelude.js" | sed 's/[0-9][0-9]*/&,/g' >target/prelude.inc
     sh "$sdk/../c/build.sh" "$1" "$sdk/runtime.c" $grants -Itarget -I$quickjs -DNDEBUG -D_GNU_SOURCE \
-        -D_WASI_EMULATED_SIGNAL "$sdk/jobs.c" "$sdk/services.c" \
-        $quickjs/dtoa.c $quickjs/libregexp.c $quickjs/libunicode.c
+        -D_WASI_EMULATED_SIGNAL "$sdk/jobs.c" $quickjs/dtoa.c $quickjs/libregexp.c $quickjs/libunicode.c
 }
 
 # A module is kept under the hash of all that goes into it. This script is part of that, and names QuickJS's version.

@@ -2,13 +2,11 @@
 // runtime.c calls this function with the host calls, and sends each event to the object that it returns.
 (host) => {
   const DECLINED = [
-    "the message is over 64 KiB, or the job's arguments are over 1 MiB, or the request is over its limits",
-    "too many outputs in one turn, timers, or unanswered effects or jobs",
-    "the path is not allowed, or the method or a header is not, or the call cannot be made here",
-    "there is no such asset or worker, or no such service",
+    "the message is over 64 KiB",
+    "too many outputs in one turn, timers, or unanswered effects",
+    "the path is not allowed",
+    "there is no such asset",
   ];
-  const JOB_STATUSES = ["done", "failed", "timedOut", "cancelled", "unavailable"];
-  const DEPARTURES = ["away", "expired", "fell_behind", "barred"];
   const NANOSECONDS_PER_MS = 1e6;
   // As in browsers. It keeps deadlines within 64 bits.
   const LONGEST_DELAY_MS = 2 ** 31 - 1;
@@ -18,13 +16,11 @@
   const MOST_FAILED_TICKS = 3;
   // The host's limit. It has room for one more, which is kept for an input that wakes the others.
   const MOST_UNFINISHED = 16384;
-  const LONGEST_BODY = 64 << 20;
   // What a version exports in place of data begins with this, if its main.js has not loaded.
   const NOT_LOADED = host.encode("\0statite: not loaded\0");
 
   const timers = new Map();
   const effects = new Map();
-  const submitted = new Map();
   const unhandled = new Map();
   // For each rejected promise that an interval's callback has returned, how many more of its ticks may fail.
   const rejectedTicks = new WeakMap();
@@ -56,9 +52,6 @@
   let isUpgrading = false;
   // The promise of what `exportData` returns.
   let data;
-  // In a worker, the exports of its module, and whether a job has yet to return.
-  let worker;
-  let isInJob = false;
 
   function checked(result) {
     if (typeof result === "number" && result < 0) throw new Error(DECLINED[-result - 1]);
@@ -80,13 +73,6 @@
   function numbered(client) {
     if (client === client >>> 0 || client === String(client >>> 0)) return client >>> 0;
     throw new TypeError(`expected a client's number, not ${show(client)}`);
-  }
-
-  function transient(payload, { track = 0, dependent = false } = {}) {
-    if (track !== (track & 15)) throw new RangeError(`expected a track from 0 to 15, not ${show(track)}`);
-    payload = bytes(payload);
-    if (payload.length > 1 << 20) throw new Error("the transient output is over 1 MiB");
-    return [track, dependent ? 1 : 0, payload];
   }
 
   function show(value) {
@@ -115,78 +101,11 @@
     return value;
   }
 
-  class Response {
-    #lines;
-    constructor(status, body = new Uint8Array(), cut = false, lines = "") {
-      this.status = status;
-      this.ok = status >= 200 && status < 300;
-      this.body = body;
-      this.cut = cut;
-      this.#lines = lines;
-    }
-    get headers() {
-      const headers = Object.create(null);
-      for (const line of this.#lines.split("\n").slice(0, -1)) {
-        const name = line.slice(0, line.indexOf(": "));
-        headers[name] = (name in headers ? `${headers[name]}, ` : "") + line.slice(name.length + 2);
-      }
-      return headers;
-    }
-    text() {
-      return host.decode(this.body);
-    }
-    json() {
-      return JSON.parse(this.text());
-    }
-  }
-
-  // The host copies a lent body between later turns, so it must be one that the app cannot reach.
-  function bodyOf({ json, body = JSON.stringify(json) ?? "", transfer }) {
-    if (typeof body === "string" || !transfer) return { body: bytes(body), isLent: typeof body === "string" };
-    const { buffer, byteOffset, length } = bytes(body);
-    return { body: new Uint8Array(buffer.transfer(), byteOffset, length), isLent: true };
-  }
-
-  function request(service, path, options = {}) {
-    const call = granted(host.request, "services");
-    const { json, timeout, answerLimit = LONGEST_BODY } = options;
-    const { method = json === undefined && options.body === undefined ? "GET" : "POST" } = options;
-    const headers = Object.entries(options.headers ?? {});
-    if (json !== undefined && !headers.some(([name]) => name.toLowerCase() === "content-type")) {
-      headers.push(["content-type", "application/json"]);
-    }
-    const wait = Math.min(Math.max(Number(timeout) || 0, 0), LONGEST_DELAY_MS) * NANOSECONDS_PER_MS;
-    const deadline = timeout === undefined ? 0 : host.clock() + wait + 1;
-    const limit = Math.min(Math.max(answerLimit, 1), LONGEST_BODY + 1);
-    const texts = headers.flat().map((text) => bytes(String(text)));
-    const { body, isLent } = bodyOf(options);
-    const effect = checked(call(bytes(service), bytes(method.toUpperCase()), bytes(path), body, limit, isLent, deadline, ...texts));
-    return awaitResponse(effect, isLent && body);
-  }
-
-  function awaitResponse(effect, lentBody) {
-    const { promise, resolve } = Promise.withResolvers();
-    const settle = (answer, lines) =>
-      resolve(answer instanceof Promise ? answer : new Response(answer.status, answer.body, answer.cut, lines));
-    function giveUp() {
-      if (host.give_up(effect) !== 0) return false;
-      take(effects, effect)(Promise.resolve(Object.assign(new Response(0), { givenUp: true })));
-      return true;
-    }
-    function overdue() {
-      resolve(Object.assign(new Response(0), { overdue: true, giveUp, answer: awaitResponse(effect, settle.lentBody) }));
-    }
-    effects.set(effect, Object.assign(settle, { lentBody, overdue }));
-    return Object.assign(promise, { giveUp });
-  }
-
   globalThis.statite = {
     text: (value) => host.decode(bytes(value)),
     bytes,
     send: (client, payload) => checked(host.send(numbered(client), bytes(payload))) === 0,
     broadcast: (payload) => void checked(host.broadcast(bytes(payload))),
-    sendTransient: (client, ...rest) => void checked(host.send_transient(numbered(client), ...transient(...rest))),
-    broadcastTransient: (...rest) => void checked(host.broadcast_transient(...transient(...rest))),
     clock: () => host.clock() / NANOSECONDS_PER_MS,
     asset: (name) => checked(host.asset(name)),
     probe: () => granted(host.probe, "probe")(),
@@ -195,12 +114,6 @@
       host.random(result);
       return result;
     },
-    job(name, args = "", { continues = false } = {}) {
-      if (!host.job_submit) throw new Error("name a worker in statite.toml, and build again");
-      const job = checked(host.job_submit(bytes(name), bytes(args), continues ? 1 : 0));
-      return new Promise((resolve) => submitted.set(job, resolve));
-    },
-    request,
     effect(path, body = "") {
       const effect = checked(granted(host.effect, "service")(bytes(path), bytes(body)));
       return new Promise((resolve) => effects.set(effect, resolve));
@@ -234,8 +147,8 @@
   // An id that has been an object's key is a string.
   globalThis.clearTimeout = globalThis.clearInterval = (id) => cancel(typeof id === "string" ? Number(id) : id);
 
-  function required(main, name, who = "main.js") {
-    if (typeof main[name] !== "function") throw new TypeError(`${who} must export a function \`${name}\``);
+  function required(main, name) {
+    if (typeof main[name] !== "function") throw new TypeError(`main.js must export a function \`${name}\``);
     return main[name];
   }
 
@@ -287,12 +200,6 @@
     isClientsTurn = true;
     untold?.clients.push(client);
     app.then((main) => (returned = main.joined?.(client)));
-  }
-
-  // A failure to load has been reported already, and must not suspend the session again whenever a client leaves.
-  function presence(handler, ...args) {
-    isClientsTurn = true;
-    app.then((main) => (returned = main[handler]?.(...args)), () => {});
   }
 
   function endFirstTurn() {
@@ -369,14 +276,6 @@
     for (const id of timers.keys()) host.timer_cancel(id);
   }
 
-  async function runJob(flags, args) {
-    if (!worker) throw new Error("the worker's module waits for something that will not come");
-    isInJob = true;
-    const result = await required(worker, "run", "a worker")(args, { isWarmUp: (flags & 1) > 0, hasLostState: (flags & 2) > 0 });
-    host.job_return(bytes(result ?? ""));
-    isInJob = false;
-  }
-
   // Handlers run inside promises, so what they throw is reported in the same way whether or not they are async.
   return {
     start,
@@ -387,18 +286,11 @@
       return data;
     },
     joined,
-    left: (client, why) => presence("left", client, DEPARTURES[why]),
-    returned: (client, afresh) => presence("returned", client, afresh),
     input: handle,
     handle,
     timer,
     // Nothing waits for an answer that an earlier version asked for.
-    answer: (effect, status, body, cut, headers) =>
-      take(effects, effect)?.(body ? { status, body, cut } : Promise.reject(exhausted), headers),
-    overdue: (effect) => effects.get(effect)?.overdue(),
-    jobDone: (job, status, body) => take(submitted, job)?.(body ? { status: JOB_STATUSES[status], body } : Promise.reject(exhausted)),
-    startWorker: (name) => import(`workers/${host.decode(name)}.js`).then((module) => (worker = module)),
-    runJob,
+    answer: (effect, status, body, cut) => take(effects, effect)?.(body ? { status, body, cut } : Promise.reject(exhausted)),
     rejected: (promise, reason) => unhandled.set(promise, reason),
     handled(promise) {
       if (unhandled.delete(promise) && rejectedTicks.has(promise)) rejectedTicks.get(promise).failures = MOST_FAILED_TICKS - 1;
@@ -420,9 +312,8 @@
       if (isPastFirstTurn) suspendForUnhandled();
       else if (unhandled.size > 0) throwUnhandled();
       isPastFirstTurn = isRetry = hasRunOut = false;
-      if (!loaded && effects.size + submitted.size === 0 && host.clock() > loadEndsAt) host.hold_inputs(0);
+      if (!loaded && effects.size === 0 && host.clock() > loadEndsAt) host.hold_inputs(0);
       if (isUpgrading) throw "`importData` cannot wait for a later turn";
-      if (isInJob) throw "the job waits for something that will not come";
     },
     get hasSuspension() {
       return suspension !== undefined;

@@ -6,10 +6,6 @@
 #include "quickjs.h"
 #include "statite.h"
 
-#ifdef GRANTS_services
-#define GRANTS_service 1
-#endif
-
 static const char prelude[] = {
 #include "prelude.inc"
     0};
@@ -45,9 +41,6 @@ void reject_promise(JSContext *js, JSValue promise, JSValue error);
 JSPromiseHook date_promise;
 uint32_t date_of_next_job(JSContext *js);
 bool is_next_job_awaited_by(JSContext *js, JSValueConst function, uint32_t *budget);
-
-/* In services.c. */
-uint8_t *take_answer_parts(uint64_t effect, size_t offset);
 
 static JSContext *js;
 static uint32_t turns;
@@ -207,16 +200,6 @@ HOST_CALL(broadcast) {
     return JS_NewInt32(js, statite_broadcast(payload.at, payload.len));
 }
 
-HOST_CALL(send_transient) {
-    Bytes payload = bytes(argv[3]);
-    return JS_NewInt32(js, statite_send_transient(number(argv[0]), number(argv[1]), number(argv[2]), payload.at, payload.len));
-}
-
-HOST_CALL(broadcast_transient) {
-    Bytes payload = bytes(argv[2]);
-    return JS_NewInt32(js, statite_broadcast_transient(number(argv[0]), number(argv[1]), payload.at, payload.len));
-}
-
 HOST_CALL(export_data) {
     Bytes data = bytes(argv[0]);
     return JS_NewInt32(js, statite_export_data(data.at, data.len));
@@ -274,46 +257,6 @@ HOST_CALL(effect) {
     Bytes path = bytes(argv[0]), body = bytes(argv[1]);
     return JS_NewInt64(js, statite_effect((const char *)path.at, path.len, body.at, body.len));
 }
-
-static struct statite_text text(JSValueConst value) {
-    Bytes found = bytes(value);
-    return (struct statite_text){(const char *)found.at, found.len};
-}
-
-/* Takes the request's other fields, and then each header's name and value. */
-HOST_CALL(request) {
-    enum { FIELDS = 7, MOST_HEADERS = 64 };
-    struct statite_header headers[MOST_HEADERS];
-    size_t count = (argc - FIELDS) / 2;
-    if (count > MOST_HEADERS) return JS_NewInt32(js, STATITE_TOO_LARGE);
-    for (size_t n = 0; n < count; n++) {
-        headers[n] = (struct statite_header){text(argv[FIELDS + 2 * n]), text(argv[FIELDS + 2 * n + 1])};
-    }
-    Bytes body = bytes(argv[3]);
-    struct statite_request request = {
-        text(argv[0]), text(argv[1]), text(argv[2]), headers, count, body.at, body.len,
-        number(argv[4]), number(argv[5]), number(argv[6]),
-    };
-    return JS_NewInt64(js, statite_effect_request(&request));
-}
-
-HOST_CALL(give_up) {
-    take_answer_parts(number(argv[0]), 0);
-    return JS_NewInt32(js, statite_effect_give_up(number(argv[0])));
-}
-#endif
-
-/* These are the app's own jobs. Everywhere else in this file, a job is QuickJS's: the next step of a promise. */
-#ifdef GRANTS_workers
-HOST_CALL(job_submit) {
-    Bytes worker = bytes(argv[0]), args = bytes(argv[1]);
-    return JS_NewInt64(js, statite_job_submit((const char *)worker.at, worker.len, args.at, args.len, number(argv[2])));
-}
-
-HOST_CALL(job_return) {
-    Bytes result = bytes(argv[0]);
-    return JS_NewInt32(js, statite_job_return(result.at, result.len));
-}
 #endif
 
 #define ENTRY(name) JS_CFUNC_DEF(#name, 2, host_##name)
@@ -322,10 +265,6 @@ static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
     ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
     ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(is_fulfilled),
-#ifdef GRANTS_workers
-    ENTRY(job_submit), ENTRY(job_return),
-#endif
-    ENTRY(send_transient), ENTRY(broadcast_transient),
 #ifdef GRANTS_log
     ENTRY(log),
 #endif
@@ -336,7 +275,7 @@ static const JSCFunctionListEntry host_calls[] = {
     ENTRY(timer_set), ENTRY(timer_cancel),
 #endif
 #ifdef GRANTS_service
-    ENTRY(effect), ENTRY(request), ENTRY(give_up),
+    ENTRY(effect),
 #endif
 };
 
@@ -544,66 +483,15 @@ void statite_collect(void) { JS_RunGC(JS_GetRuntime(js)); }
 
 void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
 
-void statite_left(uint32_t client, enum statite_departure why) {
-    turn("left", 2, (JSValue[]){JS_NewUint32(js, client), JS_NewUint32(js, why)});
-}
-
-void statite_returned(uint32_t client, uint32_t afresh) {
-    turn("returned", 2, (JSValue[]){JS_NewUint32(js, client), JS_NewBool(js, afresh)});
-}
-
 void statite_input(uint32_t client, size_t len) {
     turn("input", 2, (JSValue[]){JS_NewUint32(js, client), payload(len)});
 }
 
 void statite_timer(uint64_t id) { turn("timer", 1, (JSValue[]){JS_NewInt64(js, id)}); }
 
-/* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
-static JSValue answer_if_it_fits(size_t len) {
-    return next_step == RUN_ONE_JOB && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
-}
-
-#ifdef GRANTS_workers
-void statite_job_done(uint64_t job, uint32_t status, size_t len) {
-    turn("jobDone", 3, (JSValue[]){JS_NewInt64(js, job), JS_NewUint32(js, status), answer_if_it_fits(len)});
-}
-
-void statite_worker_start(size_t len) {
-    create_engine();
-    turn("startWorker", 1, (JSValue[]){payload(len)});
-}
-
-void statite_job_run(uint32_t flags, size_t len) { turn("runJob", 2, (JSValue[]){JS_NewUint32(js, flags), payload(len)}); }
-#endif
-
-static void *resize_body(JSRuntime *runtime, void *unused, void *bytes, size_t size) {
-    if (size) return realloc(bytes, size);
-    free(bytes);
-    return NULL;
-}
-
-/* The array takes over the parts' buffer. It is empty if they were not kept. */
-static JSValue long_body(uint8_t *parts, size_t offset, size_t len) {
-    if (!parts) return payload(0);
-    return checked(JS_NewUint8Array(js, parts, offset + statite_payload(parts + offset, len), resize_body, NULL, false));
-}
-
-static JSValue answer_headers(size_t len) {
-    char *lines = allocate(len);
-    JSValue headers = checked(JS_NewStringLen(js, lines, statite_answer_headers(lines, len)));
-    js_free(js, lines);
-    return headers;
-}
-
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
-    size_t offset = statite_answer_offset(), headers_len = statite_answer_headers(NULL, 0);
-    uint8_t *parts = take_answer_parts(effect, offset);
-    JSValue cut = JS_NewBool(js, statite_answer_is_cut() || (offset && !parts));
-    JSValue body = JS_UNDEFINED, headers = JS_UNDEFINED;
     /* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
-    if (next_step == RUN_ONE_JOB && !has_room(len + 3 * headers_len + ANSWER_OVERHEAD_BYTES)) free(parts);
-    else body = offset ? long_body(parts, offset, len) : payload(len), headers = answer_headers(headers_len);
-    turn("answer", 5, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), body, cut, headers});
+    JSValue body = next_step == RUN_ONE_JOB && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
+    JSValue cut = JS_NewBool(js, statite_answer_is_cut());
+    turn("answer", 4, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), body, cut});
 }
-
-void statite_effect_overdue(uint64_t effect) { turn("overdue", 1, (JSValue[]){JS_NewInt64(js, effect)}); }

@@ -31,9 +31,7 @@ fn build_one(name: &str) -> Result<()> {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Part {
-    /// Only build the SDKs' packages, and all but the reference app
-    Build,
-    /// Test what `build` has made
+    /// All but the reference app, and the SDKs
     Examples,
     /// The reference app. Its committed module is replaced meanwhile, so run no other tests beside this
     Reference,
@@ -41,19 +39,15 @@ pub enum Part {
 
 pub fn test(part: Option<Part>) -> Result<()> {
     match part {
-        Some(Part::Build) => build_examples(),
         Some(Part::Examples) => test_examples(),
         Some(Part::Reference) => test_reference(),
-        None => build_examples().and_then(|()| test_examples()).and_then(|()| test_reference()),
+        None => test_examples().and_then(|()| test_reference()),
     }
 }
 
-fn build_examples() -> Result<()> {
-    build(&Vec::from_iter(all()?.into_iter().filter(|name| name != stamp::APP)))?;
-    package::build()
-}
-
 fn test_examples() -> Result<()> {
+    build(&Vec::from_iter(all()?.into_iter().filter(|name| name != stamp::APP)))?;
+    package::build()?;
     shell(repository(), "cargo test --locked --no-fail-fast --tests -- --ignored wasm_toolchain")
 }
 

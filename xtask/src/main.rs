@@ -23,7 +23,7 @@ enum Task {
     Package,
     /// Build every app from its source, and run the tests that need a WebAssembly toolchain
     TestApps {
-        /// The default is all of them, in turn
+        /// The default is both
         part: Option<apps::Part>,
     },
     /// Build for ARM64, and move a session to such hosts, under qemu-user, and back

@@ -46,8 +46,6 @@ const SAFETY_CODE: &[&str] = &[
     "source/effects.rs",
     "source/channel.rs",
     "source/pipeline.rs",
-    "source/pipeline/batches.rs",
-    "source/pipeline/emit.rs",
     "source/hello.rs",
     "driver/copies.rs",
     "driver/mod.rs",

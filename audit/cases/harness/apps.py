@@ -74,18 +74,14 @@ def javascript(timers=True, service=None):
     machine.run("new", app, "--language", "js")
     grants = "timers = true\n" * timers + f'service = "{service}"\n' * bool(service)
     (app / "statite.toml").write_text((app / "statite.toml").read_text().replace("timers = true\n", grants))
-    share_builds_of_quickjs()
-    subprocess.run(["sh", "sdk/js/build.sh", "notes"], cwd=app, check=True)
-    return app
-
-
-def share_builds_of_quickjs() -> None:
     # The script keeps what it compiles under a hash of the sources, so all cases can share that.
     shared, own = PROJECT / "target/cache/statite/js", Path(os.environ["XDG_CACHE_HOME"], "statite/js")
     if not own.exists():
         shared.mkdir(parents=True, exist_ok=True)
         own.parent.mkdir(parents=True, exist_ok=True)
         own.symlink_to(shared)
+    subprocess.run(["sh", "sdk/js/build.sh", "notes"], cwd=app, check=True)
+    return app
 
 
 def echo():

@@ -46,17 +46,11 @@ def keep_logs(directory, results):
 
 def main(file, name, directory, results):
     machine.enter(Path(directory))
-    function = getattr(importlib.import_module(file), name)
-    if function.timed:
-        machine.go_first()
-    kind, text = outcome_of(function)
+    kind, text = outcome_of(getattr(importlib.import_module(file), name))
     for program in [*machine.programs, *multiprocessing.active_children()]:
         program.kill()
-    for program in machine.programs:
-        program.wait()
     keep_logs(Path(directory), Path(results))
-    processor_s = sum(os.times()[:4])
-    Path(results, "outcome.json").write_text(json.dumps([kind, one_line(text, 600), processor_s]))
+    Path(results, "outcome.json").write_text(json.dumps([kind, one_line(text, 600)]))
     sys.stdout.flush()
     # The clients' and the service's threads are still running.
     os._exit(0)

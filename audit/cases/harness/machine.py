@@ -1,6 +1,5 @@
 """What one case has to itself: a directory, loopback addresses, and the programs that it starts."""
 
-import contextlib
 import fcntl
 import functools
 import os
@@ -49,12 +48,6 @@ def enter(directory):
     os.environ.update(TMPDIR=str(directory), XDG_CACHE_HOME=str(directory / "cache"))
     tempfile.tempdir = str(directory)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-
-
-def go_first() -> None:
-    """Gives the case nine times a neighbour's share of any core that they both want, if this user may."""
-    with contextlib.suppress(OSError):
-        Path("/proc/self/autogroup").write_text("-10")
 
 
 def mount(directory, mib):

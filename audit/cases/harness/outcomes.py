@@ -15,22 +15,17 @@ class NotSetUp(Exception):
     """The case never got as far as its demand, and so shows nothing."""
 
 
-def case(bug, *, seconds=15, cores=None, memory_gib=1, online=False, timed=False):
-    """Declares a case. `seconds` only orders a run, `cores` and `memory_gib` say how many fit at once, a case
-    that is `online` can reach a package registry, and one that is `timed` gets a core before its neighbours do."""
+def case(bug, *, seconds=15, cores=None, memory_gib=1, online=False):
+    """Declares a case. `seconds` only orders a run, `cores` and `memory_gib` say how many fit at once, and a case
+    that is `online` can reach a package registry."""
     # Those are the JavaScript cases, in which every host compiles QuickJS.
     cores = cores or (2 if online else 0.5)
-    return noting(bug=bug, seconds=seconds, cores=cores, memory_gib=memory_gib, online=online, timed=timed)
+    return noting(bug=bug, seconds=seconds, cores=cores, memory_gib=memory_gib, online=online)
 
 
 def expected_to_fail(reason):
     """The mark of an open bug: the case must break a demand whose message contains `reason`."""
     return noting(expected=reason)
-
-
-def only_by_name(why):
-    """A run of all cases leaves it out."""
-    return noting(by_name=why)
 
 
 def advisory(why):

@@ -41,12 +41,6 @@ class Room:
         return len(cases) == 1 or (cores <= usable and sum(each.memory_gib for each in cases) <= self.memory_gib)
 
 
-def starts_at_once(busy_share: float) -> int:
-    """The shortest cases end so soon that one start for each reading leaves most of a large machine idle."""
-    spare_cores = (BUSY_SHARE - busy_share) * len(os.sched_getaffinity(0))
-    return 2 if spare_cores > 2 * CORES_WHEN_BUSY else 1
-
-
 def free_memory_gib() -> int:
     lines = Path("/proc/meminfo").read_text().splitlines()
     return next(int(line.split()[1]) >> 20 for line in lines if line.startswith("MemAvailable"))

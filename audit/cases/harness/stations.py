@@ -77,11 +77,6 @@ class Stations:
         for name in names:
             self.processes.pop(name).wait()
 
-    def stop_vouching(self) -> None:
-        """Restarts one, so that a session which has stopped needs every voter and most of their logs."""
-        self.kill(self.names[-1])
-        self.start(self.names[-1])
-
     def back_up(self) -> None:
         self.signal(signal.SIGSTOP, *self.names)
         for name in self.names:

@@ -3,40 +3,33 @@
 //! A [`Call`] is one message on [`LANE`], encoded by [`statite_protocol::wire`], and gets one [`Reply`].
 //! A connection has at most one call outstanding. Every call may be repeated safely.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_cluster::{LayoutOrigin, Signed, Stamp};
-use statite_net::{Lane, ProcessId, StationId, Versions};
+use statite_net::{Lane, StationId, Versions};
 use statite_protocol::wire::{Request, Response};
-use statite_protocol::{Entry, HostId, Index, Position, SessionId, SessionSpec};
+use statite_protocol::{Entry, Index, Position, SessionId, SessionSpec};
 
-use super::{AppInfo, Cursor, Page, Removal, StationCall, StationReply, Topic};
+use super::{Cursor, Page, Removal, StationCall, StationReply, Topic};
 
 pub const LANE: Lane = Lane(0);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
     Node(Request),
-    /// Does the host hold the bundle with this BLAKE3 hash, and all of its assets?
+    /// Does the host hold the bundle with this BLAKE3 hash?
     HasBundle([u8; 32]),
-    /// Answered with `Done` once the host has checked the bundle and has it on disk, or with `LacksParts`.
+    /// Answered with `Done` once the host has checked the bundle and has it on disk.
     PutBundle(Bytes),
-    /// Answered with `AppInfo`.
-    AppInfo([u8; 32]),
-    /// Answered with `Done` once the host has the bundle and its assets on disk, from one of `holders` if need be.
-    FetchApp {
-        bundle: [u8; 32],
-        holders: Vec<HostId>,
-    },
     /// The records that follow a cursor, of one session or of all. Answered with `Feed`.
     Feed {
         topic: Topic,
         session: Option<SessionId>,
         after: Option<Cursor>,
     },
-    /// A bundle, or a part of a large asset. Answered with `Bytes`.
+    /// Answered with `Bytes`.
     GetBundle([u8; 32]),
     /// Part of a base's file. Answered with `Bytes`, which are empty at its end.
     ReadBase {
@@ -95,20 +88,12 @@ pub enum Call {
         offer: Vec<Signed>,
         removal: Removal,
     },
-    /// Answered with `Done` once it is on the host's disk.
-    PutAssetPart(Bytes),
-    /// The host, which must have all of this bundle, keeps it even while no session uses it. Answered with `Done`.
-    KeepBundle([u8; 32]),
-    ReleaseBundle([u8; 32]),
-    /// Asks for the name and hash of each such bundle that is still whole.
-    KeptBundles,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Node(Response),
     HasBundle(bool),
-    AppInfo(AppInfo),
     Done,
     Refused(String),
     Feed(Page),
@@ -127,9 +112,6 @@ pub enum Reply {
     OutOfTouch,
     ConnectedStations(Vec<StationId>),
     Station(StationReply),
-    /// The host takes the bundle only once it has been given these parts of its assets.
-    LacksParts(Vec<[u8; 32]>),
-    KeptBundles(Vec<(String, [u8; 32])>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,6 +138,4 @@ pub struct HostInfo {
     pub certificate: Vec<u8>,
     /// The time against which the host checks credentials' expiry.
     pub time: SystemTime,
-    /// For how long it has had no connection to each of its neighbours in the book, at least.
-    pub silences: Vec<(ProcessId, Duration)>,
 }

@@ -1,17 +1,15 @@
-//! Founding sessions.
+//! Putting bundles on hosts, and founding sessions.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State};
 use statite_protocol::{
-    HostId, Index, MemberId, Needs, Position, RequestDigest, SessionSpec, SiteId, SiteName, SpeedReport,
+    HostId, Index, MemberId, Needs, Position, SessionSpec, SiteId, SiteName, SpeedReport,
 };
 use statite_sky::{BusyShares, CellId};
 
-use super::exchange::BRIEF_DIAL;
-use super::{App, Call, Operator, OperatorError, Reply, done};
+use super::{Call, Callee, Operator, OperatorError, Reply, done};
 
 /// Long enough for a busy crew to elect a source and sync one entry.
 const STARTING_TIME: Duration = Duration::from_secs(30);
@@ -30,7 +28,8 @@ const LOW_BUSY_SHARE: f32 = 0.2;
 pub struct NewSession {
     pub name: String,
     pub site: SiteId,
-    pub app: App,
+    /// The app's bundle, encoded.
+    pub bundle: Bytes,
     /// Given to the app's first turn.
     pub args: Bytes,
     /// A first guess, by which hosts decide whether they have room.
@@ -42,33 +41,45 @@ pub struct NewSession {
     /// Record its name at every station of its site first, and fail if that is taken. Otherwise the caller makes sure
     /// that the name is free, and stations learn it from the session's source.
     pub claims_name: bool,
-    /// Recorded with its name. See [`Operator::create_once`].
-    pub request: Option<RequestDigest>,
 }
 
 impl NewSession {
-    pub fn new(name: impl Into<String>, site: SiteId, app: impl Into<App>) -> Self {
+    pub fn new(name: impl Into<String>, site: SiteId, bundle: Bytes) -> Self {
         let (args, needs) = <_>::default();
         Self {
             name: name.into(),
             site,
-            app: app.into(),
+            bundle,
             args,
             needs,
             salt: rand::random(),
             cell: None,
             claims_name: false,
-            request: None,
         }
     }
 
     fn spec(&self, site: SiteName, founders: [MemberId; 3]) -> SessionSpec {
-        let (name, args, bundle) = (self.name.clone(), self.args.clone(), self.app.hash());
+        let (name, args, bundle) = (self.name.clone(), self.args.clone(), blake3::hash(&self.bundle).into());
         SessionSpec { name, site, bundle, args, founders, ancestors: Vec::new(), kept_id: None }
     }
 }
 
 impl Operator {
+    /// Gives a bundle to those of `hosts` that lack it. The results are in the order of `hosts`.
+    pub fn upload(&mut self, hosts: &[impl Callee], bundle: &Bytes) -> Vec<Result<(), OperatorError>> {
+        let held = self.call_each(hosts, &Call::HasBundle(blake3::hash(bundle).into()));
+        let lacks = |held: &Result<_, _>| matches!(held, Ok(Reply::HasBundle(false)));
+        let lacking: Vec<_> =
+            hosts.iter().zip(&held).filter(|(_, held)| lacks(held)).map(|(h, _)| *h).collect();
+        let mut stored = self.call_each(&lacking, &Call::PutBundle(bundle.clone())).into_iter();
+        let result = |(host, held): (HostId, Result<_, _>)| match held? {
+            Reply::HasBundle(true) => Ok(()),
+            Reply::HasBundle(false) => done(host, stored.next().expect("one answer for each host")),
+            _ => Err(OperatorError::Garbled(host)),
+        };
+        hosts.iter().map(|&host| self.process(host).host).zip(held).map(result).collect()
+    }
+
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
     /// Its cell becomes the current one. It is on two disks when this succeeds.
     pub fn create(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {
@@ -101,9 +112,8 @@ impl Operator {
             self.cell = cell;
             match self.choose_in_cell(new, &prepare) {
                 Ok(spec) if new.claims_name => {
-                    let claimed = self
-                        .claim_name(&spec, new.request)
-                        .inspect_err(|_| self.cancel_reservations(spec.founders));
+                    let claimed =
+                        self.claim_name(&spec).inspect_err(|_| self.cancel_reservations(spec.founders));
                     return claimed.map(|()| spec);
                 }
                 Ok(spec) => return Ok(spec),
@@ -123,9 +133,7 @@ impl Operator {
         let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site.to_string()));
         let mut busy = BusyShares::default();
         for _ in 0..MAX_CREWS {
-            let with_dead = self.with_dead_candidates(new, avoid.clone(), &busy);
-            let hosts = self.capable_crew(new, &with_dead, &mut busy);
-            let Some(hosts) = hosts.or_else(|| self.capable_crew(new, &avoid, &mut busy)) else { break };
+            let Some(hosts) = self.capable_crew(new, &avoid, &mut busy) else { break };
             let mut made = Vec::new();
             let reserved = self.reserve(new, hosts, &mut made).map(|founders| new.spec(site, founders));
             match reserved.and_then(|mut spec| prepare(self, &mut spec).map(|()| spec)) {
@@ -138,33 +146,6 @@ impl Operator {
             }
         }
         Err(error)
-    }
-
-    /// Adds the hosts that placement would choose, and that do not answer at once. A large sky always has some.
-    fn with_dead_candidates(
-        &mut self,
-        new: &NewSession,
-        mut avoid: Vec<HostId>,
-        busy: &BusyShares,
-    ) -> Vec<HostId> {
-        let (sky, now) = (self.cluster.sky.clone(), self.cluster.sky_time(Instant::now()));
-        if self.asks_everybody() {
-            return avoid;
-        }
-        avoid.extend(self.memory.lately_silent().iter().filter(|it| it.cell == self.cell).map(|it| it.host));
-        loop {
-            let salts = (0..SALTS).map(|number| new.salt.wrapping_add(number));
-            let crews = salts.filter_map(|salt| sky.first_crew_given(busy, new.site, salt, &avoid, now));
-            let hosts = Vec::from_iter(BTreeSet::from_iter(crews.flatten().filter(|it| !avoid.contains(it))));
-            let usual = std::mem::replace(&mut self.timeout, BRIEF_DIAL);
-            let (infos, before) = (self.call_each(&hosts, &Call::HostInfo), avoid.len());
-            self.timeout = usual;
-            avoid.extend(hosts.into_iter().zip(infos).filter_map(|(host, info)| info.err().map(|_| host)));
-            if avoid.len() == before {
-                break;
-            }
-        }
-        avoid
     }
 
     /// They would take the room that the next crew, or the next command, asks those hosts for.
@@ -245,7 +226,7 @@ impl Operator {
         hosts: [HostId; 3],
         made: &mut Vec<MemberId>,
     ) -> Result<[MemberId; 3], (HostId, OperatorError)> {
-        for (host, uploaded) in hosts.into_iter().zip(self.provide(&hosts, &new.app)) {
+        for (host, uploaded) in hosts.into_iter().zip(self.upload(&hosts, &new.bundle)) {
             uploaded.map_err(|error| (host, error))?;
         }
         let mut replies = self.call_each(&hosts, &Call::Node(Request::Reserve(new.needs))).into_iter();
@@ -268,7 +249,6 @@ impl Operator {
     ) -> Result<SessionSpec, OperatorError> {
         let hosts = spec.founders.map(MemberId::host);
         let replies = self.call_each(&hosts, &call(spec.clone()));
-        self.memory.note_session(spec.id(), &spec.name, self.processes_of(hosts, Some(self.cell)));
         if replies.iter().all(|reply| matches!(reply, Err(OperatorError::Refused { .. }))) {
             self.withdraw_name(&spec);
         }

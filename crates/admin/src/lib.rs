@@ -1,29 +1,19 @@
-//! The operator's client. Every answer comes from asking stations and hosts.
+//! The operator's client. It keeps no state about the cluster: every answer comes from asking hosts.
 
-mod apps;
-mod bundles;
 mod calls;
 mod cells;
 mod configuration;
-mod coverage;
 mod create;
-mod deployment;
 mod discard;
 mod exchange;
 mod feed;
-mod gaps;
-mod headsets;
 mod history;
-mod memory;
 mod names;
 mod owner;
 mod records;
 mod rejections;
 mod removal;
-mod repeats;
 mod restore;
-mod rights;
-mod scope;
 mod stations;
 mod stranding;
 mod survey;
@@ -32,7 +22,6 @@ mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use statite_cluster::{Cluster, LayoutOrigin};
@@ -42,30 +31,18 @@ use statite_net::{
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
 
-use self::memory::Memory;
-use self::stations::Relay;
-
-pub use self::apps::{App, AppInfo};
-pub use self::bundles::AssetSource;
 pub use self::calls::*;
 pub use self::cells::Callee;
-pub use self::coverage::Unaccounted;
 pub use self::create::NewSession;
-pub use self::deployment::keepers_of;
 pub use self::discard::Discarded;
 pub use self::feed::*;
-pub use self::gaps::Gap;
-pub use self::headsets::{HeadsetReport, SessionHeadsets};
 pub use self::history::{Handover, Phases, Reader, handovers};
-pub use self::names::{Unheld, check_form_of_name};
+pub use self::names::{Gap, Unheld};
 pub use self::owner::{OwnerError, Search};
 pub use self::records::Records;
 pub use self::rejections::{Awaited, CallError, Callers};
 pub use self::removal::Removal;
-pub use self::repeats::Created;
 pub use self::restore::{Liveness, WriteBase};
-pub use self::rights::BEYOND_THE_API;
-pub use self::scope::Located;
 pub use self::stations::{Relayed, StationCall, StationInfo, StationReply};
 pub use self::stranding::{CREW, forgotten, removal, stranded};
 pub use self::survey::{NameError, SessionSurvey, Survey};
@@ -115,12 +92,6 @@ pub enum OperatorError {
     NoCrew(String),
     #[error("session {session} was not seen to reach two hosts' disks, and may yet start")]
     Unstarted { session: SessionId, founders: [ProcessId; 3] },
-    #[error("no host that answers has all of the app's assets; run `statite deploy`")]
-    NoAssets,
-    #[error("no host that answers has the app {0}; run `statite deploy`")]
-    NotDeployed(blake3::Hash),
-    #[error("another attempt to create `{0}` has neither started its session nor given up; try again")]
-    Contended(String),
     #[error("cannot make a base of the saved state: {0}")]
     UnwritableBase(std::io::Error),
     #[error(transparent)]
@@ -130,14 +101,10 @@ pub enum OperatorError {
 pub struct Operator {
     cluster: Cluster,
     endpoint: Endpoint,
-    /// For calls to very many hosts. They are bound when they are first needed.
-    more_endpoints: Vec<Endpoint>,
-    credential: Credential,
     net: Shared,
-    memory: Arc<Memory>,
     cell: CellId,
     /// The host through which each station was last reached.
-    relays: BTreeMap<StationId, Relay>,
+    relays: BTreeMap<StationId, ProcessId>,
     /// How long a host that is connected may take over one call.
     pub timeout: Duration,
     /// How long a host may take to give its status, if that is less.
@@ -154,8 +121,6 @@ pub struct Operator {
     silent_stations: BTreeSet<StationId>,
     /// Hosts that have said so. What they answered then does not count, even if they have caught up since.
     catching_up: BTreeSet<HostId>,
-    /// Set this before uploading a bundle that has large assets.
-    pub assets: AssetSource,
 }
 
 impl Operator {
@@ -165,21 +130,14 @@ impl Operator {
         credential: Credential,
         bind: Option<SocketAddr>,
     ) -> Result<Self, OperatorError> {
-        if !matches!(credential.identity(), Identity::Operator | Identity::Api) {
+        if credential.identity() != Identity::Operator {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
-        let config = cluster.caller(bind, credential.clone());
+        let config = cluster.caller(bind, credential);
         let (net, endpoint) = (config.shared.clone(), Endpoint::bind(config)?);
-        Ok(Self::with_endpoint(cluster, credential, net, endpoint))
-    }
-
-    fn with_endpoint(cluster: &Cluster, credential: Credential, net: Shared, endpoint: Endpoint) -> Self {
-        Self {
+        Ok(Self {
             cluster: cluster.clone(),
             endpoint,
-            more_endpoints: Vec::new(),
-            credential,
-            memory: Arc::default(),
             net,
             cell: CellId::FIRST,
             relays: BTreeMap::new(),
@@ -191,34 +149,7 @@ impl Operator {
             keeps_own_version: false,
             silent_stations: BTreeSet::new(),
             catching_up: BTreeSet::new(),
-            assets: AssetSource::None,
-        }
-    }
-
-    /// An operator for another thread. The two tell each other where they have seen sessions, and which hosts are silent.
-    pub fn fork(&self) -> Result<Self, OperatorError> {
-        let net = Shared::default();
-        let endpoint = self.bind_another(&net)?;
-        Ok(Self {
-            memory: self.memory.clone(),
-            relays: self.relays.clone(),
-            timeout: self.timeout,
-            ..Self::with_endpoint(&self.cluster, self.credential.clone(), net, endpoint)
         })
-    }
-
-    fn bind_another(&self, net: &Shared) -> Result<Endpoint, BindError> {
-        let address = SocketAddr::new(self.endpoint.local_address().ip(), 0);
-        let mut config = self.cluster.caller(Some(address), self.credential.clone());
-        config.shared = net.clone();
-        Endpoint::bind(config)
-    }
-
-    /// Forgets what holds for one command only. An operator that is kept calls this before each.
-    pub fn reset(&mut self) {
-        (self.patience, self.give_up, self.assets) = (Duration::MAX, None, AssetSource::None);
-        self.silent_stations.clear();
-        self.catching_up.clear();
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -250,12 +181,6 @@ impl Operator {
     /// Finds a session's source, which is in range of some site unless the session is in trouble.
     /// Its cell becomes the current one.
     pub fn source_of(&mut self, session: SessionId) -> Result<(HostId, SessionStatus), OperatorError> {
-        if !self.asks_everybody() {
-            let found = self.track(session, Vec::new()).filter(|it| it.source().is_some());
-            let mut found = found.ok_or(OperatorError::NoSource(session))?;
-            self.cell = found.cell;
-            return Ok(found.holders.swap_remove(0));
-        }
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();
         let mut processes = self.cluster.file.book.processes();

@@ -4,18 +4,19 @@
 //! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew. At a site without stations, only
 //! those hosts can say.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::{Duration, Instant};
 
-use statite_net::SiteName;
+use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{StationRequest, Wanted};
-use statite_protocol::{End, Facts, HostId, RequestDigest, SessionId, SessionSpec};
+use statite_protocol::{End, Facts, HostId, SessionId, SessionSpec};
 use statite_sky::CellId;
 
-use super::{NameError, Operator, OperatorError, Records, Survey};
+use super::{CREW, NameError, Operator, OperatorError, Records, SessionSurvey, Survey};
 
-/// Stations write a session's name with each of its marks.
-pub(super) const LONGEST_NAME: usize = 1024;
+/// A station that has just started needs this long to dial its hosts and to be refilled by them.
+const STARTING_TIME: Duration = Duration::from_secs(3);
 
 const WITHDRAWING_TIME: Duration = Duration::from_secs(2);
 /// A command founds its session within this time of naming it, even if another site's station is silent.
@@ -53,6 +54,31 @@ impl Unheld {
         } else {
             format!("{}, which last held it, to answer", listed(&self.silent))
         }
+    }
+}
+
+/// Silent hosts that are enough to hide something of which no station that answers knows.
+#[derive(Clone, Debug)]
+pub struct Gap {
+    site: SiteName,
+    hosts: Vec<ProcessId>,
+    has_stations: bool,
+    silent_stations: Vec<StationId>,
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (site, hosts) = (self.site, listed(&self.hosts));
+        let (verb, them, those) =
+            if self.hosts.len() == 1 { ("does", "it", "that host") } else { ("do", "them", "those hosts") };
+        write!(f, "{hosts} {verb} not answer, and ")?;
+        if self.has_stations {
+            write!(f, "no station of site {site} that does has heard from {them} since it started")?;
+        } else {
+            write!(f, "site {site} has no station to ask")?;
+        }
+        write!(f, ". Start or revoke {those}")?;
+        self.silent_stations.iter().try_for_each(|station| write!(f, ", or start station {station}"))
     }
 }
 
@@ -96,29 +122,14 @@ impl Survey {
 }
 
 impl Operator {
-    /// Fails if an open session has the name, other than those that `may_share` it. Unless it `is_known_unused`, this also
-    /// fails if there may be one that nobody can show.
-    pub fn check_name(
-        &mut self,
-        survey: &mut Survey,
-        name: &str,
-        is_known_unused: bool,
-        may_share: impl Fn(&Survey, SessionId) -> bool,
-    ) -> Result<(), OperatorError> {
-        check_form_of_name(name)?;
-        self.consult_stations(survey, &Wanted::Named(name.into()));
-        self.free_if_abandoned(survey, name)?;
-        let held =
-            survey.sessions().into_iter().filter(|it| it.status().name == name && survey.holds_its_name(it));
-        let mut namesakes = held.map(|it| it.id()).chain(survey.unheld().into_iter().map(|it| it.id));
-        let name = name.into();
-        match (namesakes.find(|&id| !may_share(survey, id)), survey.gaps.first()) {
-            (Some(id), _) => Err(NameError::Taken { name, id }.into()),
-            (None, Some(gap)) if !is_known_unused => {
-                Err(NameError::Unsure { name, gap: gap.clone().into() }.into())
-            }
-            _ => Ok(()),
-        }
+    /// Adds what stations know of the wanted sessions to a survey, and where some may be that nobody has shown.
+    pub fn consult_stations(&mut self, survey: &mut Survey, wanted: &Wanted) {
+        self.within(STARTING_TIME, |operator| {
+            let records = operator.read_records(wanted.clone());
+            survey.add_records(&records);
+            survey.gaps = operator.gaps(survey, &records);
+            survey.gaps.is_empty().then_some(())
+        });
     }
 
     /// Frees the name of a session whose command was cut short before it founded that. The command may only be slow, so the
@@ -131,16 +142,12 @@ impl Operator {
             return Ok(());
         }
         std::thread::sleep(FOUNDING_TIME);
-        *survey = self.catch_up()?;
+        *survey = self.survey()?;
         self.consult_stations(survey, &wanted);
         for session in
             unstarted(survey).into_iter().filter(|it| earlier.iter().any(|other| other.id == it.id))
         {
-            self.record(
-                session.site,
-                session.id,
-                Facts { end: End::Closed, is_withdrawn: true, ..Facts::default() },
-            );
+            self.record(session.site, session.id, Facts { end: End::Closed, ..Facts::default() });
         }
         self.consult_stations(survey, &wanted);
         Ok(())
@@ -148,11 +155,7 @@ impl Operator {
 
     /// For a session that has not been founded, and will not be.
     pub(super) fn withdraw_name(&mut self, spec: &SessionSpec) {
-        self.record(
-            spec.site,
-            spec.id(),
-            Facts { end: End::Closed, is_withdrawn: true, ..Facts::of_spec(spec) },
-        );
+        self.record(spec.site, spec.id(), Facts { end: End::Closed, ..Facts::of_spec(spec) });
     }
 
     /// Fails unless every station of the site answers, so that a command which needs them can stop before it does anything.
@@ -166,21 +169,15 @@ impl Operator {
     /// its first station. Of rivals at two sites, at least one sees the other, since each reads after it has written.
     ///
     /// Sessions that are restored from one state may share a name, since only one of them becomes its owner.
-    pub(super) fn claim_name(
-        &mut self,
-        spec: &SessionSpec,
-        digest: Option<RequestDigest>,
-    ) -> Result<(), OperatorError> {
-        let (session, facts) = (spec.id(), Facts { request: digest, ..Facts::of_new(spec, self.cell) });
+    pub(super) fn claim_name(&mut self, spec: &SessionSpec) -> Result<(), OperatorError> {
+        let (session, facts) = (spec.id(), Facts::of_new(spec, self.cell));
         let origin = facts.origin.unwrap_or(session);
         let ensure_alone = |records: Records| {
             let is_rival = |(id, it): &(SessionId, Facts)| {
                 it.name_held().is_some() && it.origin.unwrap_or(*id) != origin
             };
-            // Another attempt's session may have started, and been closed, since this one looked.
-            let earlier = digest.and_then(|it| records.started_by(it));
-            match records.sessions().into_iter().find(is_rival).map(|(id, _)| id).or(earlier) {
-                Some(id) => Err(NameError::Taken { name: spec.name.clone(), id }.into()),
+            match records.sessions().into_iter().find(is_rival) {
+                Some((id, _)) => Err(NameError::Taken { name: spec.name.clone(), id }.into()),
                 None => Ok(()),
             }
         };
@@ -193,25 +190,71 @@ impl Operator {
             }
         });
         // Rivals that came second at the first station show until they have withdrawn.
-        let look = |operator: &mut Self| {
-            ensure_alone(operator.read_records_in_haste(None, Wanted::Named(spec.name.clone())))
-        };
+        let look =
+            |operator: &mut Self| ensure_alone(operator.read_records(Wanted::Named(spec.name.clone())));
         let claimed = claimed
             .and_then(|()| self.within(WITHDRAWING_TIME, |it| look(it).ok()).map_or_else(|| look(self), Ok));
         claimed.inspect_err(|_| self.withdraw_name(spec))
     }
+
+    /// Where a whole session can hide, which takes a majority of a crew.
+    pub(super) fn gaps(&self, survey: &Survey, records: &Records) -> Vec<Gap> {
+        let sky = &self.cluster.sky;
+        let sites = sky.sites().filter_map(|site| sky.site_name(site)?.parse().ok());
+        let gap = |site| {
+            let unheard = self.unheard(survey, records, site, &[]).into_values();
+            self.gap(records, site, unheard.filter(|it| it.len() > CREW / 2).flatten().collect())
+        };
+        sites.filter_map(gap).collect()
+    }
+
+    /// Where a save of the session can hide. One host is enough to have given it, unless stations had to record that.
+    pub fn gap_hiding_a_save(&self, survey: &Survey, session: &SessionSurvey) -> Option<Gap> {
+        self.gap_around(survey, &Records::default(), session).filter(|gap| !gap.has_stations)
+    }
+
+    /// Where a tombstone of the session can hide, or a restored copy. A station with its mark would know of those.
+    pub fn gap_hiding_an_end(&mut self, survey: &Survey, session: &SessionSurvey) -> Option<Gap> {
+        let records = self.read_records(Wanted::Sessions(vec![session.id()]));
+        if records.has_mark(session.id()) {
+            return None;
+        }
+        self.gap_around(survey, &records, session).or_else(|| self.gaps(survey, &records).pop())
+    }
+
+    fn gap_around(&self, survey: &Survey, records: &Records, session: &SessionSurvey) -> Option<Gap> {
+        let (site, crew) = (session.status().site, Vec::from_iter(session.holders.iter().map(|it| it.0)));
+        self.gap(records, site, self.unheard(survey, records, site, &crew).remove(&session.cell)?)
+    }
+
+    fn gap(&self, records: &Records, site: SiteName, hosts: Vec<ProcessId>) -> Option<Gap> {
+        let silent_stations = records.silent().into_iter().filter(|it| it.site == site).collect();
+        let has_stations = !self.stations_at(site).is_empty();
+        (!hosts.is_empty()).then_some(Gap { site, hosts, has_stations, silent_stations })
+    }
+
+    /// The silent processes that could hold a session of the site, and for which no station can speak.
+    fn unheard(
+        &self,
+        survey: &Survey,
+        records: &Records,
+        site: SiteName,
+        crew: &[HostId],
+    ) -> BTreeMap<CellId, Vec<ProcessId>> {
+        let (file, sky, now) = (&self.cluster.file, &self.cluster.sky, self.cluster.sky_time(Instant::now()));
+        let answering = BTreeSet::from_iter(survey.answering_in(None));
+        let near = sky.site_named(&site).map_or_else(Vec::new, |site| sky.hosts_near(site, now));
+        let holders = sky.possible_holders(&site, if crew.is_empty() { &near } else { crew }, now, now);
+        let mut unheard = BTreeMap::<_, Vec<_>>::new();
+        for process in holders.into_iter().flat_map(|host| host.processes(file.book.cells())) {
+            if file.is_usable(process) && !answering.contains(&process) && !records.covers(site, process) {
+                unheard.entry(process.cell).or_default().push(process);
+            }
+        }
+        unheard
+    }
 }
 
-pub fn check_form_of_name(name: &str) -> Result<(), NameError> {
-    if name.parse::<SessionId>().is_ok() {
-        return Err(NameError::LikeAnId(name.into()));
-    }
-    if name.len() > LONGEST_NAME {
-        return Err(NameError::TooLong(name.len()));
-    }
-    Ok(())
-}
-
-pub(super) fn listed(items: &[impl ToString]) -> String {
+fn listed(items: &[impl ToString]) -> String {
     items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
 }

@@ -231,7 +231,7 @@ impl Operator {
     ) -> Result<(Owner, Ownership), OwnerError> {
         // Stations that have restarted may have a close, and have forgotten the silent owner that came after it.
         let none = Records::default();
-        let closes = if self.gaps_at(None, search.survey, records).is_empty() { records } else { &none };
+        let closes = if self.gaps(search.survey, records).is_empty() { records } else { &none };
         let (mut owner, give_up) =
             (self.first_owner(search, records, closes, new_owner), self.give_up_after(DECISION_TIME));
         loop {

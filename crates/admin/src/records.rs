@@ -10,23 +10,16 @@ use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
 use statite_protocol::{End, Facts, SessionId, StationRecord, Term};
 
-use super::stations::Effort;
-use super::{Operator, OperatorError, SessionSurvey, Unaccounted};
+use super::{Operator, OperatorError, SessionSurvey};
 
 /// A station needs this long to dial a host that has just started. A command waits that long only once for each.
 const DIALLING_TIME: Duration = Duration::from_millis(1500);
-/// A station does not vouch for all hosts while one that has just risen has yet to list what it holds.
-const LISTING_TIME: Duration = Duration::from_millis(50);
 
 /// Each station that was asked, in order, with its answer.
 #[derive(Debug, Default)]
-pub struct Records(Vec<(StationId, Option<StationAnswer>)>, BTreeMap<StationId, Unaccounted>);
+pub struct Records(Vec<(StationId, Option<StationAnswer>)>);
 
 impl Records {
-    fn unanswered(stations: &[StationId]) -> Self {
-        Self(stations.iter().map(|&station| (station, None)).collect(), BTreeMap::new())
-    }
-
     /// Whether no station was asked, because none is listed.
     pub fn has_no_stations(&self) -> bool {
         self.0.is_empty()
@@ -93,45 +86,7 @@ impl Records {
         self.answers().filter(|(station, _)| station.site == site).any(|(_, answer)| match &answer.coverage {
             Coverage::Whole => true,
             Coverage::Of(processes) => processes.contains(&process),
-            Coverage::AwaitsParked => false,
         })
-    }
-
-    /// Whether some station that answered knows every session of `site`, wherever it is.
-    pub(super) fn covers_all(&self, site: SiteName) -> bool {
-        self.answers().any(|(station, answer)| station.site == site && answer.coverage == Coverage::Whole)
-    }
-
-    pub(super) fn answering_at(&self, site: SiteName) -> Vec<StationId> {
-        self.answers().map(|(station, _)| station).filter(|station| station.site == site).collect()
-    }
-
-    /// `None` if a station of the site has started since a command last asked all stations and hosts.
-    pub(super) fn unaccounted(&self, site: SiteName) -> Option<&Unaccounted> {
-        let kept: Option<Vec<_>> = self.answering_at(site).iter().map(|it| self.1.get(it)).collect();
-        kept?.pop()
-    }
-
-    pub(super) fn is_any_silent_at(&self, site: SiteName) -> bool {
-        self.silent().iter().any(|station| station.site == site)
-    }
-
-    /// Whether every station of the site has answered, and has all of its sessions that any other has.
-    pub(super) fn are_alike_at(&self, site: SiteName) -> bool {
-        let known = |(_, answer): (_, &StationAnswer)| {
-            let own = answer
-                .records
-                .iter()
-                .filter(|(_, it)| it.facts.label.as_ref().is_some_and(|it| it.site == site));
-            BTreeSet::from_iter(own.map(|&(session, _)| session))
-        };
-        let all = BTreeSet::from_iter(self.answers().filter(|(it, _)| it.site == site).map(known));
-        all.len() == 1 && !self.is_any_silent_at(site)
-    }
-
-    pub(super) fn has_at(&self, station: StationId, session: SessionId) -> bool {
-        let mut own = self.answers().filter(|&(it, _)| it == station).flat_map(|(_, answer)| &answer.records);
-        own.any(|(it, record)| *it == session && record.facts.crew.is_some())
     }
 
     fn answers(&self) -> impl Iterator<Item = (StationId, &StationAnswer)> {
@@ -146,43 +101,8 @@ impl Records {
 impl Operator {
     /// Asks the stations of every site. One that lacks what another of its site has is given that.
     pub fn read_records(&mut self, wanted: Wanted) -> Records {
-        self.read_records_at(None, wanted)
-    }
-
-    /// The same for one site, or for all.
-    pub(super) fn read_records_at(&mut self, site: Option<SiteName>, wanted: Wanted) -> Records {
-        let records = self.ask_for_records(&self.stations_of(site), StationRequest::Read(wanted));
-        self.shared_between_stations(records)
-    }
-
-    /// The same for what any one station of a site can say. Among dozens of sites some station is often down, and is not
-    /// waited for if another of its site answers.
-    pub(super) fn read_records_in_haste(&mut self, site: Option<SiteName>, wanted: Wanted) -> Records {
-        if self.asks_everybody() {
-            return self.read_records_at(site, wanted);
-        }
-        let (stations, request) = (self.stations_of(site), StationRequest::Read(wanted.clone()));
-        let mut read = || {
-            let mut records = Records::unanswered(&stations);
-            self.ask_the_silent(Effort::Hasty, &mut records, &request);
-            records
-        };
-        let mut records = read();
-        if stations.iter().any(|it| !records.covers_all(it.site)) {
-            std::thread::sleep(LISTING_TIME);
-            records = read();
-        }
-        if stations.iter().any(|it| records.answering_at(it.site).is_empty()) {
-            return self.read_records_at(site, wanted);
-        }
-        self.shared_between_stations(records)
-    }
-
-    fn stations_of(&self, site: Option<SiteName>) -> Vec<StationId> {
-        self.cluster.file.stations().filter(|it| site.is_none_or(|site| it.site == site)).collect()
-    }
-
-    fn shared_between_stations(&mut self, mut records: Records) -> Records {
+        let stations: Vec<_> = self.cluster.file.stations().collect();
+        let mut records = self.ask_for_records(&stations, StationRequest::Read(wanted));
         let merged = records.sessions();
         for (station, answer) in &mut records.0 {
             let Some(answer) = answer else { continue };
@@ -223,20 +143,12 @@ impl Operator {
         unlisted.map_or(Ok(()), |station| Err(OperatorError::UnlistedStation { host, station }))
     }
 
-    fn ask_the_silent(&mut self, effort: Effort, records: &mut Records, request: &StationRequest) {
-        let answers = self.ask_stations_with(effort, &records.silent(), request);
-        let unanswered = records.0.iter_mut().filter(|(_, answer)| answer.is_none());
-        for ((station, place), answer) in unanswered.zip(answers) {
-            let Ok((answer, unaccounted)) = answer else { continue };
-            *place = Some(answer);
-            records.1.extend(unaccounted.map(|it| (*station, it)));
-        }
-    }
-
     pub(super) fn ask_for_records(&mut self, stations: &[StationId], request: StationRequest) -> Records {
-        let mut records = Records::unanswered(stations);
+        let mut records = Records(stations.iter().map(|&station| (station, None)).collect());
         self.within(DIALLING_TIME, |operator| {
-            operator.ask_the_silent(Effort::Thorough, &mut records, &request);
+            let answers = operator.ask_stations(&records.silent(), &request);
+            let unanswered = records.0.iter_mut().filter(|(_, answer)| answer.is_none());
+            unanswered.zip(answers).for_each(|((_, place), answer)| *place = answer.ok());
             records.silent().iter().all(|station| operator.silent_stations.contains(station)).then_some(())
         });
         self.silent_stations.extend(records.silent());

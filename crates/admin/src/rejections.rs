@@ -146,8 +146,7 @@ impl Callers {
             let awaits = |it: &Caller| {
                 let Some(open) = &it.open else { return false };
                 unrejected.iter().any(|&(number, maker)| {
-                    (number > open.last_effect || open.unanswered.contains(&number))
-                        && EffectKey::of(number, session, &open.ancestors).session == maker
+                    number > open.answered && EffectKey::of(number, session, &open.ancestors).session == maker
                 })
             };
             let open = || recent().filter_map(|it| it.open.as_ref());

@@ -9,35 +9,12 @@ use statite_cluster::Stamp;
 use statite_net::{HostId, ProcessId, SiteName, StationId};
 use statite_protocol::wire::{self, StationAnswer, StationRequest};
 
-use super::{Call, Operator, OperatorError, Reply, Unaccounted};
+use super::{Call, Operator, OperatorError, Reply};
 
 /// A station that works answers within a round trip and a sync.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A station with another clock or another sky dials other hosts. So this many are asked beside those in range.
 const OUT_OF_RANGE_ASKED: usize = 16;
-/// In haste, a station is taken to be down once this many hosts in range have said that it has not dialled them.
-const DENIALS: usize = 3;
-/// A host that has set may take a call and never answer, so a relay that has not been used for this long is chosen anew.
-const RELAY_LIFE: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy)]
-pub(super) struct Relay {
-    host: ProcessId,
-    used_at: Instant,
-}
-
-impl Relay {
-    fn new(host: ProcessId) -> Self {
-        Self { host, used_at: Instant::now() }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Effort {
-    /// Every host in range is waited for before a station counts as silent.
-    Thorough,
-    Hasty,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StationCall {
@@ -45,19 +22,12 @@ pub enum StationCall {
     Request(StationRequest),
     /// From now on the station gives its present version to any host that lacks it. Answered with `Info`.
     SpreadConfiguration,
-    /// What a host makes of a `Request` from a server of the HTTP API.
-    ApiRequest(StationRequest),
-    /// The station gives it with each later answer, if it has run since before that survey began. Answered with `Info`.
-    KeepUnaccounted {
-        unaccounted: Unaccounted,
-        age: Duration,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StationReply {
     Info(StationInfo),
-    Answer(StationAnswer, Option<Unaccounted>),
+    Answer(StationAnswer),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,8 +42,6 @@ pub struct StationInfo {
     pub is_duplicated: bool,
     /// It has found damage in its records, and no operator has deleted the damaged file yet.
     pub has_kept_damage: bool,
-    pub headsets: super::HeadsetReport,
-    pub uptime: Duration,
 }
 
 /// A call or a reply between the host and the station.
@@ -104,21 +72,8 @@ impl Operator {
         stations: &[StationId],
         request: &StationRequest,
     ) -> Vec<Result<StationAnswer, OperatorError>> {
-        let answers = self.ask_stations_with(Effort::Thorough, stations, request).into_iter();
-        answers.map(|answer| Ok(answer?.0)).collect()
-    }
-
-    pub(super) fn ask_stations_with(
-        &mut self,
-        effort: Effort,
-        stations: &[StationId],
-        request: &StationRequest,
-    ) -> Vec<Result<(StationAnswer, Option<Unaccounted>), OperatorError>> {
-        let answer = |reply| match reply {
-            StationReply::Answer(answer, unaccounted) => Some((answer, unaccounted)),
-            _ => None,
-        };
-        self.call_stations(effort, stations, &StationCall::Request(request.clone()), answer)
+        let answer = |reply| if let StationReply::Answer(answer) = reply { Some(answer) } else { None };
+        self.call_stations(stations, &StationCall::Request(request.clone()), answer)
     }
 
     pub fn info_of_stations(&mut self, stations: &[StationId]) -> Vec<Result<StationInfo, OperatorError>> {
@@ -131,24 +86,20 @@ impl Operator {
         call: &StationCall,
     ) -> Vec<Result<StationInfo, OperatorError>> {
         let info = |reply| if let StationReply::Info(info) = reply { Some(info) } else { None };
-        self.call_stations(Effort::Thorough, stations, call, info)
+        self.call_stations(stations, call, info)
     }
 
-    pub(super) fn call_stations<T>(
+    fn call_stations<T>(
         &mut self,
-        effort: Effort,
         stations: &[StationId],
         call: &StationCall,
         expected: impl Fn(StationReply) -> Option<T>,
     ) -> Vec<Result<T, OperatorError>> {
         let usual = self.timeout;
         self.timeout = usual.min(self.patience).min(TIMEOUT);
-        let mut doubtful = self.guess_relays(effort, stations);
+        let mut doubtful = self.guess_relays(stations);
         let mut replies = self.call_through_relays(&doubtful, call);
         doubtful.retain(|station| !replies.contains_key(station));
-        if effort == Effort::Hasty {
-            doubtful.retain(|station| replies.keys().all(|other| other.site != station.site));
-        }
         doubtful.iter().for_each(|&station| self.prove_relay(station));
         replies.append(&mut self.call_through_relays(&doubtful, call));
         self.timeout = usual;
@@ -164,57 +115,45 @@ impl Operator {
         stations: &BTreeSet<StationId>,
         call: &StationCall,
     ) -> BTreeMap<StationId, StationReply> {
-        let relays: Vec<_> =
-            stations.iter().filter_map(|&it| Some((it, self.relays.get(&it)?.host))).collect();
+        let relays: Vec<_> = stations.iter().filter_map(|&it| Some((it, *self.relays.get(&it)?))).collect();
         let answers =
             self.call_all(relays.iter().map(|&(station, host)| (host, Call::Station(station, call.clone()))));
         let mut replies = BTreeMap::new();
-        for ((station, host), answer) in relays.into_iter().zip(answers) {
+        for ((station, _), answer) in relays.into_iter().zip(answers) {
             match answer {
-                Ok(Reply::Station(reply)) => {
-                    self.relays.insert(station, Relay::new(host));
-                    replies.insert(station, reply);
-                }
+                Ok(Reply::Station(reply)) => _ = replies.insert(station, reply),
                 _ => _ = self.relays.remove(&station),
             }
         }
         replies
     }
 
-    /// Gives each station that has no relay a host in range that says it is connected. Returns the stations that may be
-    /// within reach.
-    fn guess_relays(&mut self, effort: Effort, stations: &[StationId]) -> BTreeSet<StationId> {
-        self.relays.retain(|_, relay| relay.used_at.elapsed() < RELAY_LIFE);
+    /// Gives each station that has no relay the first host in range that says it is connected. Returns the stations that
+    /// may be within reach.
+    fn guess_relays(&mut self, stations: &[StationId]) -> BTreeSet<StationId> {
         let (mut connected, unknown): (BTreeSet<_>, BTreeSet<StationId>) =
             stations.iter().partition(|it| self.relays.contains_key(it));
-        if unknown.is_empty() {
+        let mut wanted: BTreeMap<_, _> =
+            unknown.into_iter().map(|it| (it, self.hosts_over(it.site))).collect();
+        if wanted.is_empty() {
             return connected;
         }
-        let sites = BTreeSet::from_iter(unknown.iter().map(|it| it.site));
-        let over = BTreeMap::from_iter(sites.into_iter().map(|site| (site, self.hosts_over(site))));
-        let calls = self.to_possible_relays(over.values(), &Call::ConnectedStations);
-        let mut offers = BTreeMap::<StationId, Vec<ProcessId>>::new();
-        let mut denials = BTreeMap::from_iter(unknown.iter().map(|&it| (it, 0)));
+        let calls =
+            self.to_possible_relays(&wanted.values().flatten().copied().collect(), &Call::ConnectedStations);
+        let mut found = Vec::new();
         self.exchange_until(&calls, |process, answer| {
             let Ok(Reply::ConnectedStations(listed)) = answer else { return false };
-            connected.extend(listed.iter().filter(|it| unknown.contains(it)));
-            for (station, denied) in
-                denials.iter_mut().filter(|(it, _)| over[&it.site].contains(&process.host))
-            {
-                match listed.contains(station) {
-                    true => offers.entry(*station).or_default().push(process),
-                    false => *denied += 1,
+            for station in listed {
+                let Some(in_range) = wanted.get(station) else { continue };
+                connected.insert(*station);
+                if in_range.contains(&process.host) {
+                    found.push((*station, process));
+                    wanted.remove(station);
                 }
             }
-            let is_given_up = |denied: usize| effort == Effort::Hasty && denied >= DENIALS;
-            denials.iter().all(|(station, &denied)| offers.contains_key(station) || is_given_up(denied))
+            wanted.is_empty()
         });
-        // A host passes on one call at a time.
-        for (station, hosts) in offers {
-            let load = |host: &ProcessId| self.relays.values().filter(|it| it.host == *host).count();
-            let host = hosts.into_iter().min_by_key(load);
-            self.relays.extend(host.map(|host| (station, Relay::new(host))));
-        }
+        self.relays.extend(found);
         connected
     }
 
@@ -222,25 +161,19 @@ impl Operator {
     /// at once, with a call that changes nothing, and the first through which it answers is taken.
     fn prove_relay(&mut self, station: StationId) {
         let calls = self
-            .to_possible_relays([&self.hosts_over(station.site)], &Call::Station(station, StationCall::Info));
+            .to_possible_relays(&self.hosts_over(station.site), &Call::Station(station, StationCall::Info));
         let answers = self.exchange_until(&calls, |_, answer| answer.is_ok());
-        let found = answers.iter().position(Result::is_ok);
-        self.relays.extend(found.map(|at| (station, Relay::new(calls[at].0))));
+        self.relays.extend(answers.iter().position(Result::is_ok).map(|at| (station, calls[at].0)));
     }
 
-    /// `in_range` has the hosts over each of some sites. The first few calls reach one host over each.
-    fn to_possible_relays<'a>(
-        &self,
-        in_range: impl IntoIterator<Item = &'a Vec<HostId>>,
-        call: &Call,
-    ) -> Vec<(ProcessId, Bytes)> {
-        let mut places = BTreeMap::<HostId, usize>::new();
-        for (place, &host) in in_range.into_iter().flat_map(|hosts| hosts.iter().enumerate()) {
-            places.entry(host).and_modify(|it| *it = place.min(*it)).or_insert(place);
-        }
-        let (mut near, far): (Vec<_>, Vec<_>) =
-            self.cluster.file.book.processes().into_iter().partition(|it| places.contains_key(&it.host));
-        near.sort_by_cached_key(|&it| (!self.is_connected(it), it.cell, places[&it.host]));
+    fn hosts_over(&self, site: SiteName) -> BTreeSet<HostId> {
+        let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
+        sky.site_named(&site).into_iter().flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect()
+    }
+
+    fn to_possible_relays(&self, in_range: &BTreeSet<HostId>, call: &Call) -> Vec<(ProcessId, Bytes)> {
+        let (near, far): (Vec<_>, Vec<_>) =
+            self.cluster.file.book.processes().into_iter().partition(|it| in_range.contains(&it.host));
         let asked = near.into_iter().chain(far.into_iter().take(OUT_OF_RANGE_ASKED));
         asked.map(|process| (process, wire::encode(call))).collect()
     }

@@ -1,14 +1,12 @@
 //! Whether a change of the configuration would leave a session with no way to be served.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use statite_cluster::Cluster;
 use statite_net::{CellId, HostId, Plane, ProcessId};
-use statite_protocol::wire::Wanted;
 use statite_sky::{SiteName, SkyTime};
 
-use super::{Operator, Removal, SessionSurvey, Survey};
+use super::{Removal, SessionSurvey, Survey};
 
 /// A site counts as covered if a host is over it within this time.
 const COVERAGE_HORIZON: Duration = Duration::from_secs(600);
@@ -19,31 +17,12 @@ pub const CREW: usize = 3;
 
 /// The reasons, each with its remedy. Revocations are never among them.
 pub fn stranded(survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> Vec<String> {
-    let mut reasons = stranded_among_seen(survey, old, new, now);
-    reasons.extend(CellId::all(old.file.book.cells()).filter_map(|cell| unseen(survey, old, new, cell)));
-    reasons
-}
-
-impl Operator {
-    /// Like [`stranded`], but a constellation's dead satellites are no reason if stations account for every session.
-    pub fn stranded(&mut self, survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> Vec<String> {
-        let (all, seen) = (stranded(survey, old, new, now), stranded_among_seen(survey, old, new, now));
-        if all == seen || self.asks_everybody() || !self.cluster.file.has_layout_of(&old.file) {
-            return all;
-        }
-        let mut listed = Survey::default();
-        self.consult_stations(&mut listed, &Wanted::Open);
-        let held =
-            BTreeSet::from_iter(survey.sessions().iter().filter(|it| it.has_live_crew()).map(|it| it.id()));
-        if listed.gaps.is_empty() && listed.recorded.keys().all(|it| held.contains(it)) { seen } else { all }
-    }
-}
-
-fn stranded_among_seen(survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> Vec<String> {
     let open = survey.sessions().into_iter().filter(SessionSurvey::is_open);
     let explain =
         |it: SessionSurvey| Some(format!("session {}: {}", it.status().name, reason(&it, old, new, now)?));
-    open.filter_map(explain).collect()
+    let mut reasons: Vec<_> = open.filter_map(explain).collect();
+    reasons.extend(CellId::all(old.file.book.cells()).filter_map(|cell| unseen(survey, old, new, cell)));
+    reasons
 }
 
 /// The hosts that would leave the sky unrevoked, although they may hold a session. Nothing would then show that they

@@ -1,16 +1,15 @@
-//! What hosts say they hold, gathered by session.
+//! What all hosts say they hold, gathered by session.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
-use statite_protocol::wire::{HostStatus, Role, SessionStatus, State};
+use statite_protocol::wire::{HostStatus, Role, SessionStatus, State, Wanted};
 use statite_protocol::{End, Facts, HostId, Position, SessionId, Term};
 use statite_sky::{CellId, ProcessId};
 
-use super::names::LONGEST_NAME;
-use super::scope::COMPARED;
 use super::{Callee, Gap, Operator, OperatorError, Unheld};
 
+/// How many hosts a survey asks for their configuration.
+const COMPARED: usize = 8;
 /// Fewer digits than this are never taken for the start of an id.
 const SHORTEST_START: usize = 6;
 
@@ -18,14 +17,11 @@ const SHORTEST_START: usize = 6;
 /// The one with the later term counts.
 #[derive(Debug, Default)]
 pub struct Survey {
-    /// Those that have been asked.
     pub hosts: Vec<(ProcessId, Result<HostStatus, OperatorError>)>,
     /// These three are empty until [`Operator::consult_stations`] fills them.
     pub recorded: BTreeMap<SessionId, Facts>,
     pub unmarked: BTreeSet<SessionId>,
     pub gaps: Vec<Gap>,
-    /// When the first host was asked.
-    pub began: Option<Instant>,
 }
 
 /// One session, as each host that holds it sees it.
@@ -53,10 +49,6 @@ pub enum NameError {
     Unsure { name: String, gap: Box<Gap> },
     #[error("session {id} is called `{name}` already; close it, or choose another name")]
     Taken { name: String, id: SessionId },
-    #[error("`{0}` would be taken for an id; choose another name")]
-    LikeAnId(String),
-    #[error("a name may have at most {LONGEST_NAME} bytes, and this has {0}")]
-    TooLong(usize),
 }
 
 impl Operator {
@@ -67,16 +59,23 @@ impl Operator {
         Ok(session)
     }
 
-    /// Like [`look_for`](Self::look_for), with every other host that may hold something of the session's state. A command
-    /// that saves, resumes or deletes that needs them.
+    /// A survey in which to find the session with this name or id. Stations are asked unless it has a confirmed source:
+    /// the one that is meant may be silent, while hosts show an earlier one with its name.
     pub fn survey_for(&mut self, name: &str) -> Result<Survey, OperatorError> {
-        let survey = self.catch_up()?;
+        let survey = self.survey()?;
         Ok(self.completed_for(survey, name))
     }
 
     pub(super) fn completed_for(&mut self, mut survey: Survey, name: &str) -> Survey {
-        self.add_session(&mut survey, name);
-        self.add_other_holders(&mut survey, name);
+        let is_current =
+            |it: SessionSurvey| it.is_open() && it.source().is_some() && it.status().crew.is_confirmed();
+        if !survey.find(name).is_ok_and(is_current) {
+            let wanted =
+                name.parse().map_or_else(|_| Wanted::Named(name.into()), |id| Wanted::Sessions(vec![id]));
+            if name.parse().ok().and_then(|id| survey.get(id)).is_none() {
+                self.consult_stations(&mut survey, &wanted);
+            }
+        }
         survey
     }
 
@@ -88,40 +87,36 @@ impl Operator {
         let survey = self.survey_book()?;
         let (book, some) = (self.cluster.file.book.clone(), survey.answering_in(None));
         let some: Vec<_> = some.iter().copied().step_by(some.len().div_ceil(COMPARED)).collect();
-        self.take_configuration_of(&some);
-        if self.cluster.file.book != book { self.survey_book() } else { Ok(survey) }
-    }
-
-    pub(super) fn take_configuration_of(&mut self, some: &[ProcessId]) {
         if self.cluster.configuration.stamp.is_versioned() {
-            self.catch_up_with(some);
+            self.catch_up_with(&some);
         }
         if self.is_ahead == Some(true)
             && !self.keeps_own_version
-            && let Ok(theirs) = self.in_force_on(some)
+            && let Ok(theirs) = self.in_force_on(&some)
         {
             let own = BTreeSet::from_iter(self.cluster.file.book.processes());
             if !own.is_superset(&BTreeSet::from_iter(theirs.file.book.processes())) {
                 self.use_cluster(theirs);
             }
         }
+        if self.cluster.file.book != book { self.survey_book() } else { Ok(survey) }
     }
 
     fn survey_book(&mut self) -> Result<Survey, OperatorError> {
-        let survey = self.survey_of(&self.cluster.file.book.processes());
-        if survey.answering().next().is_some() {
-            return Ok(survey);
+        let ids = self.cluster.file.book.processes();
+        let hosts: Vec<_> = ids.iter().copied().zip(self.status_of(&ids)).collect();
+        if hosts.iter().any(|(_, status)| status.is_ok()) {
+            return Ok(Survey { hosts, ..Survey::default() });
         }
         // Any other error is more informative than an unreachable host.
-        let mut errors = survey.hosts.into_iter().filter_map(|(_, status)| status.err());
+        let mut errors = hosts.into_iter().filter_map(|(_, status)| status.err());
         let informative = errors.find(|error| !matches!(error, OperatorError::Unreachable(_)));
         Err(informative.unwrap_or(OperatorError::NoHostAnswers))
     }
 
     pub fn survey_of(&mut self, hosts: &[impl Callee]) -> Survey {
-        let (began, statuses) = (Some(Instant::now()), self.status_of(hosts));
+        let statuses = self.status_of(hosts);
         Survey {
-            began,
             hosts: hosts.iter().map(|&host| self.process(host)).zip(statuses).collect(),
             ..Survey::default()
         }
@@ -132,11 +127,8 @@ impl Operator {
         self.survey_of(&session.processes()).get(session.id())
     }
 
-    /// A newer look at a session. Other hosts are asked only if those that held it show no source.
+    /// A newer look at a session. Every host is asked only if those that held it show no source.
     pub fn follow(&mut self, session: &SessionSurvey) -> Option<SessionSurvey> {
-        if !self.asks_everybody() {
-            return self.track(session.id(), session.processes());
-        }
         let nearby = self.resurvey(session).filter(|it| it.source().is_some());
         nearby.or_else(|| self.survey().ok()?.get(session.id()))
     }
@@ -251,30 +243,6 @@ impl SessionSurvey {
 
     pub fn source(&self) -> Option<HostId> {
         leads(self.status()).then_some(self.holders[0].0)
-    }
-
-    pub(super) fn has_confirmed_source(&self) -> bool {
-        self.is_open() && self.source().is_some() && self.status().crew.is_confirmed()
-    }
-
-    /// Whether it is open, and no host that has not been asked can have a later state of it.
-    pub fn is_current(&self) -> bool {
-        self.has_confirmed_source() && (self.status().has_lease || self.is_parked())
-    }
-
-    /// A parked source has no lease. A majority that is still in its term shows as much.
-    fn is_parked(&self) -> bool {
-        let is_in_term =
-            |held: &SessionStatus| held.role != Role::Recovered && held.term == self.status().term;
-        let agrees = |host| self.holders.iter().any(|(it, held)| *it == host && is_in_term(held));
-        self.state() == Some(&State::Parked) && self.status().crew.majority(|voter| agrees(voter.host()))
-    }
-
-    /// Whether a majority of a confirmed crew is running, so that one of them is the source or is about to be.
-    pub(super) fn has_live_crew(&self) -> bool {
-        let is_live =
-            |host| self.holders.iter().any(|(it, held)| *it == host && held.role != Role::Recovered);
-        self.status().crew.is_confirmed() && self.status().crew.majority(|voter| is_live(voter.host()))
     }
 
     /// `None` while there is no source, or the source has not loaded the session. A follower's report may be

@@ -4,12 +4,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use statite_protocol::Saving;
-use statite_protocol::wire::{Request, Response, Role, State};
+use statite_protocol::wire::{Request, Response, Role};
 
 use super::{Call, Operator, OperatorError, Reply, SessionSurvey, Survey};
 
-pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
-const WAKING_TIME: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long the last look may go on after the time is up.
 const LAST_LOOK: Duration = Duration::from_secs(2);
 
@@ -37,11 +36,7 @@ impl Operator {
         let began = Instant::now();
         self.patience = (wait / 2).max(LEAST_PATIENCE);
         let is_live = |it: SessionSurvey| it.is_open() && it.status().role != Role::Recovered;
-        let mut survey = self.catch_up().unwrap_or_default();
-        if !self.asks_everybody() {
-            self.add_session(&mut survey, name);
-        }
-        match Some(survey).filter(|survey| survey.find(name).is_ok_and(is_live)) {
+        match self.survey().ok().filter(|survey| survey.find(name).is_ok_and(is_live)) {
             Some(survey) => Ok((self.completed_for(survey, name), wait.saturating_sub(began.elapsed()))),
             None => {
                 self.patience = Duration::MAX;
@@ -50,10 +45,10 @@ impl Operator {
         }
     }
 
-    /// Like [`catch_up`](Self::catch_up), for a command that must end after `wait`, and needs only some host's word.
+    /// Like [`survey`](Self::survey), for a command that must end after `wait`, and needs only some host's word.
     pub fn survey_in_haste(&mut self, wait: Duration) -> Result<Survey, OperatorError> {
         let usual = std::mem::replace(&mut self.patience, (wait / 2).max(LEAST_PATIENCE));
-        let survey = self.catch_up();
+        let survey = self.survey();
         self.patience = usual;
         survey.or_else(|_| self.survey())
     }
@@ -86,19 +81,6 @@ impl Operator {
         };
         self.give_up = outer;
         found
-    }
-
-    /// Wakes the session if it is parked, and gives it a little time to serve. `session` is kept up to date.
-    pub fn wake(&mut self, session: &mut SessionSurvey) {
-        let call = Call::Node(Request::Wake(session.id()));
-        self.within(WAKING_TIME, |operator| {
-            if !matches!(session.state(), Some(State::Parked | State::Waking)) {
-                return Some(());
-            }
-            _ = operator.call(session.source()?.in_cell(session.cell), &call);
-            *session = operator.follow(session).filter(|it| it.state().is_some())?;
-            None
-        });
     }
 
     /// Has whichever host is the source log what has been saved. Returns whether that was committed in time, or the

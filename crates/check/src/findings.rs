@@ -17,9 +17,6 @@ pub struct Findings {
     pub coverage: Coverage,
     /// Added by the caller, from hosts' reports.
     pub seedings: Vec<Seeding>,
-    /// Likewise. A session's first election does not count.
-    #[serde(default)]
-    pub elections: u64,
     /// Added by the caller: one series for each machine, in order of time.
     pub usage: Vec<Vec<Usage>>,
 }
@@ -37,12 +34,6 @@ pub struct SessionFindings {
     pub longest_gap_ms: f64,
     /// The time to resume after each fault that hit the session.
     pub resumes_s: Vec<f64>,
-    /// The same for each fault that changed the source, and at least the time to the new one's first output.
-    #[serde(default)]
-    pub failovers_s: Vec<f64>,
-    /// The same for each of the other faults.
-    #[serde(default)]
-    pub resumes_in_place_s: Vec<f64>,
     pub refusals: u64,
     #[serde(default)]
     pub first_served_s: Option<f64>,
@@ -52,13 +43,6 @@ pub struct SessionFindings {
 }
 
 impl Findings {
-    /// Takes a session's waits out of the run's figures, and so out of the promises that are judged by those. Its own
-    /// figures stay, as does every other promise.
-    pub fn leave_out_waits(&mut self) {
-        (self.controls, self.latencies, self.seedings) = Default::default();
-        self.handovers.iter_mut().for_each(|it| (it.pause_ms, it.switch_ms) = (None, None));
-    }
-
     pub fn merge(&mut self, other: Findings) {
         self.controls.merge(&other.controls);
         self.latencies.merge(&other.latencies);
@@ -69,7 +53,6 @@ impl Findings {
         self.violations.extend(other.violations);
         self.coverage.merge(&other.coverage);
         self.seedings.extend(other.seedings);
-        self.elections += other.elections;
         self.usage.extend(other.usage);
     }
 }

@@ -47,14 +47,6 @@ pub struct Figures {
     /// Over sessions, the longest time that each had an input waiting and delivered nothing.
     pub output_gap_ms: Spread,
     pub resume_s: Spread,
-    /// Of the faults that changed a session's source, and of those that did not.
-    #[serde(default)]
-    pub failover_s: Spread,
-    #[serde(default)]
-    pub resume_in_place_s: Spread,
-    /// By the hosts' own reports.
-    #[serde(default)]
-    pub elections: u64,
     pub refusals: u64,
     /// How many sessions were refused at least once.
     pub sessions_refused: u64,
@@ -197,11 +189,6 @@ impl Findings {
             stalls_per_session_hour: (hours > 0.0).then(|| total(|it| it.stalls) as f64 / hours),
             output_gap_ms: Spread::of(self.sessions.iter().map(|it| it.longest_gap_ms)),
             resume_s: Spread::of(self.sessions.iter().flat_map(|it| it.resumes_s.iter().copied())),
-            failover_s: Spread::of(self.sessions.iter().flat_map(|it| it.failovers_s.iter().copied())),
-            resume_in_place_s: Spread::of(
-                self.sessions.iter().flat_map(|it| it.resumes_in_place_s.iter().copied()),
-            ),
-            elections: self.elections,
             refusals: total(|it| it.refusals),
             sessions_refused: total(|it| u64::from(it.refusals > 0)),
             catch_up_s: Spread::of(self.judged_seedings().filter_map(|seeding| seeding.catch_up_s())),

@@ -1,7 +1,7 @@
 //! A lab that runs until it is stopped, with gateways through which other programs reach its hosts.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -10,7 +10,7 @@ use std::{fs, thread};
 use miette::{IntoDiagnostic, Result, WrapErr};
 use statite_admin::Operator;
 use statite_client::ClusterKey;
-use statite_cluster::{Cluster, ClusterFile, Services, read_secret, write_secret};
+use statite_cluster::{Cluster, ClusterFile, read_secret, write_secret};
 use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
 use statite_lab::{Lab, Options, StationAccess};
@@ -38,13 +38,7 @@ pub struct LocalCluster<'a> {
 
 impl<'a> LocalCluster<'a> {
     /// Returns once the hosts and stations answer, and `directory` has all that commands need to reach them.
-    pub fn start(
-        mut scenario: Scenario,
-        name: &str,
-        directory: &'a Path,
-        console: Console,
-        (services, secrets): (Services, PathBuf),
-    ) -> Result<Self> {
+    pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
         make_room(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
         let sky = scenario.sky.build().into_diagnostic()?;
@@ -52,11 +46,8 @@ impl<'a> LocalCluster<'a> {
         let own_mark = Arc::new(OnceLock::<String>::new());
         let (path, known_mark) = (directory.to_owned(), own_mark.clone());
         let tidy = move || known_mark.get().into_iter().for_each(|mark| remove_files(&path, mark));
-        let lab = interrupts::start_lab(
-            scenario,
-            Options { gateways, services, secrets, ..Options::new(name, directory)? },
-            tidy,
-        )?;
+        let lab =
+            interrupts::start_lab(scenario, Options { gateways, ..Options::new(name, directory)? }, tidy)?;
 
         let (inner, key) = lab.cluster();
         let site_binds = sky
@@ -84,14 +75,14 @@ impl<'a> LocalCluster<'a> {
     pub fn serve_headsets(&self) -> Result<Vec<(StationId, SocketAddr)>> {
         let serve = |(id, access): (StationId, StationAccess)| match access {
             StationAccess::At(address) => Ok((id, address)),
-            StationAccess::InLab(station, meters) => {
+            StationAccess::InLab(station) => {
                 let (listen, bind) =
                     ((Ipv4Addr::LOCALHOST, 0).into(), self.cluster.file.site_binds.get(&id.site));
                 let settings =
                     Settings { listen, site: Some(id.site), bind: bind.copied(), origins: Vec::new() };
                 let terminal = Terminal::bind(self.lab.cluster().0.clone(), settings).into_diagnostic()?;
                 let address = terminal.address();
-                thread::spawn(move || terminal.at_station(station, meters).serve());
+                thread::spawn(move || terminal.at_station(station).serve());
                 Ok((id, address))
             }
         };

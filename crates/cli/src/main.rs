@@ -1,6 +1,5 @@
 //! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
 
-mod api;
 mod cluster_files;
 mod commands;
 mod console;
@@ -16,7 +15,6 @@ mod progress;
 mod project;
 mod scenario_args;
 mod server;
-mod service_args;
 mod story;
 
 use std::io::{self, Write};

@@ -25,15 +25,10 @@ fn sizing(line: &str) -> Value {
 fn assert_within_a_quarter(name: &str, line: &str) {
     let report = read(&repository().join("docs/results").join(name).join("report.json"));
     let planned = &sizing(line)["run"];
-    // These runs also had a process of 18 MiB for each host and cell that the plan leaves out.
-    let number = |value: &Value| value.as_f64().unwrap();
-    let idle_mib =
-        18.0 * (number(&report["hosts"]) * number(&report["cells"]) - number(&planned["processes"]));
     let usage = ["cores", "mean_memory_mib", "peak_memory_mib", "peak_disk_mib"]
         .map(|key| (key, &report["usage"][key]));
     for (key, measured) in usage.into_iter().chain([("lab_cores", &report["lab"]["cores"])]) {
-        let ratio =
-            (number(&planned[key]) + if key.contains("memory") { idle_mib } else { 0.0 }) / number(measured);
+        let ratio = planned[key].as_f64().unwrap() / measured.as_f64().unwrap();
         assert!((0.75..=1.25).contains(&ratio), "{key} is planned at {ratio:.2} of what was measured");
     }
 }

@@ -21,8 +21,7 @@ pub(crate) struct Attachment {
     pub rejection: Option<String>,
     /// The token that it rejected, and whether it said that it is revoked.
     rejected: Option<(Certificate, bool)>,
-    /// When the client's clock read zero.
-    pub origin: Instant,
+    origin: Instant,
     /// The latest hello to each host that is being dialled. It leaves as soon as the host answers.
     pending_hellos: Vec<(HostId, ClientMessage)>,
     news: Vec<News>,

@@ -83,7 +83,7 @@ impl Configuration {
     }
 
     /// Whether the sky and addresses in force are not those of the newest version, which only carried older ones along.
-    fn has_layout_of_a_rival(&self) -> bool {
+    pub fn has_layout_of_a_rival(&self) -> bool {
         self.known.rival_with_layout().is_some()
     }
 

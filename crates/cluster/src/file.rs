@@ -14,7 +14,6 @@ use statite_net::{AddressBook, Authority, Config, Credential, Fingerprint, Plane
 use statite_sky::{SiteName, SkyConfig, StationId};
 
 use crate::revoked::Revoked;
-use crate::services::Services;
 use crate::signature_line::{self, SignedPart};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,9 +47,6 @@ pub struct ClusterFile {
     pub revoked: Revoked,
     pub book: AddressBook,
     pub sky: SkyConfig,
-    /// The outside services that apps may call, by name.
-    #[serde(default, skip_serializing_if = "Services::is_empty")]
-    pub services: Services,
 }
 
 fn default_mtu() -> u16 {
@@ -86,7 +82,6 @@ impl ClusterFile {
             revoked,
             book,
             sky,
-            services: Services::new(),
         }
     }
 

@@ -11,7 +11,7 @@ const EXPLANATION: &str =
 pub(crate) struct SignedPart {
     pub text: String,
     pub signature: Vec<u8>,
-    /// The version that was signed, whatever the text has been edited to since. Files of format 2 lack it.
+    /// The version that was signed, whatever the text has been edited to since. Earlier builds did not write it.
     pub version: Option<u64>,
 }
 

@@ -1,17 +1,13 @@
 //! Each session's one client: the production state machine, offering an input at every step.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use statite_check::Distribution;
 use statite_protocol::wire::{ClientMessage, HostMessage, Reason};
-use statite_protocol::{
-    Client, ClientEvent, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time,
-};
+use statite_protocol::{Client, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time};
 use statite_simhost::Alarm;
 
 use crate::costs::zeros;
-use crate::environment::{Environment, Shared};
+use crate::environment::Environment;
 use crate::event::Event;
 use crate::event::HostEvent;
 
@@ -21,16 +17,10 @@ pub(crate) struct Terminal {
     pub client: Client,
     /// When its first input is due.
     start: Duration,
-    alarm: Alarm,
+    pub alarm: Alarm,
     /// How many inputs have fallen due, and how many of those the client's buffer has had no room for yet.
     due: u64,
     owed: u64,
-    /// Until it has been refused, the recorder needs only the longest wait.
-    longest_wait: Duration,
-    was_refused: bool,
-    /// When each input that is not acknowledged fell due.
-    waiting_since: VecDeque<Duration>,
-    pub latencies: Distribution,
     outgoing: Vec<(HostId, ClientMessage)>,
 }
 
@@ -39,20 +29,7 @@ impl Terminal {
     pub fn new(number: usize) -> Self {
         let client = Client::new(Start::Fresh, ClientSettings::default(), 0, Time::ZERO);
         let (session, start, alarm, outgoing) = Default::default();
-        Self {
-            number,
-            session,
-            client,
-            start,
-            alarm,
-            owed: 0,
-            due: 0,
-            longest_wait: Duration::ZERO,
-            was_refused: false,
-            waiting_since: VecDeque::new(),
-            latencies: Distribution::default(),
-            outgoing,
-        }
+        Self { number, session, client, start, alarm, owed: 0, due: 0, outgoing }
     }
 
     pub fn open(&mut self, env: &mut Environment, session: SessionId) {
@@ -79,8 +56,8 @@ impl Terminal {
         self.due == self.client.acknowledged().0
     }
 
-    pub fn look(&mut self, shared: &Shared) {
-        let overhead = &shared.overhead[shared.setup.sessions[self.number].site.0 as usize];
+    pub fn look(&mut self, env: &Environment) {
+        let overhead = &env.overhead[env.setup.sessions[self.number].site.0 as usize];
         self.client.set_hosts_in_range(&overhead.iter().map(|&(host, _)| host).collect::<Vec<_>>());
     }
 
@@ -89,39 +66,20 @@ impl Terminal {
         let costs = &session.costs;
         if now < env.setup.inputs(session).end && !costs.load.is_quiet(now - self.start) {
             let waiting = self.due - self.client.acknowledged().0;
-            let (number, wait) = (self.number, costs.step.mul_f64(waiting as f64));
-            if wait > self.longest_wait || self.was_refused {
-                self.longest_wait = self.longest_wait.max(wait);
-                env.agenda.defer(move |world, at| world.recorder.on_wait(at, number, wait));
-            }
-            self.waiting_since.push_back(now);
+            env.recorder.on_wait(env.now(), self.number, costs.step.mul_f64(waiting as f64));
             (self.due, self.owed) = (self.due + 1, self.owed + 1);
         }
         while self.owed > 0 && self.client.offer(zeros(costs.input_bytes())).is_ok() {
             self.owed -= 1;
         }
         env.agenda.after(costs.step, Event::Offer(self.number));
-        self.poll(env);
     }
 
-    pub fn receive(&mut self, env: &mut Environment, from: HostId, message: HostMessage) {
+    pub fn receive(&mut self, env: &Environment, from: HostId, message: HostMessage) {
         self.client.handle(env.time(), from, message);
-        let served = self.waiting_since.len() - (self.due - self.client.acknowledged().0) as usize;
-        self.waiting_since.drain(..served).for_each(|due| self.latencies.add(env.now() - due));
-        self.poll(env);
     }
 
-    pub fn unserved(&self) -> u64 {
-        self.waiting_since.len() as u64
-    }
-
-    pub fn wake(&mut self, env: &mut Environment) {
-        if self.alarm.rings(env.now()) {
-            self.poll(env);
-        }
-    }
-
-    fn poll(&mut self, env: &mut Environment) {
+    pub fn poll(&mut self, env: &mut Environment) {
         let session = &env.setup.sessions[self.number];
         self.client.poll(env.time(), &mut self.outgoing);
         for (host, message) in self.outgoing.drain(..) {
@@ -132,19 +90,6 @@ impl Terminal {
             env.agenda.after(delay, Event::Host { to: host.in_cell(session.cell), life: None, event });
         }
         self.wake_at_deadline(env);
-        let number = self.number;
-        while let Some(event) = self.client.next_event() {
-            match event {
-                ClientEvent::Refused(_) if !self.is_closed() => {
-                    self.was_refused = true;
-                    env.agenda.defer(move |world, _| world.note_refusal(number))
-                }
-                ClientEvent::Reopened => {
-                    env.agenda.defer(move |world, _| world.recorder.on_reopened(world.now, number))
-                }
-                _ => {}
-            }
-        }
     }
 
     fn wake_at_deadline(&mut self, env: &mut Environment) {

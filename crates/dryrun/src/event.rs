@@ -1,7 +1,7 @@
 //! Everything that can be put on the agenda.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::cell::Cell;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use statite_protocol::wire::{HostMessage, ToStation};
@@ -30,22 +30,13 @@ pub(crate) enum Event {
         message: Box<ToStation>,
     },
     SyncStation(StationId),
-    Offer(usize),
-    WakeClient(usize),
-    World(WorldEvent),
-    /// A fault has put this off.
-    Delayed(Box<Event>),
-}
-
-/// These concern every shard, so they happen between rounds.
-#[derive(Clone, Copy)]
-pub(crate) enum WorldEvent {
     Open(usize),
     Close(usize),
+    Offer(usize),
+    WakeClient(usize),
     Retry(StreamId),
     Change(Change),
     Look,
-    Forget,
 }
 
 pub(crate) enum HostEvent {
@@ -68,7 +59,7 @@ pub(crate) enum HostEvent {
     /// It takes room on the links, and is of no use until the rest has arrived.
     PartOfPiece,
     Pulse(TransferId),
-    Cut(TransferId, Arc<AtomicBool>),
+    Cut(TransferId, Rc<Cell<bool>>),
     Tend,
 }
 
@@ -84,8 +75,6 @@ pub(crate) struct Payload {
     pub transfer: Transfer,
     /// For a delta sync, the turns that the receiver has run.
     pub receiver_turns: Option<u64>,
-    /// If it resumes a base, the share of that which never arrived.
-    pub missing: Option<f64>,
     /// What the donor cut, and how many bytes that takes.
     pub cut: Option<(Snapshot, u64)>,
 }

@@ -17,19 +17,15 @@ mod environment;
 mod event;
 mod flow;
 mod host;
-mod limping;
 mod load;
 mod network;
 mod operator;
 mod overloads;
 mod processors;
 mod recorder;
-mod recordings;
 mod report;
-mod schedule;
 mod session_report;
 mod setup;
-mod shard;
 mod station;
 mod sweep;
 mod world;
@@ -38,18 +34,14 @@ pub use compare::{Comparison, RealRun};
 pub use containment::Containment;
 pub use draw::draw;
 pub use load::Load;
-pub use recorder::Trace;
 pub use report::{LinkBytes, Report};
 pub use session_report::{Cause, SessionReport};
 pub use setup::{Change, Error, Setup};
 pub use sweep::{Sweep, sweep};
 
-/// The same setup always gives the same report, on any number of cores. `trace` is given a line for each thing that
-/// happens to a session.
-pub fn run(setup: &Setup, trace: Option<Trace>) -> Result<Report, Error> {
-    let run = || world::World::new(setup, trace).run();
-    // From a thread of the pool, a round starts without waiting for another thread to wake.
-    if setup.shard_count() > 1 { rayon::scope(|_| run()) } else { run() }
+/// The same setup always gives the same report. `trace` is given a line for each thing that happens to a session.
+pub fn run(setup: &Setup, trace: Option<&dyn Fn(&str)>) -> Result<Report, Error> {
+    world::World::new(setup, trace).run()
 }
 
 /// For a real run: see [`Setup::overloads`].

@@ -5,15 +5,15 @@
 //! at an even rate. As one burst they would make a queue that no real link has, and the transfer manager's throttle would back off.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use statite_simhost::Agenda;
 use statite_sky::{HostId, ProcessId, RouteNumber};
 
+use crate::event::Event;
 use crate::event::{Lane, StreamId};
 use crate::report::LinkBytes;
-use crate::schedule::Letter;
 use crate::setup::Setup;
 
 /// How long a route is cached.
@@ -32,7 +32,7 @@ struct Stream {
 struct Message {
     bytes: u64,
     spread: Duration,
-    letter: Letter,
+    event: Event,
 }
 
 struct Route {
@@ -45,79 +45,78 @@ pub(crate) struct Network<'a> {
     setup: &'a Setup,
     links: Vec<Link>,
     numbers: BTreeMap<(HostId, HostId), usize>,
-    routes: FxHashMap<(HostId, HostId, RouteNumber), Route>,
-    streams: FxHashMap<StreamId, Stream>,
+    routes: HashMap<(HostId, HostId, RouteNumber), Route>,
+    streams: HashMap<StreamId, Stream>,
     /// Live and bulk bytes.
     pub sent: [u64; 2],
-    /// The shortest light time of any route between two hosts that has been used.
-    pub least_delay: Duration,
-    /// What arrives when, and when to call [`retry`](Self::retry). The caller takes both after each call.
-    pub arrivals: Vec<(Duration, Letter)>,
-    pub next_retry: Option<(Duration, StreamId)>,
 }
 
 impl<'a> Network<'a> {
     pub fn new(setup: &'a Setup) -> Self {
         let (links, numbers, routes, streams) = Default::default();
-        Self {
-            setup,
-            links,
-            numbers,
-            routes,
-            streams,
-            sent: [0; 2],
-            least_delay: Duration::MAX,
-            arrivals: Vec::new(),
-            next_retry: None,
-        }
+        Self { setup, links, numbers, routes, streams, sent: [0; 2] }
     }
 
     /// Sends `bytes` evenly over `spread`. They are lost if there is no route.
-    pub fn send(&mut self, now: Duration, id: StreamId, bytes: u64, spread: Duration, letter: Letter) {
+    pub fn send(
+        &mut self,
+        agenda: &mut Agenda<Event>,
+        id: StreamId,
+        bytes: u64,
+        spread: Duration,
+        event: Event,
+    ) {
+        let now = agenda.now();
         let Some((light, wait, is_full)) = self.survey(id, now) else { return };
         let stream = self.streams.entry(id).or_default();
         if stream.held.is_empty() && !is_full {
-            self.deliver(now, id, Message { bytes, spread, letter }, light + wait);
+            self.deliver(agenda, id, Message { bytes, spread, event }, light + wait);
         } else if stream.held_bytes < MOST_HELD {
             if stream.held.is_empty() {
-                self.next_retry = Some((now + 2 * light + wait, id));
+                agenda.after(2 * light + wait, Event::Retry(id));
             }
-            stream.held.push_back(Message { bytes, spread, letter });
+            stream.held.push_back(Message { bytes, spread, event });
             stream.held_bytes += bytes;
         }
     }
 
     /// For the transfer manager's small messages, which wait for no stream.
-    pub fn send_alone(&mut self, now: Duration, from: ProcessId, to: HostId, bytes: u64, letter: Letter) {
+    pub fn send_alone(
+        &mut self,
+        agenda: &mut Agenda<Event>,
+        from: ProcessId,
+        to: HostId,
+        bytes: u64,
+        event: Event,
+    ) {
         let id = StreamId { from, to, lane: Lane::Requests };
-        if let Some((light, wait, _)) = self.survey(id, now) {
-            self.carry(id, bytes, now, Duration::ZERO);
-            self.arrivals.push((now + light + wait, letter));
+        if let Some((light, wait, _)) = self.survey(id, agenda.now()) {
+            self.carry(id, bytes, agenda.now(), Duration::ZERO);
+            agenda.after(light + wait, event);
         }
     }
 
     /// A log sends all that it has held at once. The transfer manager's stream keeps to its rate, and so sends one piece at a time.
-    pub fn retry(&mut self, now: Duration, id: StreamId) {
+    pub fn retry(&mut self, agenda: &mut Agenda<Event>, id: StreamId) {
         loop {
-            let survey = self.survey(id, now);
+            let survey = self.survey(id, agenda.now());
             let stream = self.streams.entry(id).or_default();
             let Some((light, wait, is_full)) = survey else {
                 *stream = Stream { last_arrival: stream.last_arrival, ..Stream::default() };
                 return;
             };
             if is_full && !stream.held.is_empty() {
-                self.next_retry = Some((now + 2 * light + wait, id));
-                return;
+                return agenda.after(2 * light + wait, Event::Retry(id));
             }
             let Some(mut message) = stream.held.pop_front() else { return };
             stream.held_bytes -= message.bytes;
             let is_paced = !id.lane.is_live() && !stream.held.is_empty();
             if is_paced {
-                self.next_retry = Some((now + message.spread, id));
+                agenda.after(message.spread, Event::Retry(id));
             } else if id.lane.is_live() {
                 message.spread = Duration::ZERO;
             }
-            self.deliver(now, id, message, light + wait);
+            self.deliver(agenda, id, message, light + wait);
             if is_paced {
                 return;
             }
@@ -125,12 +124,12 @@ impl<'a> Network<'a> {
     }
 
     /// Call [`survey`](Self::survey) first, which gives the `delay`.
-    fn deliver(&mut self, now: Duration, id: StreamId, message: Message, delay: Duration) {
-        let stream = self.streams.entry(id).or_default();
+    fn deliver(&mut self, agenda: &mut Agenda<Event>, id: StreamId, message: Message, delay: Duration) {
+        let (now, stream) = (agenda.now(), self.streams.entry(id).or_default());
         // A piece of a base is of use only once all of it is there. The inputs in an entry went one by one.
         let whole = if !id.lane.is_live() { message.spread } else { Duration::ZERO };
         stream.last_arrival = stream.last_arrival.max(now + delay + whole);
-        self.arrivals.push((stream.last_arrival, message.letter));
+        agenda.at(stream.last_arrival, message.event);
         self.carry(id, message.bytes, now, message.spread);
     }
 
@@ -154,8 +153,6 @@ impl<'a> Network<'a> {
             // Traffic goes round a link that is down at once. Hosts are not told.
             let route =
                 self.setup.sky.marked_route((from, to), number, now, &self.setup.scenario.links.down_at(now));
-            let delays = route.iter().filter(|_| from != to).map(|route| route.delay);
-            self.least_delay = delays.fold(self.least_delay, Duration::min);
             let way =
                 route.map(|route| (route.delay, route.links.iter().map(|it| self.number(it)).collect()));
             self.routes.insert(key, Route { until: now + ROUTE_LIFE, way });

@@ -10,7 +10,7 @@ use statite_sky::{BusyShares, HostId, ProcessId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::client::Terminal;
-use crate::event::WorldEvent;
+use crate::event::Event;
 use crate::setup::{Error, Session};
 use crate::world::World;
 
@@ -20,11 +20,11 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 
 impl World<'_> {
     pub(crate) fn create_sessions(&mut self) -> Result<(), Error> {
-        let (setup, mut led) = (self.setup, BTreeMap::new());
+        let (setup, mut led) = (self.env.setup, BTreeMap::new());
         for (number, session) in setup.sessions.iter().enumerate() {
-            self.shards[setup.shard_of_client(number)].ground.terminals.insert(number, Terminal::new(number));
+            self.terminals.push(Terminal::new(number));
             match session.lifetime.opens {
-                Some(opens) => self.plan(setup.start + opens, WorldEvent::Open(number)),
+                Some(opens) => self.env.agenda.at(setup.start + opens, Event::Open(number)),
                 None => self.create(number, &mut led).ok_or_else(|| Error::NoCrew(session.name.clone()))?,
             }
         }
@@ -32,49 +32,48 @@ impl World<'_> {
     }
 
     pub(crate) fn open(&mut self, number: usize) {
-        let (setup, mut led) = (self.setup, BTreeMap::<ProcessId, u64>::new());
+        let (setup, mut led) = (self.env.setup, BTreeMap::<ProcessId, u64>::new());
         for (other, session) in
-            setup.sessions.iter().enumerate().filter(|&(other, _)| !self.terminal(other).is_closed())
+            setup.sessions.iter().enumerate().filter(|&(other, _)| !self.terminals[other].is_closed())
         {
-            if let Some(source) = self.recorder.source(other) {
+            if let Some(source) = self.env.recorder.source(other) {
                 *led.entry(source.in_cell(session.cell)).or_default() += session.costs.state_bytes();
             }
         }
         if self.create(number, &mut led).is_none() {
-            self.recorder.on_declined(self.now, number);
-            self.plan(self.now + ASK_EVERY, WorldEvent::Open(number));
+            self.env.recorder.on_declined(self.env.now(), number);
+            self.env.agenda.after(ASK_EVERY, Event::Open(number));
         }
     }
 
     /// Asks once every input is acknowledged, and until the client is told.
     pub(crate) fn close(&mut self, number: usize) {
-        let (terminal, cell) = (self.terminal(number), self.setup.sessions[number].cell);
+        let (terminal, cell) = (&self.terminals[number], self.env.setup.sessions[number].cell);
         if terminal.is_closed() {
             return;
         }
-        if let Some(source) = self.recorder.source(number).filter(|_| terminal.is_served()) {
+        if let Some(source) = self.env.recorder.source(number).filter(|_| terminal.is_served()) {
             let request = Request::Close { session: terminal.session, force: false };
             self.with_process(source.in_cell(cell), |process, env| process.operate(env, request));
         }
-        self.plan(self.now + ASK_EVERY, WorldEvent::Close(number));
+        self.env.agenda.after(ASK_EVERY, Event::Close(number));
     }
 
     /// `led` is the bytes of state for which each process is the source.
     fn create(&mut self, number: usize, led: &mut BTreeMap<ProcessId, u64>) -> Option<()> {
-        let (setup, now) = (self.setup, self.now);
+        let (setup, now) = (self.env.setup, self.env.now());
         let session = &setup.sessions[number];
         let salt = xxh3_64_with_seed(&(number as u32).to_le_bytes(), setup.scenario.seed);
         let spec = self.spec(session, salt, led)?;
         let founders = spec.founders.map(|founder| founder.host().in_cell(session.cell));
         *led.entry(founders[0]).or_default() += session.costs.state_bytes();
-        self.shared.numbers.insert(spec.id(), number);
+        self.env.numbers.insert(spec.id(), number);
         for founder in founders {
             self.with_process(founder, |process, env| process.operate(env, Request::Found(spec.clone())));
         }
-        let shard = &mut self.shards[setup.shard_of_client(number)];
-        shard.act(&self.shared, now, |_, ground, env| ground.terminal(number).open(env, spec.id()));
+        self.terminals[number].open(&mut self.env, spec.id());
         if let Some(closes) = session.lifetime.closes {
-            self.plan(now.max(setup.start + closes), WorldEvent::Close(number));
+            self.env.agenda.at(now.max(setup.start + closes), Event::Close(number));
         }
         Some(())
     }
@@ -82,8 +81,9 @@ impl World<'_> {
     /// Of the crews that placement proposes, takes the one whose source already serves the least state. The choice is
     /// repeated if a host declines, which is then avoided, or if it includes a host whose speed was not yet known.
     fn spec(&mut self, session: &Session, salt: u64, led: &BTreeMap<ProcessId, u64>) -> Option<SessionSpec> {
-        let (sky, now, mut avoid) = (&self.setup.sky, self.now, Vec::new());
-        let (setup, needs, mut busy) = (self.setup, session.costs.declared_needs(), BusyShares::default());
+        let (sky, now, mut avoid) = (&self.env.setup.sky, self.env.now(), Vec::new());
+        let (setup, needs, mut busy) =
+            (self.env.setup, session.costs.declared_needs(), BusyShares::default());
         loop {
             let crews = (0..SALTS)
                 .filter_map(|n| sky.first_crew_given(&busy, session.site, salt.wrapping_add(n), &avoid, now));
@@ -92,7 +92,6 @@ impl World<'_> {
                 speed: setup.trial(host, now),
                 corrections: Vec::new(),
                 room: <_>::default(),
-                job_room: statite_protocol::JobRoom::UNLIMITED,
             };
             let measured = busy.by_host.len();
             busy.by_host.extend(crew.map(|host| (host, report(host).busy_share(&needs))));

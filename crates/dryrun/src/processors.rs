@@ -61,7 +61,6 @@ fn periods(setup: &Setup) -> Vec<(SkyTime, SkyTime)> {
             .map(move |at| inputs.start + at)
             .chain(opens.into_iter().chain(closes).map(|at| setup.start + at))
     }));
-    let changes = changes.chain(setup.limps.iter().map(|it| it.during.end));
     let times: BTreeSet<_> =
         changes.filter(|&at| at < setup.end()).chain([Duration::ZERO, setup.end()]).collect();
     times.iter().copied().zip(times.iter().copied().skip(1)).collect()
@@ -102,8 +101,7 @@ fn short_of_time(setup: &Setup, at: SkyTime, scale: f64) -> BTreeSet<u32> {
     }
     for process in processes {
         let cores = hosts.cores(process.host).map_or(f64::INFINITY, |cores| cores.get().into());
-        let turns = scale * cores * setup.running_share(process.host, at)
-            / hosts.least_turn_time(process.host).as_secs_f64();
+        let turns = scale * cores / hosts.least_turn_time(process.host).as_secs_f64();
         graph.add(Node::Process(process), Node::Sink, (turns / UNIT) as u64);
     }
     graph.max_flow(Node::Source, Node::Sink);

@@ -17,11 +17,9 @@ const CAUGHT_UP: Duration = Duration::from_millis(60);
 // Waits are counted in whole steps, and one input in flight is no backlog.
 const _: () = assert!(STEP.as_millis() <= CAUGHT_UP.as_millis());
 
-pub type Trace<'a> = &'a (dyn Fn(&str) + Sync);
-
 pub(crate) struct Recorder<'a> {
     setup: &'a Setup,
-    trace: Option<Trace<'a>>,
+    trace: Option<&'a dyn Fn(&str)>,
     pub sessions: Vec<SessionRecord>,
     /// A successor must be hot this long before its source sets.
     margin: Duration,
@@ -44,7 +42,7 @@ pub(crate) struct SessionRecord {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(setup: &'a Setup, trace: Option<Trace<'a>>) -> Self {
+    pub fn new(setup: &'a Setup, trace: Option<&'a dyn Fn(&str)>) -> Self {
         let sessions = setup.sessions.iter().map(|session| {
             let (name, state_bytes) = (session.name.clone(), session.costs.state_bytes());
             SessionRecord { report: SessionReport { name, state_bytes, ..<_>::default() }, ..<_>::default() }
@@ -77,7 +75,6 @@ impl<'a> Recorder<'a> {
             Notice::TookOver { fenced_from, .. } => {
                 let is_hopeless = !self.setup.can_run(&self.setup.sessions[number], host, now);
                 report.handovers += u32::from(fenced_from.is_some());
-                report.elections += u32::from(fenced_from.is_none() && source.is_some());
                 report.handed_to_hopeless +=
                     u32::from(source.replace(host).is_some_and(|old| old != host) && is_hopeless);
             }
@@ -160,12 +157,6 @@ impl<'a> Recorder<'a> {
 }
 
 impl SessionRecord {
-    /// No notice names the founders, but until the crew changes only they can be hot.
-    pub fn voters(&self) -> Vec<HostId> {
-        let of_crew = |crew: &Crew| crew.voters.iter().map(|voter| voter.host()).collect();
-        self.crew.as_ref().map_or_else(|| self.hot.iter().copied().collect(), of_crew)
-    }
-
     pub fn end_refusal(&mut self, now: Duration) {
         let lasted = self.refused_at.take().map_or(0.0, |since| (now - since).as_secs_f64());
         self.report.longest_refusal_s = self.report.longest_refusal_s.max(lasted);

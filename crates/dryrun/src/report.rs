@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use statite_check::Spread;
 use statite_sky::HostId;
 
 use crate::containment::Containment;
@@ -20,10 +19,6 @@ pub struct Report {
     pub load: Load,
     /// If the scenario expects overload.
     pub containment: Option<Containment>,
-    /// Of every input, until its acknowledgement or the end of the run.
-    pub latency_ms: Spread,
-    /// What that falls short of, if the scenario sets limits.
-    pub missed_latencies: Vec<String>,
     pub sessions: Vec<SessionReport>,
     /// Until the last input was offered.
     pub links: Vec<LinkBytes>,
@@ -108,11 +103,6 @@ impl fmt::Display for Report {
         writeln!(f, "sessions closed            {ended}, leaving state on {left} hosts")?;
         writeln!(f, "state never refused        {:.0}%", 100.0 * self.share_never_refused())?;
         writeln!(f, "longest wait of an input   {:.2} s", self.longest_wait_s())?;
-        let Spread { p50, p99, max, .. } = self.latency_ms;
-        let [p50, p99, max] = [p50, p99, max].map(Option::unwrap_or_default);
-        writeln!(f, "latency, ms                p50 {p50:.0}, p99 {p99:.0}, worst {max:.0}")?;
-        self.missed_latencies.iter().try_for_each(|miss| writeln!(f, "  MISSED: {miss}"))?;
-        writeln!(f, "elections                  {}", self.sum(|it| it.elections))?;
         writeln!(f, "late successors            {}", self.sum(|it| it.late_successors))?;
         writeln!(f, "hosts passed over          {} {passed_over:?}", passed_over.values().sum::<u32>())?;
         writeln!(f, "handed to a hopeless host  {}", self.sum(|it| it.handed_to_hopeless))?;

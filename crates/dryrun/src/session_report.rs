@@ -10,8 +10,6 @@ pub struct SessionReport {
     pub name: String,
     pub state_bytes: u64,
     pub handovers: u32,
-    /// Apart from the one that founded it.
-    pub elections: u32,
     /// Each with its second in the sky's schedule.
     pub refusals: Vec<(f64, Cause)>,
     pub reopenings: Vec<f64>,

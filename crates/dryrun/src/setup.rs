@@ -12,7 +12,6 @@ use statite_protocol::Speed;
 use statite_sky::{CellId, ConfigError, HostId, SiteId, Sky, SkyTime};
 
 use crate::costs::{Costs, trial_slowness};
-use crate::limping::Limp;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -31,7 +30,6 @@ pub struct Setup {
     /// When the first input is offered.
     pub start: SkyTime,
     pub(crate) changes: Vec<(SkyTime, Change)>,
-    pub(crate) limps: Vec<Limp>,
     /// The scenario's faults that a dry run cannot inject, by their place in its list.
     pub left_out: Vec<usize>,
 }
@@ -55,8 +53,6 @@ pub enum Change {
     Drain(HostId, bool),
     /// Drains the plane of this session's source for so long.
     DrainPlane(usize, Option<Duration>),
-    /// One of the faults that slow a host begins.
-    Limp(usize),
 }
 
 impl Setup {
@@ -72,20 +68,14 @@ impl Setup {
             salt: None,
         });
         let (sessions, start) = (sessions.collect(), scenario.warm_up);
-        let (changes, limps, left_out) = Default::default();
-        let mut setup = Self { scenario, sky, sessions, start, changes, limps, left_out };
-        let mut limping = Vec::new();
+        let (changes, left_out) = Default::default();
+        let mut setup = Self { scenario, sky, sessions, start, changes, left_out };
         for (number, fault) in setup.scenario.faults.iter().enumerate() {
             match setup.changes_of(fault) {
                 Some(changes) => setup.changes.extend(changes),
-                None if Limp::can_model(fault) => limping.push(fault),
                 None => setup.left_out.push(number),
             }
         }
-        setup.limps = Limp::all(&setup.scenario, start, &limping);
-        setup
-            .changes
-            .extend(setup.limps.iter().enumerate().map(|(n, it)| (it.during.start, Change::Limp(n))));
         Ok(setup)
     }
 

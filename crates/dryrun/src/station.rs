@@ -1,17 +1,14 @@
 //! Each site's two stations, which never fail. A site's clients are shared between them.
 
-use std::collections::BTreeMap;
-
 use statite_protocol::wire::{HostMessage, ToStation};
 use statite_protocol::{Input, StationAction, StationInput, Time};
 use statite_simhost::{Alarm, SimulatedStation};
-use statite_sky::{HostId, ProcessId, SiteId, StationId};
+use statite_sky::{ProcessId, SiteId, StationId};
 
-use crate::client::Terminal;
 use crate::costs::SYNC;
-use crate::environment::Environment;
 use crate::event::{Event, HostEvent};
 use crate::setup::Setup;
+use crate::world::World;
 
 pub(crate) struct Station {
     process: SimulatedStation<ProcessId>,
@@ -35,47 +32,30 @@ impl Setup {
     }
 }
 
-/// Some stations, and their clients by session.
-pub(crate) struct Ground {
-    pub stations: BTreeMap<StationId, Station>,
-    pub terminals: BTreeMap<usize, Terminal>,
-}
-
-impl Ground {
-    pub fn terminal(&mut self, session: usize) -> &mut Terminal {
-        self.terminals.entry(session).or_insert_with(|| Terminal::new(session))
+impl World<'_> {
+    /// What the session's client is given, once its station has noted that.
+    pub(crate) fn pass(&mut self, session: usize, message: HostMessage) -> Option<HostMessage> {
+        let id = self.env.setup.station_of_client(session);
+        let station = &mut self.stations.entry(id).or_default().process;
+        let passed = station.pass(self.env.time(), self.terminals[session].session, message);
+        self.poll_station(id);
+        passed
     }
 
-    /// The session's client is given the message once its station has noted it.
-    pub fn pass(&mut self, env: &mut Environment, session: usize, from: HostId, message: HostMessage) {
-        let (id, of) = (env.setup.station_of_client(session), self.terminal(session).session);
-        let passed = self.stations.entry(id).or_default().process.pass(env.time(), of, message);
-        self.poll_station(env, id);
-        if let Some(message) = passed {
-            self.terminal(session).receive(env, from, message);
-        }
-    }
-
-    pub fn tell_station(
-        &mut self,
-        env: &mut Environment,
-        id: StationId,
-        from: ProcessId,
-        message: ToStation,
-    ) {
+    pub(crate) fn tell_station(&mut self, id: StationId, from: ProcessId, message: ToStation) {
         let input = StationInput::Host { from, message };
-        self.stations.entry(id).or_default().process.handle(env.time(), input);
-        self.poll_station(env, id);
+        self.stations.entry(id).or_default().process.handle(self.env.time(), input);
+        self.poll_station(id);
     }
 
-    pub fn sync_station(&mut self, env: &mut Environment, id: StationId) {
-        if self.stations.entry(id).or_default().alarm.rings(env.now()) {
-            self.poll_station(env, id);
+    pub(crate) fn sync_station(&mut self, id: StationId) {
+        if self.stations.entry(id).or_default().alarm.rings(self.env.now()) {
+            self.poll_station(id);
         }
     }
 
-    fn poll_station(&mut self, env: &mut Environment, id: StationId) {
-        let station = self.stations.entry(id).or_default();
+    fn poll_station(&mut self, id: StationId) {
+        let (env, station) = (&mut self.env, self.stations.entry(id).or_default());
         for action in station.process.poll(env.time()) {
             if let StationAction::Send { to, message } = action
                 && let Some(delay) = env.station_delay(id, to.host)

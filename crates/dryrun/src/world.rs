@@ -1,94 +1,79 @@
-//! The event loop. It goes in rounds: the shards handle their events side by side, and then one thread carries out what
-//! they did to the links and to each other, in order of time.
-//!
-//! A round is as long as the shortest light time, so nothing that is sent over a link in it can arrive in it.
+//! The event loop.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use statite_check::Distribution;
+use statite_protocol::ClientEvent;
 use statite_protocol::wire::Request;
-use statite_sky::ProcessId;
+use statite_simhost::Agenda;
+use statite_sky::{ProcessId, StationId};
 
 use crate::client::Terminal;
 use crate::containment::Containment;
-use crate::environment::{Environment, Shared};
-use crate::event::{Event, WorldEvent};
+use crate::environment::Environment;
+use crate::event::Event;
 use crate::host::Process;
 use crate::load::Load;
-use crate::recorder::{Recorder, Trace};
+use crate::network::Network;
+use crate::recorder::Recorder;
 use crate::report::Report;
-use crate::schedule::{Effect, Letter};
 use crate::setup::{Change, Error, Setup};
-use crate::shard::{Shard, run_side_by_side};
+use crate::station::Station;
 
 /// How often the hosts in range of each site are looked up.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// How often recordings that no log refers to are freed.
-const FORGET_EVERY: Duration = Duration::from_secs(5);
 /// After the last input, a refused session has this long to reopen.
 const REOPEN_WITHIN: Duration = Duration::from_secs(60);
-/// What takes no light time, such as a fault or a word between cells, is at most this late.
-const LONGEST_ROUND: Duration = Duration::from_millis(2);
 
 pub(crate) struct World<'a> {
-    pub setup: &'a Setup,
-    /// The end of the last round.
-    pub now: Duration,
-    pub shared: Shared<'a>,
-    pub shards: Vec<Shard>,
-    pub recorder: Recorder<'a>,
-    /// The shortest light time between any site and a host.
-    least_ground_delay: Duration,
-    /// What is still to be carried out of this round, latest first.
-    effects: Vec<(Duration, Effect)>,
+    pub env: Environment<'a>,
+    /// By [`ProcessId::index`]. A process is started when it is first needed.
+    processes: Vec<Option<Box<Process>>>,
+    pub is_down: Vec<bool>,
+    pub terminals: Vec<Terminal>,
+    pub stations: BTreeMap<StationId, Station>,
 }
 
 impl<'a> World<'a> {
-    pub fn new(setup: &'a Setup, trace: Option<Trace<'a>>) -> Self {
-        Self {
+    pub fn new(setup: &'a Setup, trace: Option<&'a dyn Fn(&str)>) -> Self {
+        let env = Environment {
             setup,
-            now: Duration::ZERO,
-            shared: Shared::new(setup),
-            shards: (0..setup.shard_count()).map(|number| Shard::new(number, setup.scenario.seed)).collect(),
+            agenda: Agenda::new(),
+            network: Network::new(setup),
             recorder: Recorder::new(setup, trace),
-            least_ground_delay: LONGEST_ROUND,
-            effects: Vec::new(),
-        }
+            random: fastrand::Rng::with_seed(setup.scenario.seed),
+            numbers: BTreeMap::new(),
+            recordings: vec![BTreeMap::new(); setup.sessions.len()],
+            payloads: BTreeMap::new(),
+            overhead: Vec::new(),
+            station_sites: (setup.sessions.iter())
+                .flat_map(|it| setup.stations(it.site).map(|station| (station, it.site)))
+                .collect(),
+            origin: Instant::now(),
+        };
+        let hosts = setup.sky.host_count() as usize;
+        let processes = (0..hosts * usize::from(setup.scenario.hosts.cells)).map(|_| None).collect();
+        Self { env, processes, is_down: vec![false; hosts], terminals: Vec::new(), stations: BTreeMap::new() }
     }
 
     pub fn run(mut self) -> Result<Report, Error> {
-        let (setup, sessions) = (self.setup, 0..self.setup.sessions.len());
-        self.handle(self.now, WorldEvent::Look);
+        let setup = self.env.setup;
+        self.look();
         self.create_sessions()?;
-        self.carry_out_effects();
-        setup.changes.iter().for_each(|&(at, change)| self.plan(at, WorldEvent::Change(change)));
-        self.plan(FORGET_EVERY, WorldEvent::Forget);
-        while self.now < setup.end() {
-            self.round();
+        setup.changes.iter().for_each(|&(at, change)| self.env.agenda.at(at, Event::Change(change)));
+        while self.env.now() < setup.end() {
+            self.step();
         }
-        let (links, [live_bytes, bulk_bytes]) = (self.shared.network.carried(), self.shared.network.sent);
-        let expect = &setup.scenario.expect;
-        let awaits_all = expect.limits_latency();
-        while self.now < setup.end() + REOPEN_WITHIN
-            && sessions
-                .clone()
-                .any(|it| self.terminal(it).is_refused() || (awaits_all && !self.terminal(it).is_served()))
+        let (links, [live_bytes, bulk_bytes]) = (self.env.network.carried(), self.env.network.sent);
+        while self.env.now() < setup.end() + REOPEN_WITHIN && self.terminals.iter().any(Terminal::is_refused)
         {
-            self.round();
+            self.step();
         }
-        let mut latencies = Distribution::default();
-        sessions.clone().for_each(|it| latencies.merge(&self.terminal(it).latencies));
-        let unserved = sessions.clone().map(|it| self.terminal(it).unserved()).sum();
-        let latency_ms = latencies.spread_ms();
-        sessions.for_each(|session| self.note_ending(session));
-        let sessions = self.recorder.into_reports();
+        (0..setup.sessions.len()).for_each(|session| self.note_ending(session));
+        let sessions = self.env.recorder.into_reports();
         Ok(Report {
             load: Load::of(setup),
             containment: Containment::of(setup, &sessions),
-            latency_ms,
-            missed_latencies: expect.missed_latencies(&latency_ms, unserved),
             sessions,
             links,
             live_bytes,
@@ -96,87 +81,40 @@ impl<'a> World<'a> {
         })
     }
 
-    fn round(&mut self) {
-        let shared = &self.shared;
-        if let [only] = &mut self.shards[..] {
-            // No other thread waits for it, so nothing needs to be late.
-            self.now = only.run(shared, |schedule| schedule.effects.is_empty());
-        } else {
-            let start = self.shards.iter().map(|shard| shard.next).fold(Duration::MAX, Duration::min);
-            let length = self.least_ground_delay.min(shared.network.least_delay);
-            // Agendas count in microseconds.
-            let end = Duration::from_micros(((start + length).as_micros().max(start.as_micros() + 2)) as u64);
-            run_side_by_side(&mut self.shards, shared, end);
-            self.now = end;
-        }
-        self.carry_out_effects();
-    }
-
-    fn carry_out_effects(&mut self) {
-        loop {
-            self.shards.iter_mut().for_each(|shard| self.effects.extend(shard.effects.drain(..).rev()));
-            if self.effects.is_empty() {
-                return;
-            }
-            self.effects.sort_by_key(|&(at, _)| Reverse(at));
-            while let Some((at, effect)) = self.effects.pop() {
-                match effect {
-                    Effect::Post { at, letter } => self.post(at, letter),
-                    Effect::Send { stream, bytes, spread, letter } => {
-                        self.shared.network.send(at, stream, bytes, spread, letter)
-                    }
-                    Effect::Other(act) => act(self, at),
+    fn step(&mut self) {
+        match self.env.agenda.advance().expect("the next look at the sky is always due") {
+            Event::Host { to, life, event } => {
+                if life.is_none() || self.process(to).map(|process| process.life) == life {
+                    self.with_process(to, |process, env| process.handle(env, event));
                 }
-                self.collect_from_network();
             }
-        }
-    }
-
-    fn collect_from_network(&mut self) {
-        for (at, Letter { shard, event }) in self.shared.network.arrivals.drain(..) {
-            self.shards[shard].receive(at.max(self.now), event);
-        }
-        match self.shared.network.next_retry.take() {
-            Some((at, stream)) if at < self.now => {
-                let retry = Effect::Other(Box::new(move |world, at| world.shared.network.retry(at, stream)));
-                self.effects.insert(self.effects.partition_point(|&(other, _)| other > at), (at, retry));
+            Event::Reply { session, from, message } => {
+                if let Some(message) = self.pass(session, message) {
+                    self.terminals[session].receive(&self.env, from, message);
+                    self.poll_client(session);
+                }
             }
-            Some((at, stream)) => self.plan(at, WorldEvent::Retry(stream)),
-            None => {}
-        }
-    }
-
-    fn post(&mut self, at: Duration, Letter { shard, event }: Letter) {
-        self.shards[shard].receive(at.max(self.now), event);
-    }
-
-    pub fn plan(&mut self, at: Duration, event: WorldEvent) {
-        self.post(at, self.shared.address(Event::World(event)));
-    }
-
-    pub fn handle(&mut self, due: Duration, event: WorldEvent) {
-        match event {
-            WorldEvent::Open(session) => self.open(session),
-            WorldEvent::Close(session) => self.close(session),
-            WorldEvent::Retry(stream) => self.shared.network.retry(due, stream),
-            WorldEvent::Change(change) => self.change(change),
-            WorldEvent::Look => {
-                self.look();
-                self.plan(due + LOOK_EVERY, event);
+            Event::ToStation { to, from, message } => self.tell_station(to, from, *message),
+            Event::SyncStation(station) => self.sync_station(station),
+            Event::Open(session) => self.open(session),
+            Event::Close(session) => self.close(session),
+            Event::Offer(session) => {
+                self.terminals[session].offer(&mut self.env);
+                self.poll_client(session);
             }
-            WorldEvent::Forget => {
-                self.forget_recordings();
-                self.plan(due + FORGET_EVERY, event);
+            Event::WakeClient(session) => {
+                if self.terminals[session].alarm.rings(self.env.now()) {
+                    self.poll_client(session);
+                }
             }
+            Event::Retry(stream) => self.env.network.retry(&mut self.env.agenda, stream),
+            Event::Change(change) => self.change(change),
+            Event::Look => self.look(),
         }
-    }
-
-    pub fn terminal(&self, session: usize) -> &Terminal {
-        &self.shards[self.setup.shard_of_client(session)].ground.terminals[&session]
     }
 
     pub fn process(&self, id: ProcessId) -> Option<&Process> {
-        self.shards[self.setup.shard_of_process(id)].processes.0.get(&id).map(|it| &**it)
+        self.processes[id.index(self.env.setup.sky.host_count())].as_deref()
     }
 
     /// `None` if the host is down.
@@ -185,61 +123,61 @@ impl<'a> World<'a> {
         id: ProcessId,
         act: impl FnOnce(&mut Process, &mut Environment) -> T,
     ) -> Option<T> {
-        let shard = &mut self.shards[self.setup.shard_of_process(id)];
-        shard.act(&self.shared, self.now, |processes, _, env| Some(act(processes.started(id, env)?, env)))
+        let (index, env) = (id.index(self.env.setup.sky.host_count()), &mut self.env);
+        let start = || Box::new(Process::new(id, env));
+        let process =
+            (!self.is_down[id.host.0 as usize]).then(|| self.processes[index].get_or_insert_with(start))?;
+        Some(act(process, env))
     }
 
     fn look(&mut self) {
-        let (sky, now) = (&self.setup.sky, self.now);
+        let (sky, now) = (&self.env.setup.sky, self.env.now());
         let windows: Vec<_> = sky.sites().map(|site| sky.in_range(site, now)).collect();
         let overhead = sky.sites().zip(&windows).map(|(site, windows)| {
             windows.iter().filter_map(|it| Some((it.host, sky.ground_delay(it.host, site, now)?))).collect()
         });
-        self.shared.overhead = overhead.collect();
-        self.least_ground_delay =
-            self.shared.overhead.iter().flatten().map(|&(_, delay)| delay).fold(LONGEST_ROUND, Duration::min);
-        let terminals = self.shards.iter_mut().flat_map(|shard| shard.ground.terminals.values_mut());
-        terminals.for_each(|terminal| terminal.look(&self.shared));
-        self.recorder.look(now, &windows);
-    }
-
-    fn forget_recordings(&self) {
-        let mut oldest = BTreeMap::new();
-        let processes = self.shards.iter().flat_map(|shard| shard.processes.0.values());
-        for (session, start) in processes.flat_map(|process| process.log_starts()) {
-            oldest.entry(session).and_modify(|oldest| *oldest = start.min(*oldest)).or_insert(start);
-        }
-        for (session, start) in oldest {
-            self.shared.recordings[self.shared.numbers[&session]].forget_before(start);
-        }
+        self.env.overhead = overhead.collect();
+        self.terminals.iter_mut().for_each(|terminal| terminal.look(&self.env));
+        self.env.recorder.look(now, &windows);
+        self.env.agenda.after(LOOK_EVERY, Event::Look);
     }
 
     fn change(&mut self, change: Change) {
-        let (setup, now) = (self.setup, self.now);
+        let (setup, now) = (self.env.setup, self.env.now());
         let cells = setup.scenario.hosts.cells;
-        self.recorder.on_change(now, change);
+        self.env.recorder.on_change(now, change);
         match change {
             Change::Kill(host) => {
-                self.shared.is_down[host.0 as usize] = true;
-                host.processes(cells)
-                    .for_each(|id| _ = self.shards[setup.shard_of_process(id)].processes.0.remove(&id));
+                self.is_down[host.0 as usize] = true;
+                host.processes(cells).for_each(|id| self.processes[id.index(setup.sky.host_count())] = None);
             }
-            Change::Restart(host) => self.shared.is_down[host.0 as usize] = false,
+            Change::Restart(host) => self.is_down[host.0 as usize] = false,
             // Each job asks the setup for its host's speed.
             Change::Speed(..) => {}
-            Change::Limp(number) => self.aim(number),
             Change::Drain(host, drains) => {
                 for id in host.processes(cells) {
                     self.with_process(id, |process, env| process.operate(env, Request::Drain(drains)));
                 }
             }
             Change::DrainPlane(session, lasts) => {
-                let plane = self.recorder.source(session).and_then(|source| setup.sky.plane(source));
+                let plane = self.env.recorder.source(session).and_then(|source| setup.sky.plane(source));
                 for host in setup.sky.hosts().filter(|&host| setup.sky.plane(host) == plane) {
                     self.change(Change::Drain(host, true));
-                    let heal = |lasts| self.plan(now + lasts, WorldEvent::Change(Change::Drain(host, false)));
+                    let heal =
+                        |lasts| self.env.agenda.after(lasts, Event::Change(Change::Drain(host, false)));
                     lasts.into_iter().for_each(heal);
                 }
+            }
+        }
+    }
+
+    fn poll_client(&mut self, session: usize) {
+        self.terminals[session].poll(&mut self.env);
+        while let Some(event) = self.terminals[session].client.next_event() {
+            match event {
+                ClientEvent::Refused(_) if !self.terminals[session].is_closed() => self.note_refusal(session),
+                ClientEvent::Reopened => self.env.recorder.on_reopened(self.env.now(), session),
+                _ => {}
             }
         }
     }

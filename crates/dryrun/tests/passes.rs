@@ -126,7 +126,8 @@ fn a_seed_decides_the_whole_run() {
 
 #[test]
 fn a_fault_that_cannot_be_injected_is_named() {
-    let faults = r#"faults = [{ kind = "kill", target = 1, at = "9s" }, { kind = "full-disk", target = 1, at = "9s" }]"#;
+    let faults =
+        r#"faults = [{ kind = "kill", target = 1, at = "9s" }, { kind = "freeze", target = 1, at = "9s" }]"#;
     assert_eq!(pass(30.0, [1.0; 3], faults).left_out, [1]);
 }
 

@@ -38,7 +38,7 @@ pub struct Settings {
     /// The largest packet that links carry, its 28 bytes of IP and UDP headers included.
     pub mtu: usize,
     pub live_threads: usize,
-    /// Cores that nothing else runs on. A live thread that has one polls there, and the others only help.
+    /// Cores that nothing else runs on. A live thread that has one polls there instead of sleeping.
     pub live_cores: Vec<usize>,
     pub bulk_threads: usize,
     /// `None` when everything runs on this machine.
@@ -68,9 +68,8 @@ pub struct Fleet {
     /// Where each relay listens: for live traffic at this UDP port, and for bulk at the next.
     pub machines: Vec<SocketAddr>,
     pub this: usize,
-    /// Each process's machine, by [`ProcessId::index`](statite_sky::ProcessId::index). Packets for a process that has
-    /// none count as strays.
-    pub host_machines: Vec<Option<usize>>,
+    /// Each process's machine, by [`ProcessId::index`](statite_sky::ProcessId::index).
+    pub host_machines: Vec<usize>,
     /// The most UDP payload in one trunk datagram. Keep it under the real network's MTU.
     pub datagram_bytes: usize,
     /// How long a packet may wait for others to share its datagram. It counts towards its delay.
@@ -89,7 +88,7 @@ impl Fleet {
         Self {
             machines,
             this,
-            host_machines: host_machines.into_iter().map(Some).collect(),
+            host_machines,
             datagram_bytes: 59_000,
             linger: Duration::from_micros(500),
             pair_bytes_per_second: u64::MAX,
@@ -132,7 +131,7 @@ impl Settings {
     pub(crate) fn machine_of(&self, party: Party, hosts: u32) -> Option<usize> {
         match (party, &self.fleet) {
             (Party::Terminal(id), _) => self.terminals.get(id.0 as usize).map(|terminal| terminal.machine),
-            (Party::Host(id), Some(fleet)) => *fleet.host_machines.get(id.index(hosts))?,
+            (Party::Host(id), Some(fleet)) => fleet.host_machines.get(id.index(hosts)).copied(),
             (Party::Host(id), None) => (id.cell.0 < self.cells).then_some(0),
         }
     }
@@ -178,7 +177,7 @@ impl Settings {
                     format!("machine {machine} needs an IPv4 address and a port from 1 to 65,534"),
                 )?;
             }
-            homes.extend(host_machines.iter().flatten().chain([this]));
+            homes.extend(host_machines.iter().chain([this]));
         }
         let last = homes.into_iter().max().unwrap_or(0);
         require(

@@ -24,9 +24,6 @@ pub struct HostConfig {
     pub cluster: PathBuf,
     /// This host's certificate and private key.
     pub credentials: PathBuf,
-    /// The directory with the secrets that the cluster file's services name. They are read for each call.
-    #[serde(default = "default_secrets")]
-    pub secrets: PathBuf,
     /// Where logs are kept. Every acknowledgement waits for a sync on a disk like this one.
     pub log_directory: PathBuf,
     /// Where bases and bundles are kept.
@@ -151,11 +148,6 @@ pub struct Tuning {
     /// Whether bases are paced to meet their deadlines, and yield to live traffic. Otherwise they are sent as
     /// fast as possible.
     pub paced_seeding: bool,
-    /// A session is parked once it has had no client for this long. It then stops following the sky and frees its
-    /// memory, and its next client waits for a few seconds.
-    #[serde(with = "humantime_serde")]
-    #[schemars(with = "String")]
-    pub park_after: Duration,
 }
 
 /// How a projection that is behind gets hot.
@@ -178,10 +170,6 @@ pub enum ConfigError {
     Syntax { path: PathBuf, cause: Box<toml::de::Error> },
 }
 
-fn default_secrets() -> PathBuf {
-    "secrets".into()
-}
-
 fn default_file_pool_mib() -> u64 {
     statite_store::Settings::default().file_pool_bytes >> 20
 }
@@ -202,7 +190,6 @@ impl HostConfig {
             cell: 0,
             cluster,
             credentials,
-            secrets: data.join(default_secrets()),
             log_directory: data.join("log"),
             base_directory: data.join("bases"),
             share_file_pool: false,
@@ -222,8 +209,8 @@ impl HostConfig {
             fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Syntax { path: path.into(), cause: Box::new(cause) })?;
-        let Self { cluster, credentials, secrets, log_directory, base_directory, .. } = &mut config;
-        for relative in [cluster, credentials, secrets, log_directory, base_directory] {
+        let Self { cluster, credentials, log_directory, base_directory, .. } = &mut config;
+        for relative in [cluster, credentials, log_directory, base_directory] {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
         }
         Ok(config)
@@ -270,7 +257,6 @@ impl Tuning {
             log_cache_bytes: self.log_cache_kib.saturating_mul(1 << 10),
             least_log_bytes: bytes(Some(self.least_log_mib)),
             log_budget_bytes: bytes(Some(self.log_budget_mib)),
-            park_after: self.park_after,
             ..Settings::default()
         }
     }
@@ -295,7 +281,6 @@ impl Default for Tuning {
             least_log_mib: usual.least_log_bytes >> 20,
             log_budget_mib: usual.log_budget_bytes >> 20,
             paced_seeding: true,
-            park_after: usual.park_after,
         }
     }
 }

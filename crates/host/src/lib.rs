@@ -30,7 +30,6 @@ mod directories;
 mod environment;
 mod error;
 mod host;
-mod jobs;
 mod live;
 mod machine;
 mod mail;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use common::{Fleet, eventually, still_sky};
 use statite_admin::NewSession;
-use statite_client::{ClientSettings, Credential, Grant, LiveInput, Options, Session, Start, Tracks};
+use statite_client::{Grant, Options, Session};
 use statite_membrane::{Assets, Bundle, Engine, Manifest};
 use statite_protocol::wire::Reason;
 use statite_protocol::{ClientEvent, HostId, Notice, Position, Seq, SiteId};
@@ -25,15 +25,16 @@ fn open_session_with(fleet: &mut Fleet, name: &str, limits: &str, on_input: &str
         r#"(module (import "statite_v1" "asset_read" (func $read (param i32 i32 i32 i32 i32) (result i32)))
             (memory 1) (func $deep (call $deep)) (func (export "statite_input") (param i32 i32) {on_input}))"#
     );
-    let token = create(fleet, name, limits, &module);
-    Session::open(fleet.operator.cluster(), token, Options::default()).unwrap()
-}
-
-fn create(fleet: &mut Fleet, name: &str, limits: &str, module: &str) -> Credential {
     let (manifest, module) = (manifest(limits), wat::parse_str(module).unwrap());
     let bundle = Bundle::new(&manifest, &module, &Assets::new()).unwrap();
     let id = fleet.operator.create(&NewSession::new(name, SiteId(0), bundle.bytes().clone())).unwrap().id();
-    fleet.key.token(Grant { session: id.0, client: 0, site: "farm".parse().unwrap(), cell: <_>::default() })
+    let token = fleet.key.token(Grant {
+        session: id.0,
+        client: 0,
+        site: "farm".parse().unwrap(),
+        cell: <_>::default(),
+    });
+    Session::open(fleet.operator.cluster(), token, Options::default()).unwrap()
 }
 
 /// There are only three hosts, so every session shares all of its hosts with the healthy one. If the fatal
@@ -201,46 +202,4 @@ fn a_turn_of_long_host_calls_fails_at_its_time_limit() {
     assert!(why.contains("ran for over 100ms"), "{why}");
     neighbour.served_by(|_| true);
     neighbour.finish();
-}
-
-/// Ordinary outputs of this size would have the client held back, and then removed.
-#[test]
-fn transient_outputs_that_nobody_takes_hold_nothing_up() {
-    let mut fleet = Fleet::start(still_sky(3));
-    let module = r#"(module (import "statite_v1" "broadcast_transient" (func $emit (param i32 i32 i32 i32) (result i32)))
-        (memory 17)
-        (func $expect (param $track i32) (param $length i32) (param $result i32)
-         (if (i32.ne (call $emit (local.get $track) (i32.const 0) (i32.const 0) (local.get $length)) (local.get $result))
-          (then unreachable)))
-        (func (export "statite_input") (param i32 i32)
-         (call $expect (i32.const 16) (i32.const 0) (i32.const -3))
-         (call $expect (i32.const 0) (i32.const 1048577) (i32.const -1))
-         (call $expect (local.get 1) (i32.const 1048576) (i32.const 0))))"#;
-    let token = create(&mut fleet, "floods", "capabilities.output = true", module);
-    let settings = ClientSettings { tracks: Tracks::ALL, ..ClientSettings::default() };
-    let options = Options { start: Start::Afresh, settings, bind: None };
-    let open = || Session::open(fleet.operator.cluster(), token.clone(), options.clone()).unwrap();
-    let first = open();
-    let last = (0..48).map(|_| first.send(Vec::new()).unwrap()).max().unwrap();
-    eventually("the inputs are saved", || first.wait_until_saved(last).ok());
-    drop(first);
-
-    let second = open();
-    let [stale, fresh] =
-        [0, 60].map(|seconds| second.send_live(LiveInput::new("x", Duration::from_secs(seconds))).unwrap());
-    let mut events = Vec::new();
-    let output =
-        eventually("an output comes", || match second.next_event_within(Duration::from_millis(10))? {
-            ClientEvent::Transient(output) => Some(output),
-            other => {
-                events.push(other);
-                None
-            }
-        });
-    assert_eq!((output.track.number(), output.number, output.payload.len()), (1, Seq(1), 1 << 20));
-    assert!(events.contains(&ClientEvent::LiveDropped { ticket: stale }), "{events:?}");
-    assert!(
-        events.contains(&ClientEvent::LiveSent { ticket: fresh, input: Seq(49), is_last: true }),
-        "{events:?}"
-    );
 }

@@ -4,7 +4,7 @@ mod common;
 
 use std::time::Duration;
 
-use common::{Fleet, Technician, eventually, still_sky};
+use common::{Fleet, eventually, still_sky};
 use statite_host::config::{CatchUp, Engine};
 use statite_protocol::{HostId, MoveCause, Notice};
 use statite_sky::{SkyConfig, Train};
@@ -44,13 +44,13 @@ fn a_session_follows_the_sky_and_leaves_nothing_behind() {
 #[test]
 fn a_session_survives_a_move_and_then_the_loss_of_its_source_and_that_disk() {
     let mut fleet = Fleet::start(still_sky(5));
-    // The outsider may be the interpreter, and no session moves to a host that cannot keep up with it.
-    let mut technician = fleet.open_session_with(|settings| settings.compute_us = 1.0);
+    let mut technician = fleet.open_session();
     technician.served_by(|_| true);
 
     let crew = fleet.settled().status().crew.hosts();
     let outsider = (0..5).map(HostId).find(|host| !crew.contains(host)).unwrap();
-    fleet.move_to(&mut technician, outsider);
+    fleet.operator.move_session(technician.id, Some(outsider)).unwrap();
+    technician.served_by(|host| host == outsider);
 
     fleet.settled();
     drop(fleet.take(outsider));
@@ -89,16 +89,16 @@ fn a_session_reopens_from_a_saved_base_after_every_host_has_crashed() {
 fn a_draining_host_stops_once_no_crew_needs_it() {
     let mut fleet = Fleet::start_with(still_sky(4), |config| config.drain_time *= 10);
     let mut technician = fleet.open_session();
-    let drain = |fleet: &mut Fleet, technician: &mut Technician, source| {
-        let host = fleet.take(source);
-        host.stopper().drain();
-        let stopped = std::thread::spawn(|| host.wait());
-        technician.work_until("the host stops", |_| stopped.is_finished());
-        stopped.join().unwrap().unwrap();
-        let (_, status) = eventually("there is a source", || fleet.operator.source_of(technician.id).ok());
-        assert!(!status.crew.hosts().contains(&source));
-    };
-    assert_eq!(fleet.cause_of_move_after(&mut technician, drain, Fleet::boot), MoveCause::Draining);
+    let first = technician.served_by(|_| true);
+
+    let host = fleet.take(first);
+    host.stopper().drain();
+    let stopped = std::thread::spawn(|| host.wait());
+    technician.served_by(|host| host != first);
+    technician.work_until("the host stops", |_| stopped.is_finished());
+    stopped.join().unwrap().unwrap();
+    assert!(fleet.has_noticed(|notice| matches!(notice, Notice::Fencing { why: MoveCause::Draining, .. })));
+    assert!(!fleet.operator.source_of(technician.id).unwrap().1.crew.hosts().contains(&first));
     technician.finish();
 }
 
@@ -111,7 +111,7 @@ fn a_projection_that_is_far_behind_delta_syncs_to_the_right_state() {
 
     drop(fleet.take(laggard));
     technician.work_until("there is a backlog", |me| me.outputs.len() > 3000);
-    fleet.watcher.notices.lock().retain(|(_, notice)| matches!(notice, Notice::TookOver { .. }));
+    fleet.watcher.notices.lock().clear();
     // A quick processor would replay the whole backlog before the copy had been measured, and rightly make no delta sync.
     fleet.watcher.least_turn_times.lock().push((laggard, Duration::from_micros(400)));
     fleet.boot(laggard);
@@ -121,7 +121,8 @@ fn a_projection_that_is_far_behind_delta_syncs_to_the_right_state() {
     fleet.watcher.least_turn_times.lock().clear();
 
     fleet.settled();
-    fleet.move_to(&mut technician, laggard);
+    fleet.operator.move_session(technician.id, Some(laggard)).unwrap();
+    technician.served_by(|host| host == laggard);
     assert!(!fleet.has_noticed(|notice| matches!(notice, Notice::CopyFailed(_))));
     technician.finish();
 }
@@ -131,9 +132,11 @@ fn a_source_that_slows_down_is_left() {
     let mut fleet = Fleet::start_with(still_sky(4), |config| config.engine = Engine::Cranelift);
     let mut technician = fleet.open_session();
     fleet.settled();
-    let slow_down =
-        |fleet: &mut Fleet, _: &mut Technician, source| fleet.watcher.speeds.lock().push((source, 0.002));
-    let mend = |fleet: &mut Fleet, _| fleet.watcher.speeds.lock().clear();
-    assert_eq!(fleet.cause_of_move_after(&mut technician, slow_down, mend), MoveCause::TooSlow);
+    let first = fleet.operator.source_of(technician.id).unwrap().0;
+    technician.served_by(|host| host == first);
+
+    fleet.watcher.speeds.lock().push((first, 0.002));
+    technician.served_by(|host| host != first);
+    assert!(fleet.has_noticed(|notice| matches!(notice, Notice::Fencing { why: MoveCause::TooSlow, .. })));
     technician.finish();
 }

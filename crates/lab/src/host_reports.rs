@@ -30,7 +30,6 @@ pub(crate) struct SessionHistory {
     pub cell: CellId,
     pub roles: Roles,
     pub seedings: Seedings,
-    pub elections: u64,
     pub sources: BTreeMap<Term, HostId>,
 }
 
@@ -61,8 +60,7 @@ impl HostReports {
             history.cell = cell;
             history.roles.note(host, notice);
             history.seedings.note(at, host, notice);
-            if let Notice::TookOver { term, fenced_from } = *notice {
-                history.elections += u64::from(fenced_from.is_none() && !history.sources.is_empty());
+            if let Notice::TookOver { term, .. } = *notice {
                 history.took_over(term, host);
             }
         });

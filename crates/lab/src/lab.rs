@@ -48,9 +48,6 @@ pub struct Options {
     pub place: Option<Place>,
     /// The periods in which the scenario's load exceeds capacity, as computed by the dry-run crate.
     pub overloads: Vec<Overload>,
-    /// The cluster file's named services, and the directory of their secrets.
-    pub services: statite_cluster::Services,
-    pub secrets: PathBuf,
 }
 
 /// A scenario whose hosts are running. Dropping it ends them and removes their data.
@@ -88,8 +85,6 @@ impl Options {
             gateways: Vec::new(),
             place: None,
             overloads: Vec::new(),
-            services: Default::default(),
-            secrets: PathBuf::new(),
         })
     }
 
@@ -135,8 +130,6 @@ impl Lab {
             terminals: terminals(&fleet, &plans),
             gateways: options.gateways.clone(),
             program: &options.program,
-            services: &options.services,
-            secrets: &options.secrets,
             output: &out.join("hosts"),
         })?;
         let sink = Sink::start(fleet.place.listen_at(fleet.place.sink()), clock, host_reports.clone())
@@ -331,7 +324,7 @@ fn setup_time(plans: &[SessionPlan], layout: &Layout, place: &Place) -> Duration
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(4 * plans.len()).clamp(1, 16);
     let gib = plans.iter().map(|plan| f64::from(plan.load.state_mib)).sum::<f64>() / 1024.0;
     let filling = COPIES * gib * SECONDS_PER_GIB / cores as f64;
-    let alone = 0.005 * layout.process_count() as f64 + 0.02 * plans.len() as f64 + filling;
+    let alone = 0.005 * layout.processes.len() as f64 + 0.02 * plans.len() as f64 + filling;
     let host_machines = (place.machines.len() - layout.ground).max(1);
     Duration::from_secs_f64(0.5 + alone * (UNEVENNESS / host_machines as f64).min(1.0))
 }

@@ -21,6 +21,7 @@
 //! never judges a promise by a host's own report.
 
 mod bare_path;
+mod calibration;
 mod clock;
 mod cluster;
 mod cores;
@@ -55,6 +56,6 @@ pub use clock::Clock;
 pub use cluster::{StationAccess, Usage};
 pub use error::Error;
 pub use fault_injector::{FaultInjector, Processor};
-pub use faults::{FaultRecord, firings};
+pub use faults::FaultRecord;
 pub use fleet::{Place, Secret};
 pub use lab::{Handle, Lab, Options};

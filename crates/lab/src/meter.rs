@@ -60,7 +60,7 @@ pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
 
 impl Second {
     pub fn usage_at(&self, at_s: f64) -> statite_check::Usage {
-        let crate::Usage { cpu_s, memory_bytes, disk_bytes, file_pool_bytes, open_files, .. } = self.usage;
+        let crate::Usage { cpu_s, memory_bytes, disk_bytes, file_pool_bytes, open_files } = self.usage;
         let link_bytes = self.live_bytes + self.bulk_bytes;
         statite_check::Usage {
             at_s,

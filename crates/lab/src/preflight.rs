@@ -26,7 +26,7 @@ struct Needs {
 impl Needs {
     /// Hosts are spread to even out their load, so a machine's share is proportional to its number of processes.
     fn of(scenario: &Scenario, sessions: &[SessionPlan], layout: &Layout, machine: usize) -> Self {
-        let mut needs = Self { memory: layout.process_count() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
+        let mut needs = Self { memory: layout.processes.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
         for SessionPlan { load, site, .. } in sessions {
             let state = load.state_bytes_after(load.active_during(scenario.duration));
             // One copy for each member, and one for a base that is being written.
@@ -40,7 +40,7 @@ impl Needs {
             needs.logs += MEMBERS * offered.min(longest);
         }
         let part =
-            |all: u64| all / layout.process_count() as u64 * layout.processes_on(machine).count() as u64;
+            |all: u64| all / layout.processes.len() as u64 * layout.processes_on(machine).count() as u64;
         let references: u64 =
             layout.sessions_on(machine, sessions).map(|(_, plan)| plan.load.state_bytes()).sum();
         Self { memory: part(needs.memory) + references, logs: part(needs.logs), bases: part(needs.bases) }

@@ -27,7 +27,6 @@ impl Roles {
             gaps: Vec::new(),
             exact_from: Default::default(),
             hosts_ahead: Default::default(),
-            unshown_gaps: Default::default(),
             confirmed: Term(0),
             loss_accepted: Term(0),
             stopped_at: Default::default(),

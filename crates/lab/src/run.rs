@@ -192,14 +192,11 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     world.feed.publish(Event::Stage { stage: Stage::Running });
     let (own_cpu, mut series, mut peaks) = (usage::cpu(Pid::this()), Vec::new(), meter::Peaks::new());
     let mut machine = (!world.fleet.place.is_alone()).then(|| LoadMeter::new(world.fleet.place.this));
-    let mut written_at_start = None;
     // A machine that has rejoined begins in the middle.
     for second in clock.now().saturating_sub(start).as_secs() + 1.. {
         let (now, figures) = (clock.now(), meter::read(world, &mut peaks));
         machine.iter_mut().for_each(|machine| machine.read(world));
         series.push(figures.usage_at(now.as_secs_f64()));
-        let written = figures.usage.written_bytes;
-        evidence.written_bytes = written - *written_at_start.get_or_insert(written);
         world.fleet.used(figures.usage.cpu_s);
         world.feed.publish(Event::Second(figures));
         if now >= period.end() {

@@ -27,39 +27,15 @@ pub(crate) const fn function(
 pub(crate) const INITIALIZE: Function = function("_initialize", &[], &[], None);
 pub(crate) const START: Function = function("statite_start", &[I32], &[], None);
 pub(crate) const JOINED: Function = function("statite_joined", &[I32], &[], None);
-pub(crate) const LEFT: Function = function("statite_left", &[I32, I32], &[], None);
-pub(crate) const RETURNED: Function = function("statite_returned", &[I32, I32], &[], None);
 pub(crate) const INPUT: Function = function("statite_input", &[I32, I32], &[], None);
 pub(crate) const TIMER: Function = function("statite_timer", &[I64], &[], None);
 pub(crate) const ANSWER: Function = function("statite_answer", &[I64, I32, I32], &[], None);
-pub(crate) const ANSWER_PART: Function = function("statite_answer_part", &[I64, I32, I32, I32], &[], None);
-pub(crate) const OVERDUE: Function = function("statite_effect_overdue", &[I64], &[], None);
 pub(crate) const EXPORT: Function = function("statite_export", &[], &[], None);
 pub(crate) const IMPORT: Function = function("statite_import", &[I32], &[], None);
 pub(crate) const RETRY: Function = function("statite_retry", &[I32], &[I32], None);
 pub(crate) const COLLECT: Function = function("statite_collect", &[], &[], None);
-pub(crate) const JOB_DONE: Function = function("statite_job_done", &[I64, I32, I32], &[], None);
-/// These two are called in a worker, and never in the session's own instance.
-pub(crate) const WORKER_START: Function = function("statite_worker_start", &[I32], &[], None);
-pub(crate) const JOB_RUN: Function = function("statite_job_run", &[I32, I32], &[], None);
-pub(crate) const HANDLERS: &[Function] = &[
-    START,
-    JOINED,
-    LEFT,
-    RETURNED,
-    INPUT,
-    TIMER,
-    ANSWER,
-    ANSWER_PART,
-    OVERDUE,
-    EXPORT,
-    IMPORT,
-    RETRY,
-    COLLECT,
-    JOB_DONE,
-    WORKER_START,
-    JOB_RUN,
-];
+pub(crate) const HANDLERS: [Function; 9] =
+    [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT, RETRY, COLLECT];
 
 /// In an app that exports [`COLLECT`], the turns of this timer call that handler.
 pub(crate) const COLLECTION_TIMER: u64 = u64::MAX - 1;
@@ -78,8 +54,6 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("suspend", &[I32, I32], &[], None),
     function("send", &[I32, I32, I32], &[I32], Some(Output)),
     function("broadcast", &[I32, I32], &[I32], Some(Output)),
-    function("send_transient", &[I32, I32, I32, I32, I32], &[I32], Some(Output)),
-    function("broadcast_transient", &[I32, I32, I32, I32], &[I32], Some(Output)),
     function("clock", &[], &[I64], Some(Clock)),
     function("wall_clock", &[], &[I64], Some(WallClock)),
     function("random", &[I32, I32], &[], Some(Random)),
@@ -89,10 +63,6 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("log", &[I32, I32, I32], &[], Some(Log)),
     function("asset_read", &[I32, I32, I32, I32, I32], &[I32], Some(Assets)),
     function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
-    function("effect_request", &[I32], &[I64], Some(Service)),
-    function("effect_give_up", &[I64], &[I32], Some(Service)),
-    function("answer_headers", &[I32, I32], &[I32], None),
-    function("answer_offset", &[], &[I32], None),
     function("answer_is_cut", &[], &[I32], None),
     function("export_data", &[I32, I32], &[I32], None),
     function("hold_inputs", &[I32], &[], None),
@@ -101,8 +71,6 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("input_ended", &[I32, I64, I32, I32], &[], None),
     function("turn_continues", &[], &[], None),
     function("memory_limit", &[], &[I64], None),
-    function("job_submit", &[I32, I32, I32, I32, I32], &[I64], None),
-    function("job_return", &[I32, I32], &[I32], None),
 ];
 
 /// Why a host call declined. Each depends only on the app's state, so every copy is told the same.
@@ -117,9 +85,9 @@ pub(crate) enum Declined {
 
 /// The bounds on what an app can ask of its host.
 pub mod limits {
-    /// Bytes in one output, or in a body that is given to `effect`.
+    /// Bytes in one output or one effect's body.
     pub const MESSAGE_BYTES: usize = statite_protocol::MAX_PAYLOAD;
-    /// Outputs, effects and jobs in one turn.
+    /// Outputs and effects in one turn.
     pub const TURN_EMISSIONS: usize = 1024;
     /// Their bytes, taken together.
     pub const TURN_EMITTED_BYTES: usize = 1 << 20;
@@ -129,22 +97,7 @@ pub mod limits {
     pub const TURN_LOG_BYTES: usize = 64 << 10;
     /// Bytes in an effect's path, or in that of an open asset.
     pub const PATH_BYTES: usize = 1024;
-    /// These two are for each service. All of them together may have twice the bytes.
     pub const UNANSWERED_EFFECTS: u64 = 256;
-    pub const JOB_ARGUMENT_BYTES: usize = TURN_EMITTED_BYTES;
-    /// The arguments of all jobs that await their results.
-    pub const UNANSWERED_JOB_BYTES: usize = 16 << 20;
-    pub const UNANSWERED_BYTES: usize = 80 << 20;
-    /// Bytes in the body of a request or of its answer.
-    pub const BODY_BYTES: usize = statite_protocol::MAX_BODY;
-    /// Bytes of a lent body that are copied in one turn.
-    pub const PIECE_BYTES: usize = 256 << 10;
-    /// A request's headers, and the bytes of their names and values.
-    pub const HEADERS: u32 = 64;
-    pub const HEADER_BYTES: usize = 16 << 10;
-    /// Named services in a manifest, and the bytes of a name. Each unanswered effect has one in an image's header.
-    pub const SERVICES: usize = 8;
-    pub const SERVICE_NAME_BYTES: usize = 32;
     /// Inputs that the app is still handling after their own turns.
     pub const UNFINISHED_INPUTS: u32 = 16 << 10;
     pub const TIMERS: usize = 1024;

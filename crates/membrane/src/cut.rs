@@ -56,11 +56,17 @@ pub enum Finish {
 }
 
 impl Cut {
-    /// Has the cut write only what differs from `earlier`, and note where. That may be any image, even one from before
-    /// an upgrade.
-    pub fn update(&mut self, earlier: Image) {
+    /// Has the first round overwrite an image that is no longer wanted, which is much cheaper than
+    /// touching fresh memory. It copies every byte, so none of the old ones survives.
+    pub fn overwrite(&mut self, spare: Image) {
         assert_eq!(self.rounds, 0, "the cut has its memory already");
-        self.copy = Some(earlier.memory);
+        self.copy = Some(spare.memory);
+    }
+
+    /// The same, but it writes only what differs from `earlier`, and notes where. That may be any image, even one from
+    /// before an upgrade.
+    pub fn update(&mut self, earlier: Image) {
+        self.overwrite(earlier);
         self.changed = Some(Lines::default());
     }
 
@@ -69,7 +75,7 @@ impl Cut {
         let copy = match &mut self.copy {
             Some(copy) => copy,
             // The first round overwrites every byte.
-            none => none.insert(release::reuse(self.source.size())?),
+            none => none.insert(release::reuse(self.source.size()).map_or_else(|| Region::new(0), Ok)?),
         };
         let added = if self.rounds == 0 { 0 } else { copy.len() }..self.source.size();
         copy.resize(added.end)?;

@@ -42,11 +42,6 @@ impl Engine {
         }
     }
 
-    /// Otherwise the module is rewritten to do it (`load/nans.rs`).
-    pub(crate) fn makes_nans_canonical(self) -> bool {
-        self != Self::Cranelift
-    }
-
     /// The process's one Wasmtime engine of this kind. A host that never runs an app never makes it.
     pub(crate) fn wasmtime(self) -> wasmtime::Result<wasmtime::Engine> {
         let made = &mut MADE.lock()[self as usize];
@@ -67,15 +62,13 @@ impl Engine {
             .wasm_features(WasmFeatures::all(), false)
             // The second memory is the membrane's own: the cards that show which pages were written.
             .wasm_features(FEATURES | WasmFeatures::MULTI_MEMORY, true)
-            .cranelift_nan_canonicalization(self.makes_nans_canonical())
+            .cranelift_nan_canonicalization(true)
             .epoch_interruption(true)
             .max_wasm_stack(REAL_STACK)
             // Nothing here is asynchronous, but Wasmtime wants this to be no smaller.
             .async_stack_size(REAL_STACK)
             // A function's real frame must hold only what that function is counted for.
             .compiler_inlining(Inlining::No)
-            // Its pool of threads would stay for the life of a host.
-            .parallel_compilation(crate::load::is_compiler())
             .with_host_memory(Arc::new(Lender))
             .memory_init_cow(false)
             .memory_may_move(false)

@@ -26,9 +26,19 @@ impl Header {
     /// state therefore counts only while it is not empty.
     pub(crate) fn digest(&self, is_first_revision: bool) -> u64 {
         let Self { bundle, memory_len, globals, state } = self;
-        let State { started, clock, timers, effects, holds_inputs, unfinished, files, closed, process, jobs } =
-            state;
-        let start = (bundle, memory_len, globals, started, clock, timers, effects.counts());
+        let State {
+            started,
+            clock,
+            timers,
+            effects_emitted,
+            effects_answered,
+            holds_inputs,
+            unfinished,
+            files,
+            closed,
+            process,
+        } = state;
+        let start = (bundle, memory_len, globals, started, clock, timers, effects_emitted, effects_answered);
         if is_first_revision {
             let process =
                 process.iter().map(|it| (&it.stack, &it.stdin.unread, it.has_client, it.polling_since));
@@ -42,13 +52,7 @@ impl Header {
                 bytes = append(&stdin.parts, bytes);
             }
         }
-        if !effects.is_plain() {
-            bytes = append(effects, bytes);
-        }
         bytes.extend(Some(closed).filter(|&&it| it != 0));
-        if jobs.has_any() {
-            bytes = append(jobs, bytes);
-        }
         xxh3_64(&bytes)
     }
 
@@ -65,7 +69,7 @@ impl Header {
         {
             return Err(ImageError::MemorySize(memory_len));
         }
-        let State { timers, files, effects, process, .. } = &header.state;
+        let State { timers, files, effects_emitted, effects_answered, process, .. } = &header.state;
         let possible = rest.is_empty()
             && process.is_some() == summary.is_command
             && process.as_ref().is_none_or(|it| it.is_within_limits() && timers.len() <= 1)
@@ -73,8 +77,8 @@ impl Header {
             && header.globals.len() == program.outline.mutable_globals.len()
             && timers.len() <= limits::TIMERS
             && files.len() <= limits::OPEN_FILES
-            && header.state.jobs.is_possible()
-            && effects.is_possible(memory_len);
+            && effects_answered <= effects_emitted
+            && *effects_emitted < i64::MAX as u64;
         if possible { Ok(header) } else { Err(ImageError::Header) }
     }
 }

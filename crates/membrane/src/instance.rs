@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use statite_protocol::{Event, JobResult, Presence, Removal};
+use statite_protocol::Event;
 use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams, WasmResults};
 
 use crate::{
@@ -17,20 +17,13 @@ pub(crate) struct Instance {
     initializers: [Handler<()>; 2],
     start: Handler<u32>,
     joined: Handler<u32>,
-    left: Handler<(u32, u32)>,
-    returned: Handler<(u32, u32)>,
     input: Handler<(u32, u32)>,
     timer: Handler<u64>,
     answer: Handler<(u64, u32, u32)>,
-    answer_part: Handler<(u64, u32, u32, u32)>,
-    overdue: Handler<u64>,
     export: Handler<()>,
     import: Handler<u32>,
     retry: Option<TypedFunc<i32, i32>>,
     collect: Handler<()>,
-    job_done: Handler<(u64, u32, u32)>,
-    worker_start: Handler<u32>,
-    job_run: Handler<(u32, u32)>,
     main: Handler<()>,
     /// Only a command has one.
     unwinder: Option<Arc<Unwinder>>,
@@ -58,20 +51,13 @@ impl Instance {
             ],
             start: handler(store, instance, abi::START.name)?,
             joined: handler(store, instance, abi::JOINED.name)?,
-            left: handler(store, instance, abi::LEFT.name)?,
-            returned: handler(store, instance, abi::RETURNED.name)?,
             input: handler(store, instance, abi::INPUT.name)?,
             timer: handler(store, instance, abi::TIMER.name)?,
             answer: handler(store, instance, abi::ANSWER.name)?,
-            answer_part: handler(store, instance, abi::ANSWER_PART.name)?,
-            overdue: handler(store, instance, abi::OVERDUE.name)?,
             export: handler(store, instance, abi::EXPORT.name)?,
             import: handler(store, instance, abi::IMPORT.name)?,
             retry: handler(store, instance, abi::RETRY.name)?,
             collect: handler(store, instance, abi::COLLECT.name)?,
-            job_done: handler(store, instance, abi::JOB_DONE.name)?,
-            worker_start: handler(store, instance, abi::WORKER_START.name)?,
-            job_run: handler(store, instance, abi::JOB_RUN.name)?,
             main: handler(store, instance, abi::MAIN.name)?,
             unwinder: is_command.then(|| Unwinder::new(store, instance, depth)).transpose()?,
             globals,
@@ -82,7 +68,7 @@ impl Instance {
     /// An event for which the app has no handler is ignored.
     pub fn handle(&self, store: &mut Store<Membrane>, event: &Event) -> Result<()> {
         if let Event::Start { .. } = event {
-            self.initialize(store)?;
+            self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
         }
         if let Some(unwinder) = &self.unwinder {
             store.data_mut().deliver(event)?;
@@ -93,17 +79,6 @@ impl Instance {
         match event {
             Event::Start { args } => self.call(store, &self.start, args.len() as u32),
             Event::Joined { client } => self.call(store, &self.joined, client.0),
-            Event::Presence { client, change } => {
-                let (handler, detail) = match change {
-                    Presence::Away => (&self.left, 0),
-                    Presence::Removed(Removal::Expired) => (&self.left, 1),
-                    Presence::Removed(Removal::FellBehind) => (&self.left, 2),
-                    Presence::Removed(Removal::Barred) => (&self.left, 3),
-                    Presence::Returned => (&self.returned, 0),
-                    Presence::Afresh => (&self.returned, 1),
-                };
-                self.call(store, handler, (client.0, detail))
-            }
             Event::Input { client, payload } => {
                 self.call(store, &self.input, (client.0, payload.len() as u32))
             }
@@ -111,52 +86,19 @@ impl Instance {
                 self.call(store, &self.collect, ())
             }
             Event::Timer { id } => self.call(store, &self.timer, *id),
-            Event::AnswerPart(part) => self.call(
-                store,
-                &self.answer_part,
-                (part.effect.0, part.offset, part.total, part.bytes.len() as u32),
-            ),
-            Event::Overdue { effect } => self.call(store, &self.overdue, effect.0),
-            Event::Answer { effect, status, body } | Event::DetailedAnswer { effect, status, body, .. } => {
-                store.data_mut().turn.answer = event.answer_details().cloned().unwrap_or_default();
+            Event::Answer { effect, status, body } | Event::CutAnswer { effect, status, body } => {
+                store.data_mut().turn.is_answer_cut = matches!(event, Event::CutAnswer { .. });
                 self.call(store, &self.answer, (effect.0, u32::from(*status), body.len() as u32))
-            }
-            Event::JobDone(result) => {
-                let JobResult { job, status, body } = store.data().state.jobs.as_told(result);
-                let len = body.len() as u32;
-                store.data_mut().turn.payload = body;
-                self.call(store, &self.job_done, (job.0, status as u32, len))
             }
             // Both versions are called: the old one to export its data, and then the new one to import it, in place of its start.
             Event::Upgrade { .. } if store.data().turn.exported.is_some() => {
                 self.call(store, &self.export, ())
             }
             Event::Upgrade { .. } => {
-                self.initialize(store)?;
+                self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
                 self.call(store, &self.import, store.data().turn.payload.len() as u32)
             }
         }
-    }
-
-    fn initialize(&self, store: &mut Store<Membrane>) -> Result<()> {
-        self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))
-    }
-
-    pub fn start_worker(&self, store: &mut Store<Membrane>) -> Result<()> {
-        self.initialize(store)?;
-        self.call(store, &self.worker_start, store.data().turn.payload.len() as u32)
-    }
-
-    pub fn run_job(&self, store: &mut Store<Membrane>, flags: u32) -> Result<()> {
-        self.call(store, &self.job_run, (flags, store.data().turn.payload.len() as u32))
-    }
-
-    pub fn follows_presence(&self) -> bool {
-        self.left.is_some() || self.returned.is_some()
-    }
-
-    pub fn takes_parts(&self) -> bool {
-        self.answer_part.is_some()
     }
 
     pub fn can_collect(&self) -> bool {
@@ -171,7 +113,7 @@ impl Instance {
     pub fn retry(&self, store: &mut Store<Membrane>) -> Result<()> {
         let has_steps = match store.data().state.unfinished.next_turn() {
             Retry::Begin(event) => {
-                if let Event::Answer { body, .. } | Event::DetailedAnswer { body, .. } = &event {
+                if let Event::Answer { body, .. } | Event::CutAnswer { body, .. } = &event {
                     store.data_mut().turn.payload = body.clone();
                 }
                 self.call(store, &self.retry, -1)?;

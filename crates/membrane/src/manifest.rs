@@ -1,21 +1,11 @@
 //! The manifest: what an app may do and how much it may use. Nothing is granted by default.
 
-use std::{
-    cell::Cell,
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    path::PathBuf,
-    time::Duration,
-};
+use std::{cell::Cell, collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use statite_protocol::{MOST_WORKERS, Policy, ServiceName};
+use statite_protocol::Policy;
 use url::Url;
-
-use crate::WorkerLimits;
-
-use crate::limits::{SERVICE_NAME_BYTES, SERVICES};
 
 /// An app's `statite.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -37,9 +27,6 @@ pub struct Manifest {
     /// How much the app may use.
     #[serde(default)]
     pub limits: Limits,
-    /// The workers that run the app's jobs, by name. There may be up to 8.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub workers: BTreeMap<String, WorkerLimits>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -92,12 +79,9 @@ pub struct Capabilities {
     /// A directory, relative to the manifest, whose files are bundled for the app to read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub assets: Option<PathBuf>,
-    /// The address of an HTTP or HTTPS service that needs no name and no credential, such as `http://10.0.0.7:8080/orders`.
+    /// The one HTTP or HTTPS service that the app's effects reach, such as `http://10.0.0.7:8080/orders`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub service: Option<String>,
-    /// The named services that the app calls. The cluster file gives their addresses and credentials.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub services: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -187,10 +171,6 @@ impl fmt::Display for Capability {
 }
 
 impl Capabilities {
-    pub(crate) fn has_service(&self, service: &ServiceName) -> bool {
-        service.name().map_or(self.service.is_some(), |name| self.services.contains(name))
-    }
-
     pub fn grants(&self, capability: Capability) -> bool {
         match capability {
             Capability::Clock => self.clock,
@@ -201,7 +181,7 @@ impl Capabilities {
             Capability::Log => self.log,
             Capability::Probe => self.probe,
             Capability::Assets => self.assets.is_some(),
-            Capability::Service => self.service.is_some() || !self.services.is_empty(),
+            Capability::Service => self.service.is_some(),
         }
     }
 }
@@ -255,43 +235,29 @@ impl Manifest {
             }
         }
 
-        let Self { name, limits, workers, .. } = self;
-        let require_name = |key, name: &str| {
-            let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-            require(plain && (1..=64).contains(&name.len()), key, name, "1 to 64 letters, digits, `-` or `_`")
-        };
-        let require_memory = |key, mib: u32| require((1..=4096).contains(&mib), key, mib, "from 1 to 4096");
-        let require_time = |key, time: Duration| {
-            require(!time.is_zero() && time <= Limits::LONGEST_TURN, key, time, "above zero and at most 300s")
-        };
-        require_name("name", name)?;
-        require_memory("limits.memory_mib", limits.memory_mib)?;
-        require_time("limits.turn_time", limits.turn_time)?;
-        require_time("limits.start_time", limits.start_time)?;
-        require(workers.len() <= MOST_WORKERS, "workers", workers.keys(), "at most 8 in number")?;
-        for (name, &WorkerLimits { memory_mib, job_time, start_time, unanswered_jobs: jobs }) in workers {
-            require_name("workers.NAME", name)?;
-            require_memory("workers.NAME.memory_mib", memory_mib)?;
-            require_time("workers.NAME.job_time", job_time)?;
-            require_time("workers.NAME.start_time", start_time)?;
-            require((1..=256).contains(&jobs), "workers.NAME.unanswered_jobs", jobs, "from 1 to 256")?;
+        let Self { name, limits, .. } = self;
+        let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+        require(
+            plain && (1..=64).contains(&name.len()),
+            "name",
+            name,
+            "1 to 64 letters, digits, `-` or `_`",
+        )?;
+        let memory = limits.memory_mib;
+        require((1..=4096).contains(&memory), "limits.memory_mib", memory, "from 1 to 4096")?;
+        for (key, time) in [("limits.turn_time", limits.turn_time), ("limits.start_time", limits.start_time)]
+        {
+            require(
+                !time.is_zero() && time <= Limits::LONGEST_TURN,
+                key,
+                time,
+                "above zero and at most 300s",
+            )?;
         }
         let failures = limits.suspend_after_failures;
         require((1..=16).contains(&failures), "limits.suspend_after_failures", failures, "from 1 to 16")?;
         let Capabilities { clock, timers, .. } = self.capabilities;
         require(clock || !timers, "capabilities.clock", clock, "true, because timers are set by the clock")?;
-        let services = &self.capabilities.services;
-        let is_name = |name: &String| {
-            (1..=SERVICE_NAME_BYTES).contains(&name.len())
-                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
-        };
-        let expected = "at most 8 names, each of 1 to 32 letters, digits, `-` or `_`";
-        require(
-            services.len() <= SERVICES && services.iter().all(is_name),
-            "capabilities.services",
-            services,
-            expected,
-        )?;
         if let Some(service) = &self.capabilities.service {
             let expected = "an address such as `http://host:port/prefix`, with no query and no final `/`";
             require(is_service_address(service), "capabilities.service", service, expected)?;
@@ -356,10 +322,6 @@ mod tests {
             ("[capabilities]\nservice = 'http://host/'", "capabilities.service"),
             ("[limits]\nmemory_mib = 5000", "limits.memory_mib"),
             ("[limits]\nturn_time = '0s'", "limits.turn_time"),
-            ("[workers.a]\njob_time = '301s'", "workers.NAME.job_time"),
-            ("[workers.a]\nunanswered_jobs = 0", "workers.NAME.unanswered_jobs"),
-            ("[workers.'a b']", "workers.NAME"),
-            ("workers = { a={}, b={}, c={}, d={}, e={}, f={}, g={}, h={}, i={} }", "at most 8"),
         ] {
             let error = parse(text).unwrap_err().to_string();
             assert!(error.contains(key), "{error}");

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use statite_protocol::{AnswerDetails, BundleHash, ClientId, Emission, Handling};
+use statite_protocol::{BundleHash, ClientId, Effect, Emission, Handling};
 use statite_sys::thread_time;
 use wasmtime::{Memory, ResourceLimiter};
 
@@ -20,7 +20,6 @@ use crate::{
     state::State,
     tape::{Kind, Revision, Tape},
     time_limit::TimeLimit,
-    worker::InWorker,
 };
 
 pub(crate) struct Membrane {
@@ -40,7 +39,6 @@ pub(crate) struct Membrane {
     pub reading: Reading,
     /// Those for which outputs are kept, if the host has said. Only recording reads it.
     pub clients: Option<Vec<ClientId>>,
-    pub worker: Option<Box<InWorker>>,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
     line: Vec<u8>,
@@ -51,7 +49,7 @@ pub(crate) struct Membrane {
 #[derive(Default)]
 pub(crate) struct Turn {
     pub payload: Bytes,
-    pub answer: AnswerDetails,
+    pub is_answer_cut: bool,
     /// In an input's turn, until the app has said that it continues.
     pub input_from: Option<ClientId>,
     /// The app has left work for the steps of a [retry](crate::unfinished).
@@ -91,7 +89,6 @@ impl Membrane {
             machine_lacks_memory: false,
             reading: Reading::Nothing,
             clients: None,
-            worker: None,
             bindings,
             line: Vec::new(),
             line_level: LogLevel::Info,
@@ -175,6 +172,20 @@ impl Membrane {
         Ok(())
     }
 
+    /// Returns the effect's number.
+    pub fn effect(&mut self, path: &[u8], body: &[u8]) -> Result<u64, Declined> {
+        let path =
+            str::from_utf8(path).ok().filter(|path| stays_in_service(path)).ok_or(Declined::Invalid)?;
+        if self.state.effects_emitted - self.state.effects_answered >= limits::UNANSWERED_EFFECTS {
+            return Err(Declined::TooMany);
+        }
+        self.charge_emission(body)?;
+        let effect = Effect { path: path.to_owned(), body: Bytes::copy_from_slice(body) };
+        self.turn.emitted.push(Emission::Effect(effect));
+        self.state.effects_emitted += 1;
+        Ok(self.state.effects_emitted)
+    }
+
     pub fn input_continues(
         &mut self,
         client: ClientId,
@@ -216,25 +227,18 @@ impl Membrane {
         Ok(())
     }
 
-    pub fn charge_emission(&mut self, bytes: &[u8]) -> Result<(), Declined> {
+    fn charge_emission(&mut self, bytes: &[u8]) -> Result<(), Declined> {
+        let spent = &mut self.turn.spent;
         if bytes.len() > limits::MESSAGE_BYTES {
             return Err(Declined::TooLarge);
         }
-        self.charge_emitted_bytes(bytes.len())
-    }
-
-    pub fn charge_emitted_bytes(&mut self, bytes: usize) -> Result<(), Declined> {
-        if self.worker.is_some() {
-            return Err(Declined::Invalid);
-        }
-        let spent = &mut self.turn.spent;
         if spent.emissions == limits::TURN_EMISSIONS
-            || spent.emitted_bytes + bytes > limits::TURN_EMITTED_BYTES
+            || spent.emitted_bytes + bytes.len() > limits::TURN_EMITTED_BYTES
         {
             return Err(Declined::TooMany);
         }
         spent.emissions += 1;
-        spent.emitted_bytes += bytes;
+        spent.emitted_bytes += bytes.len();
         Ok(())
     }
 
@@ -265,6 +269,19 @@ impl Membrane {
     }
 }
 
+/// Whether appending `path` to the granted address names something below that address and nothing else.
+/// The part of a service under `/.statite` is for hosts.
+fn stays_in_service(path: &str) -> bool {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"/-._~!$&'()*+,=:@%?".contains(&byte);
+    let route = path.split('?').next().unwrap_or_default().to_ascii_lowercase();
+    let hides_structure = ["%2e", "%2f", "%5c", "%25"].iter().any(|escape| route.contains(escape));
+    path.starts_with('/')
+        && path.len() <= limits::PATH_BYTES
+        && path.bytes().all(plain)
+        && !hides_structure
+        && !route.contains("/.")
+}
+
 /// `memory.grow` must give one answer everywhere. So it fails exactly at the limit, and a host that
 /// cannot supply memory below the limit fails the turn instead of telling the app.
 impl ResourceLimiter for Membrane {
@@ -286,5 +303,21 @@ impl ResourceLimiter for Membrane {
     fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {
         // Only instantiation asks, with a size that inspection has bounded.
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::stays_in_service;
+
+    #[test]
+    fn an_effect_cannot_leave_its_service() {
+        for path in ["/", "/orders/7", "/a.b?next=../x&y=%2F"] {
+            assert!(stays_in_service(path), "{path}");
+        }
+        let escapes = ["", "@evil/", ".evil.com/", "/../admin", "/%2E%2e/admin", "/a%2f..", "/a\\..\\b"];
+        for path in escapes.into_iter().chain(["/.statite/position", "/a HTTP/1.1\r\nHost: evil", "/a#b"]) {
+            assert!(!stays_in_service(path), "{path}");
+        }
     }
 }

@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     abi::Declined,
     clock::PULSE,
-    effects::AwaitedEffects,
-    jobs::Submitted,
     limits,
     process::{Process, RESUME},
     unfinished::Unfinished,
@@ -21,7 +19,8 @@ pub(crate) struct State {
     /// The latest value that the monotonic clock is known to have reached.
     pub clock: u64,
     pub timers: Timers,
-    pub effects: AwaitedEffects,
+    pub effects_emitted: u64,
+    pub effects_answered: u64,
     /// The app has asked for inputs to wait until a timer or an answer has made it ready.
     pub holds_inputs: bool,
     pub unfinished: Unfinished,
@@ -31,7 +30,6 @@ pub(crate) struct State {
     pub closed: u8,
     /// The state of a WASI command, if the app is one.
     pub process: Option<Process>,
-    pub jobs: Submitted,
 }
 
 impl State {

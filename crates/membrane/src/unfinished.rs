@@ -49,13 +49,7 @@ impl Unfinished {
     pub fn on_failure(&mut self, event: &Event, held_inputs: bool) {
         let is_awaited = matches!(
             event,
-            Event::Joined { .. }
-                | Event::Presence { .. }
-                | Event::Timer { .. }
-                | Event::Answer { .. }
-                | Event::DetailedAnswer { .. }
-                | Event::Overdue { .. }
-                | Event::JobDone(_)
+            Event::Joined { .. } | Event::Timer { .. } | Event::Answer { .. } | Event::CutAnswer { .. }
         );
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);

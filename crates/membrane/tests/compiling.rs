@@ -8,7 +8,7 @@ use std::{
 };
 
 use common::*;
-use statite_membrane::{Budget, Bundle, Engine, Program, Reason, Rejection, Verdicts, admit, check};
+use statite_membrane::{Budget, Bundle, Engine, Program, Reason, Refusals, Rejection, admit, check};
 
 fn module(fields: &str, on_input: &str) -> Bundle {
     bundle(
@@ -75,7 +75,7 @@ fn a_module_that_takes_too_much_memory_to_validate_is_refused() {
 fn a_host_remembers_a_refusal_across_restarts_and_waits_longer_each_time() {
     let (directory, app) = (tempfile::tempdir().unwrap(), panics());
     let is_tried = || {
-        let rejection = Verdicts::kept_in(directory.path()).load(&app, Engine::Cranelift).err().unwrap();
+        let rejection = Refusals::kept_in(directory.path()).load(&app, Engine::Cranelift).err().unwrap();
         assert!(rejection.to_string().contains("cannot compile it"), "{rejection}");
         !matches!(rejection.0[..], [Reason::FailedLately(_)])
     };

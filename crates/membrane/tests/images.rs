@@ -64,12 +64,12 @@ fn a_cut_sees_every_kind_of_write_even_across_a_page_boundary() {
 
 #[test]
 fn a_cut_into_another_image_keeps_none_of_its_bytes() {
-    let mut wasm = started(&app("", "(memory 64)", ""), Engine::default());
-    for wasm_pages in [32, 64, 96] {
+    let mut wasm = started(&app("", "(memory 2)", ""), Engine::default());
+    for wasm_pages in [1, 2, 5] {
         let mut spare = Image::blank(b"another session".to_vec(), wasm_pages << 16).unwrap();
         spare.memory_mut().fill(0xee);
-        drop(spare);
-        let cut = wasm.begin_cut();
+        let mut cut = wasm.begin_cut();
+        cut.overwrite(spare);
         assert_eq!(finish(&mut wasm, cut).hash(), state_hash(&wasm), "over {wasm_pages} pages");
     }
 }

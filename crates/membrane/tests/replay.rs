@@ -135,7 +135,7 @@ fn effects_are_numbered_across_a_move_and_bounded_until_answered() {
     let app = app("", r#"(memory 1) (data (i32.const 64) "/pbody")"#, on_input);
     let mut wasm = started(&app, Engine::Cranelift);
     let first = record(&mut wasm, &input(0)).unwrap();
-    assert_eq!(first.emitted[0], Emission::Effect(Effect::post("/p", "body".into()).into()));
+    assert_eq!(first.emitted[0], Emission::Effect(Effect { path: "/p".into(), body: "body".into() }));
 
     let mut wasm = restored(&app, Engine::Winch, &wasm.image().unwrap());
     let most = limits::UNANSWERED_EFFECTS as i64;

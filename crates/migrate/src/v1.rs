@@ -242,15 +242,14 @@ impl From<BaseMetadata> for v3::BaseMetadata {
     fn from(BaseMetadata { position, ledger: old, turns, digest, attempts }: BaseMetadata) -> Self {
         let records = [(); 3].map(|()| v3::Record { left_out: 0, digest: old.effects.digest });
         let ledger = v3::Ledger {
-            jobs: v3::NoJobs {},
             started: old.started,
             clients: old.clients.into(),
-            effects: v3::Effects {
-                bodies: old.effects,
-                paths: old.effect_paths,
-                records,
-                ..Default::default()
-            },
+            effects: old.effects,
+            effect_paths: old.effect_paths,
+            rejections: v3::Rejections { records, unsettled: BTreeMap::new() },
+            rejected: BTreeMap::new(),
+            past_rejections: v3::PastRejections::default(),
+            untold_effects: Vec::new(),
             uptime: old.uptime,
             failed_at: old.failed_at,
             suspension: old.suspension,
@@ -263,7 +262,7 @@ impl From<BaseMetadata> for v3::BaseMetadata {
             saving: v3::Saving::Never,
             last_change: position.index,
         };
-        Self { position, ledger, turns, digest, attempts, _disks: (), presence: BTreeMap::new() }
+        Self { position, ledger, turns, digest, attempts, _disks: () }
     }
 }
 
@@ -279,7 +278,7 @@ pub struct Clients {
 impl From<Clients> for v3::Clients {
     fn from(Clients { accounts, departed, broadcasts, own_weight, away }: Clients) -> Self {
         let accounts = accounts.into_iter().map(|(client, account)| (client, account.into())).collect();
-        Self { accounts, departed, broadcasts, own_weight, away, transient_broadcasts: BTreeMap::new() }
+        Self { accounts, departed, broadcasts, own_weight, away }
     }
 }
 
@@ -312,7 +311,6 @@ impl From<Account> for v3::Account {
             hashes,
             checkpoint,
             outbox,
-            transients: BTreeMap::new(),
         }
     }
 }
@@ -320,8 +318,9 @@ impl From<Account> for v3::Account {
 /// A command's header is followed by its process.
 pub fn header(mut bytes: &[u8]) -> io::Result<v3::Header> {
     let (bundle, memory_len, globals) = take(&mut bytes)?;
-    let (started, clock, timers, effects, files) = take(&mut bytes)?;
-    let mut state = v3::State { started, clock, timers, effects, files, ..Default::default() };
+    let (started, clock, timers, effects_emitted, effects_answered, files) = take(&mut bytes)?;
+    let mut state =
+        v3::State { started, clock, timers, effects_emitted, effects_answered, files, ..Default::default() };
     if !bytes.is_empty() {
         let (stack, unread, has_client, polling_since) = whole(bytes)?;
         let stdin = v3::Stdin { unread, ..Default::default() };

@@ -2,13 +2,10 @@
 //!
 //!     cargo run --release -p statite-model --example explore_ground -- turns=2 recoveries=2 bad_disks=3 stations=2
 //!
-//! With `residual=1`, a loss is allowed once two disks are bad and a station has forgotten something. With
-//! `forgetting=1`, it is allowed once a station has forgotten something after a crew did without some voters.
+//! With `residual=1`, a loss is allowed once two disks are bad and a station has forgotten something.
 
 use statite_model::check;
-use statite_model::ground::{
-    GroundModel, LAST_COPY, NO_OPERATOR, NOTHING_LOST, ONLY_BY_FORGETTING, ONLY_THE_RESIDUAL,
-};
+use statite_model::ground::{GroundModel, LAST_COPY, NO_OPERATOR, NOTHING_LOST, ONLY_THE_RESIDUAL};
 
 fn main() -> Result<(), String> {
     let mut model =
@@ -27,10 +24,6 @@ fn main() -> Result<(), String> {
             "late_notes" => model.bounds.late_notes = value,
             "backups" => model.bounds.backups = value,
             "bad_disks" => model.bounds.bad_disks = value,
-            "lost_disks" => model.bounds.lost_disks = value,
-            "silent_voters" => model.bounds.silent_voters = value,
-            "gives_up_hosts" => model.gives_up_hosts = value > 0,
-            "forgetting" if value > 0 => model.demands = &[ONLY_BY_FORGETTING],
             "station_power_cuts" => model.bounds.station_power_cuts = value,
             "old_stations" => model.bounds.old_stations = value,
             "empty_stations" => model.bounds.empty_stations = value,

@@ -10,7 +10,7 @@ use stateright::{Model, Property};
 
 use crate::{require, spend};
 
-pub const MARK_COVERS: &str = "any log that reaches an unbroken record's mark holds all that was shown";
+pub const MARK_COVERS: &str = "any log that reaches the mark holds all that was shown";
 pub const MARK_IS_HELD: &str = "two disks reach the mark";
 pub const ONE_EMITTER: &str = "no host sends once a later term has";
 
@@ -31,10 +31,6 @@ pub enum Flaw {
     ReleaseOnAnyAnswer,
     /// The lease is checked only when a message is first held.
     ReleaseWithoutLease,
-    /// A source that has no lease makes a restarted station's record unbroken.
-    RefillWithoutLease,
-    /// So does any note, even one from before the restart.
-    RefillByAnyNote,
 }
 
 /// How many times each thing may happen.
@@ -44,8 +40,6 @@ pub struct Bounds {
     pub elections: u8,
     pub fences: u8,
     pub notes: u8,
-    /// The station forgets its mark.
-    pub restarts: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,11 +85,6 @@ enum Packet {
         rank: Rank,
         from: usize,
     },
-    /// A note that repeats the number of the station's start.
-    Refill {
-        rank: Rank,
-        start: u8,
-    },
     Answer {
         rank: Rank,
         to: usize,
@@ -106,8 +95,6 @@ enum Packet {
 pub struct World {
     hosts: [Host; HOSTS],
     mark: Rank,
-    /// The station has restarted, and has not been refilled.
-    may_have_forgotten: bool,
     packets: BTreeSet<Packet>,
     left: Bounds,
 
@@ -148,8 +135,6 @@ pub enum Step {
     },
     Deliver(usize),
     Release(usize),
-    RestartStation,
-    Refill(usize),
 }
 
 impl MarksModel {
@@ -204,19 +189,6 @@ impl MarksModel {
                 world.hosts[host].source.as_mut()?.held = Some((rank, shows));
                 world.packets.insert(Packet::Note { rank, from: host });
             }
-            Step::RestartStation => {
-                spend(&mut world.left.restarts)?;
-                (world.mark, world.may_have_forgotten) = (Rank::default(), true);
-            }
-            Step::Refill(host) => {
-                spend(&mut world.left.notes)?;
-                let Host { log, source, .. } = &world.hosts[host];
-                let committed = source.as_ref()?.committed;
-                require(world.may_have_forgotten && committed > 0)?;
-                require(world.has_lease(host) || self.has(Flaw::RefillWithoutLease))?;
-                let (rank, start) = (self.rank(&log[..committed]), world.left.restarts);
-                world.packets.insert(Packet::Refill { rank, start });
-            }
             Step::Deliver(number) => self.deliver(world, number)?,
             Step::Release(host) => {
                 require(world.has_lease(host) || self.has(Flaw::ReleaseWithoutLease))?;
@@ -233,16 +205,12 @@ impl MarksModel {
     fn deliver(&self, world: &mut World, number: usize) -> Option<()> {
         let packet = world.packets.iter().nth(number)?.clone();
         world.packets.remove(&packet);
-        if let Packet::Emission { rank, .. } | Packet::Note { rank, .. } | Packet::Refill { rank, .. } =
-            packet
-        {
-            world.may_have_forgotten &= !self.has(Flaw::RefillByAnyNote);
+        if let Packet::Emission { rank, .. } | Packet::Note { rank, .. } = packet {
             world.mark = if self.has(Flaw::KeepTheLastNote) { rank } else { rank.max(world.mark) };
         }
         match packet {
             Packet::Emission { shows, .. } => world.show(shows),
             Packet::Note { rank, from } => _ = world.packets.insert(Packet::Answer { rank, to: from }),
-            Packet::Refill { start, .. } => world.may_have_forgotten &= start != world.left.restarts,
             Packet::Answer { rank, to } => {
                 let source = world.hosts[to].source.as_mut()?;
                 source.answered = source.answered.max(Some(rank));
@@ -320,12 +288,11 @@ impl Model for MarksModel {
     /// Offers more steps than are enabled. Each step checks its own conditions.
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend((0..world.packets.len()).map(Step::Deliver));
-        steps.push(Step::RestartStation);
         for host in 0..HOSTS {
             let others = (0..HOSTS).filter(|&other| other != host);
             steps.extend(others.clone().map(|voter| Step::Elect { host, voter }));
             let Some(source) = &world.hosts[host].source else { continue };
-            steps.extend([Step::Turn(host), Step::Begin(host), Step::Release(host), Step::Refill(host)]);
+            steps.extend([Step::Turn(host), Step::Begin(host), Step::Release(host)]);
             for to in others {
                 steps.extend([Step::Fence { from: host, to }, Step::Replicate { from: host, to }]);
             }
@@ -343,11 +310,10 @@ impl Model for MarksModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(MARK_COVERS, |model, world| {
-                world.may_have_forgotten
-                    || world
-                        .past_logs
-                        .iter()
-                        .all(|log| model.rank(log) < world.mark || log.starts_with(&world.shown))
+                world
+                    .past_logs
+                    .iter()
+                    .all(|log| model.rank(log) < world.mark || log.starts_with(&world.shown))
             }),
             Property::<Self>::always(MARK_IS_HELD, |model, world| {
                 world.hosts.iter().filter(|host| model.rank(&host.log) >= world.mark).count() >= 2

@@ -168,48 +168,11 @@ fn revoking_a_station_is_no_worse_than_emptying_its_disk() {
     holds(GroundModel { demands: &[ONLY_THE_RESIDUAL], ..model(2) });
 }
 
-fn two_lost() -> Bounds {
-    Bounds { turns: 1, lost_disks: 2, station_power_cuts: 1, ..small() }
-}
-
-fn unless_forgotten(model: GroundModel) -> GroundModel {
-    GroundModel { demands: &[ONLY_BY_FORGETTING], ..model }
-}
-
+/// The log can be a former member's, and then two crews run. A station that forgets its grant lets both show.
 #[test]
-fn one_log_is_enough_once_a_station_with_an_unbroken_record_has_granted_it() {
-    let model = one_station(Bounds { late_notes: 1, recoveries: 2, ..two_lost() });
-    for flaw in [Flaw::TrustTheMarkAlone, Flaw::TrustLateNotes, Flaw::CopyBeforeAsking] {
-        breaks(GroundModel { flaw: Some(flaw), ..model }, &[NOTHING_LOST]);
-    }
-    holds(model);
-}
-
-#[test]
-fn every_stations_record_must_be_unbroken() {
-    let model = unless_forgotten(two_stations(Bounds { revocations: 1, old_stations: 1, ..two_lost() }));
-    breaks(GroundModel { flaw: Some(Flaw::IgnoreRevocations), ..model }, model.demands);
-    needs_rule(model, Flaw::TrustOneUnbrokenStation, model.demands);
-}
-
-#[test]
-fn a_crew_does_without_a_silent_voter_beside_a_bad_disk_or_beside_a_station_that_forgets() {
-    let silent = Bounds { turns: 1, silent_voters: 1, station_power_cuts: 1, old_stations: 1, ..small() };
-    needs_rule(one_station(Bounds { bad_disks: 1, ..silent }), Flaw::TrustTheMarkAlone, &[NOTHING_LOST]);
-    holds(one_station(Bounds { moves: 1, late_notes: 1, ..silent }));
-}
-
-/// The log can be a former member's, if no station has heard of the move. The grant shuts the real crew out, and a
-/// station that forgets the grant lets it in again. So it would a note that was still on its way.
-#[test]
-fn doing_without_voters_fails_only_if_a_station_forgets_afterwards() {
-    let moved = Bounds { turns: 1, moves: 1, old_stations: 1, ..small() };
-    for model in [
-        one_station(Bounds { lost_disks: 2, ..moved }),
-        one_station(Bounds { silent_voters: 1, bad_disks: 1, ..moved }),
-        GroundModel { gives_up_hosts: true, ..one_station(moved) },
-    ] {
-        breaks(model, &[NOTHING_LOST]);
-        holds(unless_forgotten(model));
+fn one_log_is_not_enough_even_if_no_station_has_restarted_since_it_heard_the_source() {
+    let model = one_station(Bounds { turns: 1, old_stations: 1, late_notes: 1, moves: 1, ..small() });
+    for flaw in [Flaw::TrustStationsThatHaveHeard, Flaw::TrustStationsThatHaveHeardAfresh] {
+        needs_rule(model, flaw, &[NOTHING_LOST]);
     }
 }

@@ -1,7 +1,7 @@
 use statite_model::check;
 use statite_model::marks::*;
 
-const BOUNDS: Bounds = Bounds { turns: 2, elections: 2, fences: 1, notes: 2, restarts: 0 };
+const BOUNDS: Bounds = Bounds { turns: 2, elections: 2, fences: 1, notes: 2 };
 
 #[track_caller]
 fn needs_rule(bounds: Bounds, flaw: Flaw, property: &str) {
@@ -38,11 +38,4 @@ fn late_notes_and_late_answers_count_only_for_their_own_rank() {
 #[test]
 fn a_source_may_be_deposed_while_it_waits_for_a_station() {
     needs_rule(Bounds { turns: 1, elections: 1, ..BOUNDS }, Flaw::ReleaseWithoutLease, ONE_EMITTER);
-}
-
-#[test]
-fn only_a_note_that_is_made_under_a_lease_after_a_restart_makes_the_record_unbroken() {
-    for flaw in [Flaw::RefillWithoutLease, Flaw::RefillByAnyNote] {
-        needs_rule(Bounds { elections: 1, fences: 0, restarts: 1, ..BOUNDS }, flaw, MARK_COVERS);
-    }
 }

@@ -27,7 +27,6 @@ mod certificate;
 mod clocks;
 mod config;
 mod congestion;
-mod delegation;
 mod endpoint;
 mod envelope;
 mod event;

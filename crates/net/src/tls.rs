@@ -8,7 +8,7 @@ use quinn_proto::{Connection, Side};
 use rustls::RootCertStore;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{self, cipher_suite, kx_group};
+use rustls::crypto::ring::{self, cipher_suite};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
@@ -47,7 +47,7 @@ pub(crate) fn dialling(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Verifier::new(standard, trust))
-        .with_client_auth_cert(certificate.chain(), seed.pkcs8().into())?;
+        .with_client_auth_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn(&[if is_shared { version::SHARED } else { "" }]);
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config.try_into()?))
@@ -63,7 +63,7 @@ pub(crate) fn accepting(
     let mut config = rustls::ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(Verifier::new(standard, trust))
-        .with_single_cert(certificate.chain(), seed.pkcs8().into())?;
+        .with_single_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn(&["", version::SHARED]);
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config.try_into()?))
@@ -72,25 +72,18 @@ pub(crate) fn accepting(
 /// The check that a handshake would make of a caller's certificate, made without one.
 pub(crate) fn verify(authorities: &[Authority], certificate: &Certificate) -> Result<(), Error> {
     let verifier = WebPkiClientVerifier::builder_with_provider(roots(authorities)?, provider()).build()?;
-    Ok(verifier
-        .verify_client_cert(&certificate.own(), certificate.intermediate().as_slice(), TLS_TIME)
-        .map(drop)?)
+    Ok(verifier.verify_client_cert(&certificate.der, &[], TLS_TIME).map(drop)?)
 }
 
 pub(crate) fn key_matches(credential: &Credential) -> bool {
-    let (chain, key) = (credential.certificate.chain(), credential.seed.pkcs8().into());
+    let (chain, key) = (vec![credential.certificate.der.clone()], credential.seed.pkcs8().into());
     CertifiedKey::from_der(chain, key, &provider()).is_ok_and(|it| it.keys_match().is_ok())
 }
 
 /// What a finished handshake has proved the peer to hold.
 pub(crate) fn peer_certificate(connection: &Connection) -> Option<Certificate> {
     let chain = connection.crypto_session().peer_identity()?;
-    match &chain.downcast_ref::<Vec<CertificateDer<'static>>>()?[..] {
-        [own] => Certificate::parse(own),
-        [own, intermediate] => Certificate::parse(&[&own[..], intermediate].concat()),
-        // TLS does not say which of them it relied on, and so which one's revocation and expiry count.
-        _ => None,
-    }
+    Certificate::parse(chain.downcast_ref::<Vec<CertificateDer<'static>>>()?.first()?)
 }
 
 /// `None` if the two ends have no version in common.
@@ -123,10 +116,9 @@ fn roots(authorities: &[Authority]) -> Result<Arc<RootCertStore>, Error> {
     Ok(Arc::new(roots))
 }
 
-/// The one suite that every QUIC implementation has, which is also the cheapest per packet. The provider's first choice
-/// of key exchange is P-384, which would keep the live thread busy for milliseconds at each handshake.
+/// The one suite that every QUIC implementation has, which is also the cheapest per packet.
 #[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but needs only a C compiler")]
 fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, kx_groups: vec![kx_group::X25519], ..ring::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
 }

@@ -74,7 +74,6 @@ impl Trust {
 
     pub fn has_revoked(&self, certificate: &Certificate) -> bool {
         self.revoked_keys.contains(&certificate.fingerprint)
-            || certificate.delegated_by.is_some_and(|it| self.revoked_keys.contains(&it))
             || matches!(certificate.identity, Identity::Host(it) if self.revoked_hosts.contains(&it.host))
             || matches!(certificate.identity, Identity::Station(it) if self.revoked_stations.contains(&it))
     }

@@ -241,18 +241,6 @@ fn a_client_is_at_a_station_only_on_a_connection_that_the_stations_key_has_signe
 }
 
 #[test]
-fn busy_clients_leave_room_for_another_on_their_connection() {
-    let world = World::new();
-    let mut host = Party::new(world.host(B));
-    let mut shared = shared_by(&world, world.key.station("farm/1".parse().unwrap()));
-    let [busy, other] =
-        [1, 2].map(|client| shared.endpoint.add_token(world.key.token(Grant { client, ..grant() })));
-    [busy, other].into_iter().for_each(|slot| call_as(slot, &mut shared, &mut host).unwrap());
-    (0..16).for_each(|_| shared.endpoint.send_datagram_as(busy, B, &vec![0; 256 << 10]).unwrap());
-    assert_eq!(shared.endpoint.send_datagram_as(other, B, &[0; 4000]), Ok(()));
-}
-
-#[test]
 fn each_token_on_a_shared_connection_is_judged_by_itself() {
     let world = World::new();
     let host_config = world.host(B);
@@ -283,34 +271,4 @@ fn each_token_on_a_shared_connection_is_judged_by_itself() {
     shared.endpoint.remove_token(bystander);
     run([&mut shared, &mut host], |[_, host]| host.was_disconnected());
     assert_eq!(host.endpoint.connections(), 1);
-}
-
-#[test]
-fn a_token_of_the_api_is_accepted_on_every_kind_of_connection_until_the_api_is_revoked() {
-    let (world, end) = (World::new(), SystemTime::now() + DAY);
-    // The longest of each, since a proof must fit in one packet.
-    let api = world.key.renew(&world.key.issue(Identity::Api, None), None);
-    let site = "Île d'Yeu.Noirmoutier, 31 long".parse().unwrap();
-    let token = |end| api.issue_token(Grant { client: u32::MAX, site, ..grant() }, end).unwrap();
-    let (host_config, config) = (world.host(B), world.caller(token(end)));
-    let (mut host, mut plain) = (Party::new(host_config.clone()), Party::new(config.clone()));
-    assert_eq!(call(&mut plain, &mut host), Ok(()));
-    let renewal = token(end + DAY);
-    assert!(renewal.certificate().bytes().len() < 1000);
-    config.shared.set_credential(renewal.clone());
-    run([&mut plain, &mut host], |[_, host]| {
-        host.endpoint.certificates().any(|it| it == renewal.certificate())
-    });
-
-    let mut shared = shared_by(&world, world.key.station(StationId { site, number: 1 }));
-    let slot = shared.endpoint.add_token(token(end));
-    call_as(slot, &mut shared, &mut host).unwrap();
-
-    let trust =
-        Trust { revoked_keys: [api.certificate().fingerprint].into(), ..world.key.authority().into() };
-    host_config.shared.set_cluster(AddressBook::default(), trust);
-    run([&mut plain, &mut shared, &mut host], |[plain, ..]| rejection(plain).is_some());
-    assert!(rejection(&plain).unwrap().contains("revoked"));
-    assert!(matches!(call_as(slot, &mut shared, &mut host), Err(Rejection::OwnCredentialRevoked(_))));
-    assert!(call(&mut Party::new(world.caller(api)), &mut host).unwrap_err().contains("revoked"));
 }

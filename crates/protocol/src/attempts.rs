@@ -4,14 +4,11 @@
 //! know that no such request exists, so this follows a session's requests across terms. A fence passes on what its
 //! sender knows, and a former source reports on its last call until that has ended. See `journal/repeated-calls.md`.
 
-mod by_service;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub(crate) use self::by_service::SessionAttempts;
-use crate::wire::{QueueState, SlowRequests, StuckCall};
-use crate::{Call, HostId, Seq, ServiceAnswer, ServiceName, Term, Time};
+use crate::wire::{CallState, SlowRequests, StuckCall};
+use crate::{Call, HostId, Seq, ServiceAnswer, Term, Time};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 /// For a service that cannot be reached. An attempt costs it nothing.
@@ -28,8 +25,8 @@ const AT_ONCE: Duration = Duration::from_secs(1);
 const BRIEF_DOUBT: Duration = Duration::from_secs(25);
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
-/// What one host knows of the attempts at one session's latest call to one service.
-#[derive(Clone, Default)]
+/// What one host knows of the attempts at one session's latest call.
+#[derive(Default)]
 pub(crate) struct Attempts {
     /// Zero if the call asks for the service's position.
     effect: Seq,
@@ -70,11 +67,6 @@ impl Attempts {
         if std::mem::replace(&mut self.term, term) != term {
             self.lose_track(last(), Ago(Duration::ZERO, now));
         }
-    }
-
-    /// Those effects have been answered or given up, so another host's call for one is not waited for.
-    pub fn pass_over_calls_before(&mut self, next: Seq) {
-        self.other.take_if(|(_, effect, _)| (Seq(1)..next).contains(effect));
     }
 
     pub fn next_at(&self) -> Time {
@@ -168,7 +160,7 @@ impl Attempts {
     }
 
     /// `None` if this host has not been the source.
-    pub fn state(&self, now: Time, me: HostId) -> Option<QueueState> {
+    pub fn state(&self, now: Time, me: HostId) -> Option<Box<CallState>> {
         let own = self.own.map(|_| (me, self.effect));
         let doubt = self.doubt.map(|(through, since)| (through, since.age(now)));
         let describe = |(&(effect, term), open): (_, &Option<Ago>)| SlowRequests {
@@ -176,7 +168,7 @@ impl Attempts {
             term,
             open: open.map(|since| since.age(now)),
         };
-        let state = QueueState {
+        let state = CallState {
             term: self.term,
             effect: self.effect,
             age: self.began.map(|began| began.age(now)),
@@ -187,11 +179,11 @@ impl Attempts {
             doubt: doubt.filter(|&(_, age)| age < LONGEST_REQUEST),
             slow: self.slow.iter().map(describe).collect(),
         };
-        (self.term > Term(0)).then_some(state)
+        (self.term > Term(0)).then(|| state.into())
     }
 
     /// `state` is from the fence that ends the term `ended`.
-    pub fn on_fence(&mut self, now: Time, me: HostId, ended: Term, state: &QueueState) {
+    pub fn on_fence(&mut self, now: Time, me: HostId, ended: Term, state: &CallState) {
         if state.term == ended {
             self.term = ended.next();
         }
@@ -202,7 +194,7 @@ impl Attempts {
         self.follow(now, state, state.running.filter(|&(host, _)| host != me));
     }
 
-    pub fn on_report(&mut self, now: Time, from: HostId, state: &QueueState) {
+    pub fn on_report(&mut self, now: Time, from: HostId, state: &CallState) {
         let running = state.running.filter(|&(host, _)| host == from);
         let is_awaited = self.other.is_some_and(|(host, ..)| host == from);
         if is_awaited || running.is_some_and(|(_, effect)| effect >= self.effect) {
@@ -212,13 +204,13 @@ impl Attempts {
         }
     }
 
-    fn follow(&mut self, now: Time, state: &QueueState, running: Option<(HostId, Seq)>) {
+    fn follow(&mut self, now: Time, state: &CallState, running: Option<(HostId, Seq)>) {
         self.other = running.map(|(host, effect)| (host, effect, now + REPORT_WITHIN));
         self.wait(now, state.wait);
         self.share_doubts(now, state);
     }
 
-    fn share_doubts(&mut self, now: Time, state: &QueueState) {
+    fn share_doubts(&mut self, now: Time, state: &CallState) {
         if let Some((through, age)) = state.doubt.filter(|&(through, _)| through >= self.effect) {
             self.lose_track(through, Ago(age, now));
         }
@@ -229,10 +221,10 @@ impl Attempts {
         }
     }
 
-    pub fn stuck(&self, now: Time, service: &ServiceName) -> Option<StuckCall> {
+    pub fn stuck(&self, now: Time) -> Option<StuckCall> {
         let age = self.began?.age(now);
         let (effect, status, retry_in) = (self.effect, self.status, self.not_before.since(now));
-        (age >= STUCK_AFTER).then(|| StuckCall { service: service.clone(), effect, age, status, retry_in })
+        (age >= STUCK_AFTER).then_some(StuckCall { effect, age, status, retry_in })
     }
 }
 

@@ -1,4 +1,5 @@
-//! A numbered stream that keeps only the items that its receiver has not yet settled, that is, confirmed.
+//! A numbered stream that keeps only the items that its receiver has not yet settled, that is, confirmed or
+//! answered.
 //!
 //! Every output passes through two of these on each host that replays it. The items lie end to end
 //! in one buffer, so that costs a short copy and no allocation.
@@ -8,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Seq;
+use crate::{Digest, Seq};
 
 /// Charged for each item beside its bytes, so that empty items are bounded too.
 pub(crate) const ITEM_OVERHEAD: usize = 32;
@@ -19,6 +20,10 @@ const SLACK: usize = 256 << 10;
 #[serde(from = "Portable", into = "Portable")]
 pub struct Backlog {
     settled: Seq,
+    /// Chained over the items that were settled, and not those that were only discarded or inherited.
+    digest: Digest,
+    /// Items up to this one came from another session's stream, so the receiver does not count them here.
+    inherited: Seq,
     buffer: Vec<u8>,
     /// Where in `buffer` the first item starts, and where each ends.
     start: usize,
@@ -29,6 +34,8 @@ pub struct Backlog {
 #[derive(Serialize, Deserialize)]
 struct Portable {
     settled: Seq,
+    digest: Digest,
+    inherited: Seq,
     items: Vec<Bytes>,
 }
 
@@ -62,9 +69,36 @@ impl Backlog {
         self.buffer.len() - start + ITEM_OVERHEAD * (self.ends.len() - earlier)
     }
 
+    /// Whether this stream could have shown a receiver `count` items that hash to `digest`.
+    ///
+    /// A count below what the receiver has itself settled since is out of date, and is accepted.
+    pub(crate) fn accounts_for(&self, count: Seq, digest: Option<Digest>) -> bool {
+        let is_ours = |theirs| theirs == self.digest_through(count);
+        count < self.settled || (count <= self.last() && digest.is_none_or(is_ours))
+    }
+
+    fn digest_through(&self, number: Seq) -> Digest {
+        let items = self.items().take(number.beyond(self.settled) as usize);
+        items.skip(self.inherited.beyond(self.settled) as usize).fold(self.digest, Digest::chain)
+    }
+
+    pub(crate) fn is_inherited(&self, number: Seq) -> bool {
+        number <= self.inherited
+    }
+
+    /// An empty stream whose next items will be this one's after `settled`, and whose digest starts after those.
+    pub(crate) fn emptied_for_restore(&self, settled: Seq) -> Self {
+        Self { settled, inherited: self.last(), ..Self::default() }
+    }
+
     pub(crate) fn push(&mut self, item: &[u8]) {
         self.buffer.extend_from_slice(item);
         self.ends.push_back(self.buffer.len());
+    }
+
+    pub(crate) fn settle(&mut self, through: Seq) {
+        self.digest = self.digest_through(through);
+        self.discard(through);
     }
 
     pub(crate) fn discard(&mut self, through: Seq) {
@@ -86,13 +120,14 @@ impl Backlog {
 
 impl PartialEq for Backlog {
     fn eq(&self, other: &Self) -> bool {
-        self.settled == other.settled && self.items().eq(other.items())
+        (self.settled, self.digest, self.inherited) == (other.settled, other.digest, other.inherited)
+            && self.items().eq(other.items())
     }
 }
 
 impl From<Portable> for Backlog {
-    fn from(Portable { settled, items }: Portable) -> Self {
-        let mut backlog = Self { settled, ..Self::default() };
+    fn from(Portable { settled, digest, inherited, items }: Portable) -> Self {
+        let mut backlog = Self { settled, digest, inherited, ..Self::default() };
         items.iter().for_each(|item| backlog.push(item));
         backlog
     }
@@ -101,7 +136,7 @@ impl From<Portable> for Backlog {
 impl From<Backlog> for Portable {
     fn from(backlog: Backlog) -> Self {
         let items = backlog.items().map(Bytes::copy_from_slice).collect();
-        Self { settled: backlog.settled, items }
+        Self { settled: backlog.settled, digest: backlog.digest, inherited: backlog.inherited, items }
     }
 }
 
@@ -116,15 +151,16 @@ mod tests {
     }
 
     #[test]
-    fn backlogs_are_equal_by_their_numbers_and_items() {
-        let after_one = |items| {
+    fn backlogs_are_equal_by_their_numbers_digests_and_items() {
+        let after_one = |items, change: fn(&mut Backlog, Seq)| {
             let mut backlog = of(items);
-            backlog.discard(Seq(1));
+            change(&mut backlog, Seq(1));
             backlog
         };
-        let discarded = after_one(&["a", "rest"]);
-        assert_eq!(discarded, after_one(&["laid out otherwise", "rest"]));
-        assert_ne!(discarded, after_one(&["a", "other"]));
+        let discarded = after_one(&["a", "rest"], Backlog::discard);
+        assert_eq!(discarded, after_one(&["laid out otherwise", "rest"], Backlog::discard));
+        assert_ne!(discarded, after_one(&["a", "other"], Backlog::discard));
+        assert_ne!(discarded, after_one(&["a", "rest"], Backlog::settle));
         assert_ne!(discarded, of(&["rest"]));
     }
 
@@ -138,5 +174,15 @@ mod tests {
         backlog.discard(Seq(5));
         assert_eq!((backlog.buffer.len(), backlog.buffer.capacity()), (3 * ITEM, 7 * ITEM));
         assert_eq!(backlog.get(Seq(6)), Some(&[5; ITEM][..]));
+    }
+
+    #[test]
+    fn the_digest_of_a_restored_stream_leaves_out_the_items_that_it_inherited() {
+        let mut original = of(&["answered", "inherited"]);
+        original.settle(Seq(1));
+        let mut restored = original.emptied_for_restore(original.settled());
+        ["inherited", "own"].iter().for_each(|item| restored.push(item.as_bytes()));
+        assert!(restored.accounts_for(Seq(2), Some(Digest::default())));
+        assert!(restored.accounts_for(Seq(3), Some(Digest::default().chain(b"own"))));
     }
 }

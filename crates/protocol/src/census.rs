@@ -221,10 +221,6 @@ impl Census {
         self.own.iter().map(move |own| (me, own)).chain(others)
     }
 
-    pub fn answering(&self, now: Time) -> Vec<HostId> {
-        self.answers.keys().copied().filter(|&host| self.has_answered_lately(now, host)).collect()
-    }
-
     pub fn has_answered_lately(&self, now: Time, host: HostId) -> bool {
         self.answers.get(&host).is_some_and(|&(_, asked_at)| now < asked_at + ANSWER_LIFE)
     }

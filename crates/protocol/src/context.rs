@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::attempts::SessionAttempts;
+use crate::attempts::Attempts;
 use crate::bookings::KnownBookings;
-use crate::delays::Delays;
-use crate::member::Unsteadiness;
 use crate::peer_speeds::PeerSpeeds;
+use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage, Shown};
 use crate::{
     Action, BundleHash, ClientId, CopyId, CopySpec, Fetch, HostId, MemberId, Needs, Notice, Order, Position,
@@ -57,14 +56,13 @@ pub(crate) struct Host {
     pub stations: StationList,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
-    pub delays: Delays,
+    pub sync_times: SyncTimes,
     /// This host's speed, once it has run a trial.
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
     pub bookings: KnownBookings,
-    pub unsteadiness: Unsteadiness,
     /// These are the host's, since a call can outlast the term in which it was made.
-    pub attempts: BTreeMap<SessionId, SessionAttempts>,
+    pub attempts: BTreeMap<SessionId, Attempts>,
     /// By session and receiver, with when each closes.
     forwarding: BTreeMap<(SessionId, HostId), (SiteRoute, Time)>,
     /// When the last booked slot for sending old entries to a follower ends.
@@ -94,11 +92,10 @@ impl Host {
             revoked: BTreeSet::new(),
             stations: StationList::default(),
             replicas: 0,
-            delays: Delays::default(),
+            sync_times: SyncTimes::default(),
             speed: None,
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),
-            unsteadiness: Unsteadiness::default(),
             attempts: BTreeMap::new(),
             forwarding: BTreeMap::new(),
             old_log_booked: Time::ZERO,
@@ -133,7 +130,7 @@ impl Host {
     /// Call it just before [`drain`](Self::drain).
     pub fn time_writes(&mut self, now: Time) {
         if !self.writes.is_empty() {
-            self.delays.on_write(self.ticket, now + self.longest_delay.unwrap_or_default());
+            self.sync_times.submitted(now, self.ticket);
         }
     }
 
@@ -165,7 +162,7 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
-    pub fn attempts(&mut self) -> &mut SessionAttempts {
+    pub fn attempts(&mut self) -> &mut Attempts {
         self.host.attempts.entry(self.session).or_default()
     }
 
@@ -175,7 +172,7 @@ impl Context<'_> {
 
     /// Whether the log's disk is full or failing, and has stopped syncing. Its members can acknowledge nothing.
     pub fn cannot_write(&self) -> bool {
-        self.host.draining && self.host.delays.is_disk_stalled(self.now)
+        self.host.draining && self.host.sync_times.is_stalled(self.now)
     }
 
     pub fn act(&mut self, action: Action) {

@@ -70,9 +70,6 @@ pub struct Crew {
     pub confirmed: Term,
     /// The latest recovery for which an operator has accepted that something may have been lost.
     pub loss_accepted: Term,
-    /// The recoveries that did without some voters, because the stations were sure that nothing beyond the log had been
-    /// shown. What those voters had committed beyond it stops no crew.
-    pub unshown_gaps: BTreeSet<Term>,
     /// When the session was last known to be served before its latest recovery. It may have moved on from then.
     pub stopped_at: SkyTime,
 }
@@ -90,7 +87,6 @@ impl Crew {
             hosts_ahead: BTreeSet::new(),
             confirmed: Term(0),
             loss_accepted: Term(0),
-            unshown_gaps: BTreeSet::new(),
             stopped_at: SkyTime::ZERO,
         }
     }

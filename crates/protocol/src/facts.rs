@@ -27,15 +27,7 @@ pub struct Facts {
     pub is_saved: bool,
     /// No effect after this one has been rejected and then followed by a call. `None` until a confirmed source has said.
     pub last_rejected: Option<Seq>,
-    /// The request that created it, if that may be repeated. Only stations know this.
-    pub request: Option<RequestDigest>,
-    /// It was closed only to free its name, and nobody has been told that it exists.
-    pub is_withdrawn: bool,
 }
-
-/// A hash of all that a request to create a session has said, by which a repeat of it is recognised.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestDigest(pub [u8; 16]);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Label {
@@ -99,8 +91,6 @@ impl Facts {
         self.logged_epoch = self.logged_epoch.max(other.logged_epoch);
         self.is_saved |= other.is_saved;
         self.last_rejected = self.last_rejected.max(other.last_rejected);
-        self.request = self.request.or(other.request);
-        self.is_withdrawn |= other.is_withdrawn;
     }
 
     /// Whether merging `other` would change nothing.

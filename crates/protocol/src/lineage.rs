@@ -142,20 +142,16 @@ impl Crew {
         !self.has_recovery(recovery) || self.gap_after(recovery).is_some_and(|(end, _)| position > end)
     }
 
-    /// Whether it has done so with an operator's consent or on the stations' word, so that `other`'s history is over
-    /// whatever its term.
+    /// Whether it has done so with an operator's consent, so that `other`'s history is over whatever its term.
     ///
     /// That consent covers another recovery only if it came later. Stations grant generations in order, and without
     /// them the terms of two histories say nothing of theirs.
     pub(crate) fn has_given_up(&self, other: &Self, position: Position) -> bool {
         let recovery = other.recovery_before(position);
         let is_accepted = if self.has_recovery(recovery) {
-            self.gap_after(recovery)
-                .is_some_and(|(_, term)| term <= self.loss_accepted || self.unshown_gaps.contains(&term))
+            self.gap_after(recovery).is_some_and(|(_, term)| term <= self.loss_accepted)
         } else {
-            let latest =
-                self.unshown_gaps.last().map_or(self.loss_accepted, |&it| it.max(self.loss_accepted));
-            latest > other.rank().generation.max(Term::FIRST_GENERATION)
+            self.loss_accepted > other.rank().generation.max(Term::FIRST_GENERATION)
         };
         is_accepted && self.has_left_out(other, position)
     }

@@ -25,16 +25,9 @@ pub struct Settings {
     pub least_log_bytes: u64,
     /// What a host's logs share between them, for growing beyond half their states.
     pub log_budget_bytes: u64,
-    /// A session is parked once it has had no client for this long, unless a timer is due within as long again.
-    pub park_after: Duration,
 }
 
 impl Settings {
-    /// How long before a timer a parked session wakes, and how long it stays awake if no client comes.
-    pub(crate) fn waking_margin(&self) -> Duration {
-        self.park_after.min(Duration::from_secs(30))
-    }
-
     /// How much a log may grow before a new base is taken, on a host with so many replicas.
     ///
     /// Bases cost processor time and logs cost disk. A host needs disk only for its busiest minutes,
@@ -59,7 +52,6 @@ impl Default for Settings {
             log_cache_bytes: 2 << 20,
             least_log_bytes: 16 << 20,
             log_budget_bytes: 1536 << 20,
-            park_after: Duration::from_secs(300),
         }
     }
 }

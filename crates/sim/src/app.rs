@@ -8,9 +8,6 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::{App, BundleHash, Digest, Effect, Emission, Event, Policy, Seq, Trap};
 
-use crate::jobs::{Submitted, WITH_JOBS};
-use crate::live::{self, WITH_LIVE_DATA};
-use crate::named_services::{self, NamedServices};
 use crate::rng::ms;
 
 /// Each input's last byte selects what the app does with it.
@@ -19,8 +16,6 @@ pub const POISON: u8 = 1;
 /// Half a megabyte of output, for the sender or for everyone.
 pub const LARGE: u8 = 2;
 pub const LARGE_TO_ALL: u8 = 3;
-/// A part of a live input. It is made before it has a number, so it begins with noise.
-pub const LIVE: u8 = 4;
 /// This and above are ordinary too. They keep apart the inputs of processes that share a token.
 pub const ANOTHER: u8 = 16;
 
@@ -32,10 +27,7 @@ const STALLS: u128 = 1 << 62;
 
 const OVERLAY_TIMER: u64 = 0;
 const REMINDER_TIMER: u64 = 1;
-/// An app that idles reads its clock once a second, as the membrane does. The next host would not know the time otherwise.
-const PULSE_TIMER: u64 = 2;
 const MOST_UNANSWERED: u64 = 4;
-const IDLES_AFTER: Duration = ms(1_500);
 
 /// A version of the app. One that is `broken` cannot take the data of any other.
 pub fn bundle(number: u64, broken: bool) -> BundleHash {
@@ -67,11 +59,6 @@ pub struct State {
     clock: Duration,
     timers: BTreeMap<u64, Duration>,
     unanswered: u64,
-    jobs: Option<Submitted>,
-    has_live_data: bool,
-    services: Option<NamedServices>,
-    /// The time of the last input, if the app idles without any.
-    last_input: Option<Duration>,
 }
 
 /// The host's clock and randomness, as the app sees them. A projection never reads them.
@@ -104,8 +91,8 @@ impl TurnFault {
         match (self.target, event) {
             (Target::Input, Event::Input { .. })
             | (Target::Timer, Event::Timer { .. })
-            | (Target::Answer, Event::Answer { .. } | Event::DetailedAnswer { .. } | Event::JobDone(_))
-            | (Target::Join, Event::Joined { .. } | Event::Presence { .. }) => {
+            | (Target::Answer, Event::Answer { .. } | Event::CutAnswer { .. })
+            | (Target::Join, Event::Joined { .. }) => {
                 if self.depends_on_host {
                     STALLS
                 } else {
@@ -150,20 +137,14 @@ impl SimulatedApp {
         state.clock = Duration::from_micros((calls & !(TRAPS | STALLS)) as u64);
         state.digest = state.digest.chain(&tape);
         let (roll, now) = (state.digest.0, state.clock);
-        state.services.iter_mut().for_each(|services| services.hear(event));
         match event {
             Event::Start { args } => {
                 state.digest = state.digest.chain(args);
-                state.jobs = args.starts_with(WITH_JOBS).then(Submitted::default);
-                state.has_live_data = args.starts_with(WITH_LIVE_DATA);
-                state.last_input = args.ends_with(crate::parking::IDLES).then_some(now);
-                state.services = (args == named_services::ARGS).then(|| NamedServices::start(emitted));
                 state.timers.insert(OVERLAY_TIMER, now);
             }
             Event::Joined { client } => {
                 emitted.push(Emission::Output { to: Some(*client), payload: state.show(0) })
             }
-            Event::Presence { .. } => state.digest = state.digest.chain(event.to_string().as_bytes()),
             Event::Input { payload, .. } if payload.last() == Some(&POISON) => {
                 return Err(Trap::new("the input was poison"));
             }
@@ -176,53 +157,30 @@ impl SimulatedApp {
                 }
                 // The timer is gone if the app failed on it.
                 state.timers.entry(OVERLAY_TIMER).or_insert(now);
-                if state.last_input.is_some_and(|it| now > it + IDLES_AFTER) {
-                    state.timers.insert(OVERLAY_TIMER, now);
-                }
-                state.last_input = state.last_input.and(Some(now));
                 if roll % 8 == 0 {
                     state.timers.entry(REMINDER_TIMER).or_insert(now + ms(roll % 31));
                 }
             }
-            Event::Timer { id: PULSE_TIMER } => return Ok(()),
             Event::Timer { id } => {
                 state.timers.remove(id).ok_or_else(|| Trap::new(format!("timer {id} was not set")))?;
                 if *id == OVERLAY_TIMER {
-                    let is_idle = state.last_input.is_some_and(|it| now > it + IDLES_AFTER);
-                    let longest = if is_idle { 16_000 } else { 400 };
-                    state.timers.insert(OVERLAY_TIMER, now + ms(100 + roll % longest));
+                    state.timers.insert(OVERLAY_TIMER, now + ms(100 + roll % 400));
                     emitted.push(Emission::Output { to: None, payload: state.show(0) });
                 }
-                if let (body, Some(services)) = (state.show(0), &mut state.services) {
-                    services.call(roll, body, emitted);
-                } else if state.unanswered < MOST_UNANSWERED {
+                if state.unanswered < MOST_UNANSWERED {
                     state.unanswered += 1;
-                    emitted.push(Emission::Effect(Effect::post("/mix", state.show(0)).into()));
+                    emitted.push(Emission::Effect(Effect { path: "/mix".into(), body: state.show(0) }));
                 }
             }
             Event::Upgrade { bundle } => {
                 state.digest = state.digest.chain(bundle);
                 emitted.push(Emission::Output { to: None, payload: state.show(0) });
             }
-            Event::AnswerPart(part) => state.digest = state.digest.chain(&part.bytes),
-            Event::Overdue { .. } => return Err(Trap::new("no deadline was set")),
-            Event::Answer { body, .. } | Event::DetailedAnswer { body, .. } => {
-                if state.services.is_none() {
-                    state.unanswered =
-                        state.unanswered.checked_sub(1).ok_or(Trap::new("nothing was asked"))?;
-                }
+            Event::Answer { body, .. } | Event::CutAnswer { body, .. } => {
+                state.unanswered = state.unanswered.checked_sub(1).ok_or(Trap::new("nothing was asked"))?;
                 state.digest = state.digest.chain(body);
             }
-            Event::JobDone(result) => {
-                state.forget_job(result.job);
-                state.digest = state.digest.chain(&result.body);
-                emitted.push(Emission::Output { to: None, payload: state.show(0) });
-            }
         }
-        if let (Some(jobs), Event::Input { .. } | Event::Upgrade { .. }) = (&mut state.jobs, event) {
-            emitted.extend(jobs.submit(state.digest).map(Emission::Job));
-        }
-        emitted.extend(state.has_live_data.then(|| live::transient(event, state.digest)));
         // The turn fails last, when it has changed the state and emitted all that it would.
         match calls & (TRAPS | STALLS) {
             0 => Ok(()),
@@ -233,14 +191,6 @@ impl SimulatedApp {
 }
 
 impl State {
-    pub fn clock_and_timer(&self) -> (Duration, Option<Duration>) {
-        (self.clock, self.timers.values().min().copied())
-    }
-
-    fn forget_job(&mut self, job: Seq) {
-        self.jobs.as_mut().map(|jobs| jobs.unanswered.remove(&job));
-    }
-
     fn show(&self, padding: usize) -> Bytes {
         let mut bytes = self.digest.0.to_le_bytes().to_vec();
         bytes.put_bytes(0, padding);
@@ -266,11 +216,9 @@ impl App for SimulatedApp {
     }
 
     fn discard(&mut self, event: &Event) {
-        self.state.services.iter_mut().for_each(|services| services.hear(event));
         match event {
             Event::Timer { id } => _ = self.state.timers.remove(id),
-            Event::JobDone(result) => self.state.forget_job(result.job),
-            Event::Answer { .. } | Event::DetailedAnswer { .. } => {
+            Event::Answer { .. } | Event::CutAnswer { .. } => {
                 self.state.unanswered = self.state.unanswered.saturating_sub(1)
             }
             _ => {}
@@ -290,33 +238,13 @@ impl App for SimulatedApp {
         self.checkpoint = None;
     }
 
-    fn follows_presence(&self) -> bool {
-        self.state.has_live_data
-    }
-
     fn policy(&self) -> Policy {
         self.policy
     }
 
     fn next_timer(&self) -> Option<(u64, Duration)> {
-        let pulse = self.clock_timer().map(|id| (id, self.state.clock + ms(1_000)));
-        let timers = self.state.timers.iter().map(|(&id, &due)| (id, due));
-        let (id, due) = timers.chain(pulse).min_by_key(|&(_, due)| due)?;
+        let (&id, due) = self.state.timers.iter().min_by_key(|(_, due)| **due)?;
         Some((id, due.saturating_sub(self.clock())))
-    }
-
-    fn clock_timer(&self) -> Option<u64> {
-        self.state.last_input.map(|_| PULSE_TIMER)
-    }
-
-    fn idle_for(&self) -> Option<Duration> {
-        self.state.timers.values().min().map(|due| due.saturating_sub(self.clock()))
-    }
-
-    /// A copy that has gone on running has counted that time already.
-    fn pass_time(&mut self, span: Duration) {
-        self.state.clock += span;
-        self.anchor = self.environment.monotonic.min(self.anchor + span);
     }
 
     fn digest_slice(&self, _: u64) -> u64 {

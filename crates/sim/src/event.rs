@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{HostMessage, ToStation};
-use statite_protocol::{Call, HostId, Index, Input, LeftOut, ServiceName, SessionId, Term, Ticket};
+use statite_protocol::{Call, HostId, Index, Input, LeftOut, SessionId, Term, Ticket};
 use statite_simhost::{Step, Transfer};
 
-use crate::faults::{Fault, Stutter};
+use crate::faults::Fault;
 use crate::host::Base;
 use crate::incidents::Incident;
 
@@ -94,7 +94,6 @@ pub struct SinkRequest {
     pub host: HostId,
     pub boot: u32,
     pub session: SessionId,
-    pub service: ServiceName,
     pub term: Term,
     pub call: Call,
     /// When the host gives up. A request that is held up may still arrive after that.
@@ -118,11 +117,6 @@ pub enum FaultEvent {
     /// The newest list of stations reaches this host.
     Configure(HostId),
     Undrain(HostId),
-    Stutter {
-        host: HostId,
-        stutter: Stutter,
-        until: Duration,
-    },
 }
 
 #[derive(Debug)]

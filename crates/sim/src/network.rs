@@ -72,8 +72,6 @@ pub enum PacketFault {
     Straggle,
     /// Packets are kept, and each is delivered at some time in the second after the rule ends.
     Linger,
-    /// Every packet is this late.
-    Lag(Duration),
 }
 
 /// What a message between hosts is about. A fault on one topic alone exposes races that a fault on all packets
@@ -237,7 +235,6 @@ impl Network {
                 PacketFault::Lose => {}
                 PacketFault::Duplicate => double = Some(arrival + self.rng.span(Duration::ZERO, ms(30))),
                 PacketFault::Reorder => arrival += self.rng.span(Duration::ZERO, ms(30)),
-                PacketFault::Lag(by) => arrival += by,
                 PacketFault::Hold => arrival = arrival.max(rule.until),
                 PacketFault::Echo => double = Some(arrival.max(rule.until)),
                 PacketFault::Linger => {

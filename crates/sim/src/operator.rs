@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Resume, Role, SessionStatus, State};
 use statite_protocol::{HostId, MemberId, Needs, SessionId, SessionSpec};
 
@@ -45,7 +46,7 @@ impl Survey {
             };
             let follows = status.role != Role::Recovered && status.term == source.term;
             let current = source.committed.beyond(status.committed) < 50;
-            let hot = status.lag.is_some() || status.state == Some(State::Parked);
+            let hot = status.lag.is_some();
             follows && current && hot && status.crew.since == source.crew.since && status.base.is_some()
         };
         source
@@ -98,24 +99,13 @@ impl World {
         let Ok(founders) = founders.try_into() else {
             return Promise::Progress.broken("three hosts would not take a new session".into());
         };
-        let features: &[u8] = if self.plan.has_live_data() {
-            crate::live::WITH_LIVE_DATA
-        } else if self.plan.has_jobs() {
-            crate::jobs::WITH_JOBS
-        } else if self.plan.has_named_services() {
-            crate::named_services::ARGS
-        } else {
-            &[]
-        };
         Ok(SessionSpec {
             ancestors: Vec::new(),
             kept_id: None,
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
             bundle: [0; 32],
-            args: [features, if self.plan.has_parking() { crate::parking::IDLES } else { &[] }]
-                .concat()
-                .into(),
+            args: Bytes::new(),
             founders,
         })
     }

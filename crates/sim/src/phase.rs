@@ -13,8 +13,6 @@ pub enum Phase {
     Retiring,
     Sealing,
     Reforming,
-    Parking,
-    Waking,
 }
 
 impl Phase {
@@ -29,8 +27,6 @@ impl Phase {
             Notice::Retired => Self::Retiring,
             Notice::Sealed => Self::Sealing,
             Notice::Reformed { .. } => Self::Reforming,
-            Notice::Parked => Self::Parking,
-            Notice::Waking(_) => Self::Waking,
             _ => return None,
         })
     }
@@ -43,7 +39,6 @@ impl Phase {
             Self::Fence => "faults aimed at a fence",
             Self::TakingOver => "faults aimed at a takeover",
             Self::Sealing | Self::Reforming => "faults aimed at a recovery",
-            Self::Parking | Self::Waking => "faults aimed at parking",
         }
     }
 }

@@ -51,9 +51,6 @@ fn so_does_a_set_with_every_kind_of_incident() {
         "turns left to another host",
         "resumptions by an operator",
         "old crews restarted",
-        "recoveries without a voter",
-        "recoveries from one log",
-        "recoveries that stations would not vouch for",
         "upgrades done",
         "upgrades that failed",
         "upgrades refused",
@@ -68,72 +65,7 @@ fn so_does_a_set_with_every_kind_of_incident() {
     }
 }
 
-#[test]
-fn so_does_a_set_in_which_hosts_limp() {
-    let sweep = sweep(Plan::FIRST_WITH_LIMPING..Plan::FIRST_WITH_LIMPING + 150, 4, |_| {});
-    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty() && sweep.tally.get("faults: limping") > 30, "{}", failures.join("\n"));
-}
-
-#[test]
-fn so_does_a_set_whose_app_submits_jobs() {
-    let sweep = sweep(Plan::FIRST_WITH_JOBS..Plan::FIRST_WITH_JOBS + 150, 4, |_| {});
-    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-
-    for what in [
-        "jobs run",
-        "jobs run to warm up",
-        "jobs told of lost state",
-        "results passed on to a later source",
-        "workers started ahead of a fence",
-        "workers that had lost their instances",
-        "recoveries",
-        "suspensions",
-        "upgrades done",
-    ] {
-        assert!(sweep.tally.get(what) > 0, "the seeds had no {what}");
-    }
-}
-
-#[test]
-fn so_does_a_set_whose_sessions_are_parked() {
-    let first = Plan::WITH_PARKING[0].start;
-    let sweep = sweep(first..first + 100, 4, |_| {});
-    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-
-    let causes = sweep.tally.counts.keys().filter(|what| what.starts_with("members woken: ")).count();
-    assert!(causes >= 5 && sweep.tally.get("faults aimed at parking") > 20, "\n{}", sweep.tally);
-}
-
-#[test]
-fn so_does_a_set_with_live_data() {
-    let sweep = sweep(Plan::FIRST_WITH_LIVE_DATA..Plan::FIRST_WITH_LIVE_DATA + 150, 4, |_| {});
-    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-
-    for what in [
-        "parts of live inputs sent",
-        "live inputs dropped",
-        "transient outputs delivered",
-        "transient outputs missed",
-        "clients that joined afresh",
-        "recoveries",
-    ] {
-        assert!(sweep.tally.get(what) > 0, "the seeds had no {what}");
-    }
-}
-
 /// Some of these sessions wait for good, so this asks only that nothing is lost or wrong, and that no host aborts.
-#[test]
-fn seeds_with_named_services_keep_every_promise_for_each() {
-    let sweep = sweep_plans(Plan::draw, 1_000_000_000..1_000_000_150, 4, |_| {});
-    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(["effects given up", "answers in parts"].iter().all(|what| sweep.tally.get(what) > 0));
-}
-
 #[test]
 fn harsh_seeds_keep_every_promise_of_safety() {
     let sweep = sweep_plans(Plan::harsh, 0..400, 4, |_| {});

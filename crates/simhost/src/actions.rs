@@ -14,14 +14,11 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         Action::Reply { session, client, message, not_after } => {
             host.reply((session, client), message, not_after)?
         }
-        Action::Call { session, service, term, call, .. } => host.call(session, service, term, call)?,
+        Action::Call { session, term, call, .. } => host.call(session, term, call)?,
         Action::Greet(_) => host.greet(),
         Action::Notice { session, notice } => host.observe(session, notice)?,
         // Calls and plans keep nothing here.
-        Action::Forget { .. }
-        | Action::AncestorTerm { .. }
-        | Action::RenewCall { .. }
-        | Action::AbandonCall { .. } => {}
+        Action::Forget { .. } | Action::AncestorTerm { .. } => {}
 
         Action::Trial => {
             let (speed, cores) = host.trial();
@@ -51,10 +48,7 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         Action::DropCopy { session } => {
             host.workers().copies.remove(&session);
             host.on_copy_dropped(session);
-            host.stop_workers(session);
         }
-        Action::OrderWorker(order) => host.order_worker(*order)?,
-        Action::StopWorkers { session } => host.stop_workers(session),
 
         Action::FetchBase(id, fetch) => {
             begin_transfer(host, fetch.session, fetch.donor, Purpose::Base(id, fetch))

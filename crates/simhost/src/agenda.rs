@@ -42,10 +42,6 @@ impl<E> Agenda<E> {
         self.at(self.now + delay, event);
     }
 
-    pub fn next_due(&self) -> Option<Duration> {
-        self.due.peek().map(|&Reverse((micros, ..))| Duration::from_micros(micros))
-    }
-
     /// Moves time on to the next event.
     pub fn advance(&mut self) -> Option<E> {
         let Reverse((micros, _, slot)) = self.due.pop()?;

@@ -25,26 +25,23 @@ pub struct SimulatedStation<P> {
     /// No sync ends while it is.
     pub is_disk_stalled: bool,
     unsynced: VecDeque<Unsynced>,
-    starts: u64,
 }
 
 impl<P: Clone> SimulatedStation<P> {
     /// One that is running on an empty disk.
     pub fn new(sync_time: Duration) -> Self {
         Self {
-            process: Some(Station::new([], 0)),
+            process: Some(Station::new([])),
             disk: StationDisk::new(),
             sync_time,
             is_disk_stalled: false,
             unsynced: VecDeque::new(),
-            starts: 0,
         }
     }
 
     pub fn start(&mut self) {
         self.kill();
-        self.starts += 1;
-        self.process = Some(Station::new(self.disk.clone(), self.starts));
+        self.process = Some(Station::new(self.disk.clone()));
     }
 
     /// Ends the process. The operating system still stores all that it wrote.

@@ -20,7 +20,6 @@ mod hosts;
 mod ids;
 pub mod input;
 mod orbital;
-mod parking;
 mod pin;
 mod placement;
 mod routing;
@@ -32,8 +31,8 @@ mod spare_routes;
 mod station_id;
 mod written;
 
-pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation, ThinLinks};
-pub use booking::{BaseStatus, BookedBase, Booking, Bookings, Claim, LinkId};
+pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation};
+pub use booking::{BaseStatus, BookedBase, Booking, Bookings, LinkId};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
 pub use config::{Engine, FarHandovers, HostClass, SkyConfig, Topology, Train, WrittenLink, WrittenPass};

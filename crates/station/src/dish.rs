@@ -1,12 +1,10 @@
 //! The thread that talks to the hosts in range, in every cell.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use statite_admin::{Relayed, StationCall, StationInfo, StationReply, Unaccounted};
+use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
 use statite_client::LocalStation;
 use statite_cluster::Cluster;
 use statite_net::{CellId, Credential, Event, Lane, Peer, StationId, Waker, wait_any};
@@ -15,7 +13,6 @@ use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
 use crate::error::StationError;
-use crate::observations::Observations;
 use crate::witness::{Sender, Witness};
 
 const REPORT_REACH_EVERY: Duration = Duration::from_secs(1);
@@ -29,9 +26,6 @@ pub(crate) struct Dish {
     uplinks: Vec<Uplink>,
     /// When the state machine is next told which hosts are connected.
     report_reach_at: Instant,
-    observations: Arc<Observations>,
-    started_at: Instant,
-    unaccounted: Option<Unaccounted>,
 }
 
 impl Dish {
@@ -40,7 +34,6 @@ impl Dish {
         cluster: &Cluster,
         credential: &Credential,
         bind: Option<SocketAddr>,
-        observations: Arc<Observations>,
     ) -> Result<Self, StationError> {
         let mut dish = Self {
             id,
@@ -49,9 +42,6 @@ impl Dish {
             bind,
             uplinks: Vec::new(),
             report_reach_at: Instant::now(),
-            observations,
-            started_at: Instant::now(),
-            unaccounted: None,
         };
         dish.take_configuration().map(|()| dish)
     }
@@ -91,11 +81,9 @@ impl Dish {
             .uplinks
             .iter()
             .flat_map(|it| it.endpoint.peers().filter_map(|peer| it.endpoint.process_of(peer)));
-        let connected =
-            Vec::from_iter(connected.map(|process| (process, Sender { process, operator: None })));
-        let hosts = BTreeSet::from_iter(connected.iter().map(|(process, _)| process.host));
-        self.observations.connected_hosts.store(hosts.len(), Relaxed);
-        Some(StationInput::InReach(connected))
+        Some(StationInput::InReach(
+            connected.map(|process| (process, Sender { process, operator: None })).collect(),
+        ))
     }
 
     fn on_event(&mut self, cell: CellId, event: Event, witness: &Witness) -> Option<StationInput<Sender>> {
@@ -103,25 +91,15 @@ impl Dish {
             Event::Datagram { from: Peer::Host(host), bytes, .. } => {
                 witness.is_rejected.store(false, Relaxed);
                 let from = Sender { process: host.in_cell(cell), operator: None };
-                let message = wire::decode(&bytes).ok()?;
-                self.observations.on_message(&message);
-                Some(StationInput::Host { from, message })
+                Some(StationInput::Host { from, message: wire::decode(&bytes).ok()? })
             }
             Event::Message { from: Peer::Host(host), lane: Lane::STATION_CALLS, bytes } => {
                 let Relayed { operator, message } = wire::decode(&bytes).ok()?;
                 let from = Sender { process: host.in_cell(cell), operator: Some(operator) };
                 match message {
                     StationCall::Request(request) => Some(StationInput::Operator { from, request }),
-                    StationCall::ApiRequest(request) => Some(StationInput::Api { from, request }),
                     StationCall::SpreadConfiguration => {
                         self.uplinks.iter_mut().for_each(Uplink::spread_configuration);
-                        self.reply(from, StationReply::Info(self.info(witness)));
-                        None
-                    }
-                    StationCall::KeepUnaccounted { unaccounted, age } => {
-                        if age < self.started_at.elapsed() {
-                            self.unaccounted = Some(unaccounted);
-                        }
                         self.reply(from, StationReply::Info(self.info(witness)));
                         None
                     }
@@ -151,9 +129,7 @@ impl Dish {
                 let _ =
                     self.uplink(process.cell).endpoint.send_datagram(process.host, &wire::encode(&message));
             }
-            StationAction::Answer { to, answer } => {
-                self.reply(to, StationReply::Answer(answer, self.unaccounted.clone()))
-            }
+            StationAction::Answer { to, answer } => self.reply(to, StationReply::Answer(answer)),
             StationAction::Write { .. } => unreachable!("the witness makes every write itself"),
         }
     }
@@ -173,8 +149,6 @@ impl Dish {
             is_disk_stalled: witness.is_disk_stalled(),
             is_duplicated: false,
             has_kept_damage: witness.has_kept_damage(),
-            headsets: self.observations.meters.report(),
-            uptime: self.started_at.elapsed(),
         }
     }
 

@@ -7,8 +7,6 @@ mod configuration;
 mod directory;
 mod dish;
 mod error;
-mod metrics;
-mod observations;
 mod records;
 mod syncer;
 #[cfg(test)]
@@ -21,15 +19,11 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use statite_cluster::Cluster;
-use statite_http::Stopper;
 use statite_net::{Credential, Identity, StationId};
-pub use statite_terminal::Meters;
 
 use crate::directory::Directory;
 use crate::dish::Dish;
 pub use crate::error::StationError;
-use crate::metrics::Metrics;
-use crate::observations::Observations;
 pub use crate::records::synced_length;
 pub use crate::witness::Witness;
 
@@ -44,10 +38,7 @@ pub struct Settings {
 /// Notes, grants and forwards for every cell of one site. Dropping it stops it.
 pub struct Station {
     id: StationId,
-    cluster: Cluster,
     witness: Arc<Witness>,
-    observations: Arc<Observations>,
-    metrics_servers: Vec<Stopper>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -63,12 +54,9 @@ impl Station {
         let (records, file) = records::open(&directory)?;
         directory.mark()?;
 
-        let observations = Arc::new(Observations::new());
-        let dish = Dish::bind(id, &cluster, &credential, settings.bind, observations.clone())?;
+        let dish = Dish::bind(id, &cluster, &credential, settings.bind)?;
         let witness = Arc::new(Witness::new(credential, cluster.clone(), records, file, dish.waker()));
-        let (metrics_servers, threads) = Default::default();
-        let mut station =
-            Self { id, cluster: cluster.clone(), witness, observations, metrics_servers, threads };
+        let mut station = Self { id, witness, threads: Vec::new() };
         station.witness.set_kept_damage(directory.has_kept_damage());
         let for_syncer = directory.clone();
         station.spawn("station-sync", move |witness| syncer::run(witness, &for_syncer))?;
@@ -84,25 +72,6 @@ impl Station {
     /// For [`statite_client::Driver::open_at_station`] and [`statite_terminal::Terminal::at_station`].
     pub fn witness(&self) -> Arc<Witness> {
         self.witness.clone()
-    }
-
-    /// Where the station's terminal is to put its figures.
-    pub fn meters(&self) -> Meters {
-        self.observations.meters.clone()
-    }
-
-    /// Serves `/metrics` for as long as the station runs. Returns the address that it has bound.
-    pub fn serve_metrics(&mut self, address: SocketAddr) -> Result<SocketAddr, StationError> {
-        let metrics = Metrics {
-            id: self.id,
-            cluster: self.cluster.clone(),
-            witness: self.witness(),
-            observations: self.observations.clone(),
-        };
-        let (bound, stopper) =
-            metrics.serve(address).map_err(|cause| StationError::Metrics { address, cause })?;
-        self.metrics_servers.push(stopper);
-        Ok(bound)
     }
 
     /// Blocks until a write or a sync fails. The station answers nothing from then on.
@@ -129,7 +98,6 @@ impl Station {
 
 impl Drop for Station {
     fn drop(&mut self) {
-        self.metrics_servers.iter().for_each(Stopper::stop);
         self.witness.stop(None);
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }

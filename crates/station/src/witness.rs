@@ -66,7 +66,7 @@ impl Witness {
         dish: Waker,
     ) -> Self {
         let state = State {
-            station: Station::new(records, rand::random()),
+            station: Station::new(records),
             file,
             written: Ticket(0),
             sync_at: None,
@@ -183,11 +183,6 @@ impl Witness {
 
     pub(crate) fn sessions(&self) -> usize {
         self.lock().station.records().len()
-    }
-
-    /// With their names.
-    pub(crate) fn open_sessions(&self) -> Vec<(SessionId, String)> {
-        self.lock().station.open_sessions().map(|(session, name)| (session, name.into())).collect()
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {

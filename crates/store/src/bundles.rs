@@ -1,5 +1,4 @@
-//! App bundles, each under the BLAKE3 hash of its bytes. The parts of large assets are kept as bundles too. Every call
-//! waits for the disk.
+//! App bundles, each under the BLAKE3 hash of its bytes. Every call waits for the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read, Write};
@@ -10,12 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::disk::{Disk, Draft, FileReader, Urgency, WritePacer, wanted_room};
+use crate::disk::{Disk, Draft, FileReader, Urgency, WritePacer};
 
 pub const MAX_BUNDLE_BYTES: usize = 256 << 20;
-/// The extensions of an empty file beside a bundle.
-const DEPLOYED: &str = "deployed";
-const REMOVED: &str = "removed";
 
 #[derive(Clone)]
 pub struct Bundles {
@@ -26,8 +22,6 @@ pub struct Bundles {
     unused_since: Arc<Mutex<BTreeMap<[u8; 32], Instant>>>,
     /// Bundles that a session which the log does not know of may need. No sweep deletes them.
     unexplained: Arc<BTreeSet<[u8; 32]>>,
-    /// Those that could not be read whole, and have not been stored since.
-    damaged: Arc<Mutex<BTreeSet<[u8; 32]>>>,
 }
 
 impl Bundles {
@@ -38,7 +32,6 @@ impl Bundles {
             pacer,
             unused_since: Arc::default(),
             unexplained: Arc::default(),
-            damaged: Arc::default(),
         }
     }
 
@@ -61,44 +54,12 @@ impl Bundles {
             .and_then(|()| draft.write_all(bundle))
             .and_then(|()| draft.publish(&*self.disk, &self.path(&hash)))
             .inspect_err(|_| drop(self.disk.remove(&draft.path)))?;
-        self.damaged.lock().remove(&hash);
         Ok(hash)
     }
 
     /// `None` if the bundle is missing or damaged. Either way, the remedy is to fetch it.
     pub fn get(&self, hash: &[u8; 32]) -> io::Result<Option<Bytes>> {
         self.unused_since.lock().remove(hash);
-        let read = self.read(hash);
-        match read {
-            Ok(Some(_)) => self.damaged.lock().remove(hash),
-            _ => self.damaged.lock().insert(*hash),
-        };
-        read
-    }
-
-    /// Those of `wanted` that are missing, or have been found damaged, each once. The others count as just read.
-    pub fn lacking(&self, wanted: impl IntoIterator<Item = [u8; 32]>) -> io::Result<Vec<[u8; 32]>> {
-        let mut wanted = Vec::from_iter(wanted);
-        wanted.iter().for_each(|hash| _ = self.unused_since.lock().remove(hash));
-        let mut seen = BTreeSet::from_iter(self.list()?);
-        // A read may have failed just before the file was stored, or for a passing reason.
-        let mut doubtful = self.damaged.lock().clone();
-        doubtful.retain(|hash| {
-            seen.contains(hash) && wanted.contains(hash) && !matches!(self.get(hash), Ok(Some(_)))
-        });
-        self.damaged.lock().retain(|hash| seen.contains(hash));
-        seen.retain(|hash| !doubtful.contains(hash));
-        wanted.retain(|&hash| seen.insert(hash));
-        Ok(wanted)
-    }
-
-    /// Whether so many bytes would leave the disk as much room again, and keep it far from its warning.
-    pub fn can_spare(&self, bytes: u64) -> bool {
-        let wanted = 2 * bytes + wanted_room(&*self.disk, &self.directory, true);
-        self.disk.room(&self.directory).is_none_or(|room| room >= wanted)
-    }
-
-    fn read(&self, hash: &[u8; 32]) -> io::Result<Option<Bytes>> {
         let file = match self.disk.open(&self.path(hash)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
@@ -116,28 +77,6 @@ impl Bundles {
     /// The hashes of the bundles on disk, damaged or not.
     pub fn list(&self) -> io::Result<Vec<[u8; 32]>> {
         Ok(self.disk.list(&self.directory)?.iter().filter_map(|path| parse_name(path)).collect())
-    }
-
-    /// Records durably whether an operator wants a bundle kept.
-    pub fn set_deployed(&self, hash: &[u8; 32], is_deployed: bool) -> io::Result<()> {
-        let [deployed, removed] = [DEPLOYED, REMOVED].map(|it| self.path(hash).with_extension(it));
-        if is_deployed && self.is_removed(hash)? {
-            self.disk.rename(&removed, &deployed)?;
-        } else if is_deployed {
-            self.disk.create(&deployed)?.sync()?;
-        } else if self.deployed()?.contains(hash) {
-            self.disk.rename(&deployed, &removed)?;
-        }
-        self.disk.sync_directory(&self.directory)
-    }
-
-    /// Whether it has been deployed here, and no longer is.
-    pub fn is_removed(&self, hash: &[u8; 32]) -> io::Result<bool> {
-        Ok(self.disk.list(&self.directory)?.iter().any(|path| hash_in(path, REMOVED) == Some(*hash)))
-    }
-
-    pub fn deployed(&self) -> io::Result<Vec<[u8; 32]>> {
-        Ok(self.disk.list(&self.directory)?.iter().filter_map(|path| hash_in(path, DEPLOYED)).collect())
     }
 
     /// Deletes the bundles that have been out of `in_use`, and neither read nor stored, for `kept_for`. That
@@ -165,10 +104,6 @@ impl Bundles {
 }
 
 pub(crate) fn parse_name(path: &Path) -> Option<[u8; 32]> {
-    hash_in(path, "bundle")
-}
-
-fn hash_in(path: &Path, extension: &str) -> Option<[u8; 32]> {
-    let name = path.file_name()?.to_str()?.strip_suffix(extension)?.strip_suffix('.')?;
+    let name = path.file_name()?.to_str()?.strip_suffix(".bundle")?;
     blake3::Hash::from_hex(name).ok().filter(|hash| hash.to_hex().as_str() == name).map(Into::into)
 }

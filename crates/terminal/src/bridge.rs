@@ -13,12 +13,10 @@ use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
 use tungstenite::Message;
 
 use crate::Shared;
-use crate::messages::{self, Code, Fault, FromHeadset, SealText, ToHeadset};
-use crate::meter::Meter;
+use crate::messages::{self, Code, Fault, FromHeadset, Resume, SealText, ToHeadset};
 use crate::opening::{Headset, Opening, check_token};
 use crate::registry::Registration;
 use crate::socket::{End, blocked};
-use crate::transients::Transients;
 
 /// How much unacknowledged input a headset may have here. The headset must enforce this itself, because if the
 /// terminal stopped reading it would also block the confirmations that a congested session may be waiting for.
@@ -54,9 +52,6 @@ pub(crate) struct Bridge {
     last_output: Seq,
     bytes_since_ping: usize,
     digest: Digest,
-    /// Present if the headset wants any.
-    transients: Option<Box<Transients>>,
-    meter: Meter,
     warned: bool,
     heard_at: Instant,
     alive_at: Instant,
@@ -65,19 +60,18 @@ pub(crate) struct Bridge {
 impl Bridge {
     /// Turns the headset away if it fails.
     pub fn open(mut headset: Headset, opening: Opening, hub: &mut Hub, shared: Arc<Shared>) -> Option<Self> {
-        let Opening { token, grant, start, seal, tracks, registration } = opening;
-        let (acknowledged, last_output, digest) = match start {
-            Start::At { acknowledged, outputs, digest } => {
-                (acknowledged, outputs, digest.unwrap_or_default())
+        let Opening { token, grant, resume, registration } = opening;
+        let (start, acknowledged, digest) = match resume {
+            Some(Resume { acknowledged, outputs, digest, .. }) => {
+                (Start::At { acknowledged, outputs, digest: Some(digest) }, acknowledged, digest)
             }
-            Start::Fresh | Start::Afresh => Default::default(),
+            None => (Start::Fresh, Seq(0), Digest::default()),
         };
         let settings = ClientSettings {
             buffer_bytes: WINDOW,
             confirm_on_delivery: false,
             displace_at_once: false,
-            seal,
-            tracks,
+            seal: resume.and_then(|it| it.seal).map(|text| text.0),
             ..<_>::default()
         };
         let options = Options { start, settings, bind: shared.settings.bind };
@@ -93,6 +87,7 @@ impl Bridge {
                 return None;
             }
         };
+        let last_output = if let Start::At { outputs, .. } = start { outputs } else { Seq(0) };
         driver.set_forwarded(last_output);
 
         let (session, client, site) =
@@ -104,7 +99,6 @@ impl Bridge {
         Some(Self {
             headset,
             is_ready: true,
-            meter: shared.meters.open(SessionId(grant.session)),
             shared,
             driver,
             station,
@@ -114,7 +108,6 @@ impl Bridge {
             last_output,
             bytes_since_ping: 0,
             digest,
-            transients: (!tracks.is_empty()).then(|| Transients::new().into()),
             warned: false,
             heard_at: now,
             alive_at: now,
@@ -145,20 +138,14 @@ impl Bridge {
             self.renewal = None;
             self.driver.renew(checked?).map_err(|it| Code::BadToken.because(it))?;
         }
-        let first = self.next_input;
         self.read_headset(now)?;
-        self.meter.on_read(now, first..self.next_input);
         self.driver.flush();
         self.keep_alive(now)
     }
 
-    pub fn send_to_headset(&mut self, now: Instant) -> Result<(), End> {
+    pub fn send_to_headset(&mut self) -> Result<(), End> {
         while let Some(event) = self.driver.next_event() {
-            self.meter.on_event(now, &event);
             self.tell(event)?;
-        }
-        if let Some(transients) = &mut self.transients {
-            transients.write_to(&mut self.headset.socket)?;
         }
         if let Some(rejection) =
             self.driver.rejection().filter(|_| self.renewal.is_none() && self.driver.needs_new_token())
@@ -202,7 +189,6 @@ impl Bridge {
             match FromHeadset::parse(message)? {
                 Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
                 Some(FromHeadset::Confirm { through }) => self.driver.confirm(through),
-                Some(FromHeadset::Echo { id }) => self.transients.iter_mut().for_each(|it| it.on_echo(id)),
                 Some(FromHeadset::Renew { token }) => self.begin_renewal(token),
                 Some(FromHeadset::Open { .. }) => {
                     return Err(Code::BadMessage.because("a connection opens only once").into());
@@ -251,17 +237,6 @@ impl Bridge {
             ClientEvent::Congested(congested) => ToHeadset::Congested { congested }.into(),
             ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),
             ClientEvent::Reopened => ToHeadset::Reopened.into(),
-            ClientEvent::Waking => ToHeadset::Waking.into(),
-            ClientEvent::Position { acknowledged, outputs, digest } => {
-                (self.next_input, self.last_output, self.digest) = (acknowledged.next(), outputs, digest);
-                ToHeadset::Position { acknowledged, outputs, digest: format!("{:016x}", digest.0) }.into()
-            }
-            ClientEvent::Transient(output) => {
-                self.transients.iter_mut().for_each(|transients| transients.push(&output));
-                return Ok(());
-            }
-            // A headset keeps its live inputs until it has numbered them.
-            ClientEvent::LiveSent { .. } | ClientEvent::LiveDropped { .. } => return Ok(()),
         };
         self.bytes_since_ping += message.len();
         blocked(self.headset.socket.write(message))?;
@@ -284,7 +259,6 @@ impl Bridge {
                     .into());
             }
             self.alive_at = now + ALIVE_INTERVAL;
-            self.meter.publish(now);
             let unanswered_ms = self.driver.unanswered_for().as_millis() as u64;
             blocked(self.headset.socket.write(ToHeadset::Alive { unanswered_ms }.into()))?;
             self.ping()?;

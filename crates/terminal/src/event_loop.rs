@@ -97,7 +97,7 @@ impl EventLoop {
                 self.for_each(|bridge| bridge.send_to_hosts(now));
                 self.hub.flush();
             }
-            self.for_each(|bridge| bridge.send_to_headset(now));
+            self.for_each(Bridge::send_to_headset);
         }
     }
 

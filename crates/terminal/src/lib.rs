@@ -10,12 +10,10 @@ mod event_loop;
 mod forwarder;
 mod http;
 mod messages;
-mod meter;
 mod opening;
 mod origin;
 mod registry;
 mod socket;
-mod transients;
 mod uplink;
 
 use std::io;
@@ -29,7 +27,6 @@ use statite_protocol::SiteName;
 
 use crate::event_loop::Loops;
 pub use crate::forwarder::{Forwarder, ForwarderError};
-pub use crate::meter::Meters;
 pub use crate::origin::{BadOrigin, Origin};
 use crate::registry::Registry;
 pub use crate::uplink::Uplink;
@@ -66,7 +63,6 @@ struct Shared {
     settings: Settings,
     registry: Registry,
     loops: Loops,
-    meters: Meters,
     station: Option<Arc<dyn LocalStation>>,
     catching_up: parking_lot::Mutex<()>,
 }
@@ -83,16 +79,15 @@ impl Terminal {
                 settings,
                 registry: Registry::default(),
                 loops: Loops::default(),
-                meters: Meters::default(),
                 station: None,
                 catching_up: <_>::default(),
             },
         })
     }
 
-    /// Its headsets' messages are then noted in passing, and their figures added to `meters`.
-    pub fn at_station(mut self, station: Arc<dyn LocalStation>, meters: Meters) -> Self {
-        (self.shared.station, self.shared.meters) = (Some(station), meters);
+    /// Its headsets' messages are then noted in passing.
+    pub fn at_station(mut self, station: Arc<dyn LocalStation>) -> Self {
+        self.shared.station = Some(station);
         self
     }
 

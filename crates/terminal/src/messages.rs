@@ -3,7 +3,7 @@
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::wire::{Reason, Refusal};
-use statite_protocol::{Digest, Ending, HostId, Piece, Removal, Seal, Seq, Term, Track};
+use statite_protocol::{Digest, Ending, HostId, Removal, Seal, Seq, Term};
 use tungstenite::Message;
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -12,11 +12,6 @@ pub(crate) enum FromHeadset {
     Open {
         token: String,
         resume: Option<Resume>,
-        afresh: Option<bool>,
-        tracks: Option<Vec<Track>>,
-    },
-    Echo {
-        id: Seq,
     },
     Confirm {
         through: Seq,
@@ -81,10 +76,7 @@ pub(crate) enum ToHeadset {
     Congested { congested: bool },
     Refused { reason: &'static str, message: String, saved_through: Seq, can_reopen: bool },
     Reopened,
-    Waking,
     Alive { unanswered_ms: u64 },
-    Position { acknowledged: Seq, outputs: Seq, digest: String },
-    Echo { id: Seq },
     Error(Fault),
 }
 
@@ -139,7 +131,6 @@ impl From<Refusal> for ToHeadset {
             Reason::NoHostInRange => "no_host_in_range",
             Reason::Unreachable => "unreachable",
             Reason::Recovering => "recovering",
-            Reason::Waking => "waking",
             Reason::Suspended(_) | Reason::Disputed { .. } => "suspended",
             Reason::Overloaded | Reason::Behind => "overloaded",
             Reason::TooManyClients => "too_many_clients",
@@ -160,10 +151,4 @@ impl From<Refusal> for ToHeadset {
 /// `digest` covers every output up to and including this one.
 pub(crate) fn output(number: Seq, digest: Digest, payload: &[u8]) -> Message {
     Message::binary([&number.0.to_be_bytes(), &digest.0.to_be_bytes(), payload].concat())
-}
-
-/// It begins with the number that no output has.
-pub(crate) fn piece(piece: &Piece) -> Message {
-    let marks = [piece.track.number(), piece.is_last.into()];
-    Message::binary([&[0; 8], &piece.number.0.to_be_bytes(), &marks[..], &piece.bytes].concat())
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use statite_client::{Credential, Grant, OpenError, Seal, Start, Tracks};
+use statite_client::{Credential, Grant, OpenError};
 use statite_http::Slot;
 use statite_net::Invalid;
 use statite_protocol::SessionId;
@@ -24,9 +24,7 @@ pub(crate) struct Headset {
 pub(crate) struct Opening {
     pub token: Credential,
     pub grant: Grant,
-    pub start: Start,
-    pub seal: Option<Seal>,
-    pub tracks: Tracks,
+    pub resume: Option<Resume>,
     pub registration: Registration,
 }
 
@@ -53,11 +51,9 @@ pub(crate) fn admit(mut socket: Socket, slot: Slot, shared: &Arc<Shared>) {
 
 fn read_opening(socket: &mut Socket, shared: &Shared) -> Result<Opening, End> {
     let deadline = Instant::now() + OPEN_WITHIN;
-    let (token, resume, afresh, tracks) = loop {
+    let (token, resume) = loop {
         match FromHeadset::parse(read_by(socket, deadline)?)? {
-            Some(FromHeadset::Open { token, resume, afresh, tracks }) => {
-                break (token, resume, afresh, tracks);
-            }
+            Some(FromHeadset::Open { token, resume }) => break (token, resume),
             Some(_) => return Err(Code::BadMessage.because("the first message must be `open`").into()),
             None => {}
         }
@@ -74,15 +70,7 @@ fn read_opening(socket: &mut Socket, shared: &Shared) -> Result<Opening, End> {
     let registration =
         shared.registry.take(&token).ok_or_else(|| Code::Unavailable.because("the terminal is full"))?;
     tracing::info!(session = SessionId(grant.session).to_string(), client = grant.client, "opened");
-    let start = match resume {
-        Some(Resume { acknowledged, outputs, digest, .. }) => {
-            Start::At { acknowledged, outputs, digest: Some(digest) }
-        }
-        None if afresh == Some(true) => Start::Afresh,
-        None => Start::Fresh,
-    };
-    let (seal, tracks) = (resume.and_then(|it| Some(it.seal?.0)), tracks.into_iter().flatten().collect());
-    Ok(Opening { token, grant, start, seal, tracks, registration })
+    Ok(Opening { token, grant, resume, registration })
 }
 
 /// Hosts check it too, but while none can be reached a forged token would occupy one of the terminal's limited

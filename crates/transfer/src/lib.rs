@@ -13,17 +13,15 @@ mod base;
 mod donor;
 mod error;
 mod fetches;
-mod incoming;
-mod kept;
 mod lines;
 mod manager;
 mod path;
-mod patience;
 mod payload;
 mod pipe;
 mod pump;
 mod relay;
 mod schedule;
+mod sent_cuts;
 mod settings;
 mod shipments;
 mod socket;
@@ -36,7 +34,6 @@ mod wire;
 
 /// A donor's decisions and the messages that feed them, for running without sockets or threads.
 pub mod donating {
-    pub use crate::incoming::PART_KEPT_FOR;
     pub use crate::pipe::Packed;
     pub use crate::shipments::Shipments;
     pub use crate::transport::{Transport, Worker};

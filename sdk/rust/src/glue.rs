@@ -41,7 +41,7 @@ impl<A: Import> Slot<A> {
     }
 }
 
-pub(crate) fn initialize() {
+fn initialize() {
     // Unless something calls the constructors, the linker has every handler run them, and the destructors too.
     #[cfg(target_os = "wasi")]
     {
@@ -59,7 +59,7 @@ fn abort(message: &str) -> ! {
     unsafe { sys::abort(message.as_ptr(), message.len()) }
 }
 
-pub(crate) fn payload(buffer: &mut Vec<u8>, len: usize) -> &[u8] {
+fn payload(buffer: &mut Vec<u8>, len: usize) -> &[u8] {
     if buffer.len() < len {
         buffer.resize(len, 0);
     }

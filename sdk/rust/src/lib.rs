@@ -27,9 +27,6 @@
 
 #[doc(hidden)]
 pub mod glue;
-pub mod jobs;
-mod live;
-mod services;
 mod sys;
 mod upgrade;
 
@@ -38,8 +35,6 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-pub use live::{Departure, Transient};
-pub use services::{Request, Response, escape, give_up};
 pub use upgrade::{Export, Import};
 
 /// Each method is one turn. Nothing that a turn emits is seen until the turn is on two hosts' disks.
@@ -50,29 +45,14 @@ pub trait App: Sized + 'static {
     /// A client attached for the first time. It gets this turn's broadcasts and all later ones.
     fn joined(&mut self, _client: Client) {}
 
-    /// A client has left. This and [`returned`](Self::returned) are called only with `presence` in [`app!`].
-    fn left(&mut self, _client: Client, _why: Departure) {}
-
-    /// A client is back, before its next input. If it is `afresh` it has lost all that it knew, and may not have been away.
-    fn returned(&mut self, _client: Client, _afresh: bool) {}
-
     /// Each client's inputs arrive exactly once and in order.
     fn input(&mut self, from: Client, payload: &[u8]);
 
     /// A timer set with [`set_timer`] is due.
     fn timer(&mut self, _id: u64) {}
 
-    /// The service answered the [`effect`] with this number. Its answers arrive in order. See also [`answer_is_cut`].
+    /// The service answered the [`effect`] with this number. Answers arrive in order. See also [`answer_is_cut`].
     fn answer(&mut self, _effect: u64, _status: u16, _body: &[u8]) {}
-
-    /// The same with the answer's headers, and a body that the app can keep. See [`Request`].
-    fn response(&mut self, effect: u64, response: Response) {
-        self.answer(effect, response.status, &response.body)
-    }
-
-    /// A request's [timeout](Request::timeout) has passed, and its outcome is unknown. It is still being called, and its
-    /// service's later effects wait, unless the app calls [`give_up`].
-    fn overdue(&mut self, _effect: u64) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -97,10 +77,9 @@ impl Client {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Error {
     TooLarge,
-    /// Too many outputs in one turn, timers, or unanswered effects or jobs.
+    /// Too many outputs in one turn, timers, or unanswered effects.
     TooMany,
-    /// A reserved timer id, a track over 15, a path that would leave the service, a method or header that is not allowed,
-    /// or a call that a worker cannot make.
+    /// A reserved timer id, or a path that would leave the service.
     Invalid,
     NotFound,
 }
@@ -108,14 +87,10 @@ pub enum Error {
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::TooLarge => {
-                "the message is over 64 KiB, or the job's arguments or the transient output are over 1 MiB, or the request is over its limits"
-            }
-            Self::TooMany => "too many outputs in one turn, timers, or unanswered effects or jobs",
-            Self::Invalid => {
-                "the timer id, track, path, method or header is not allowed, or the call cannot be made here"
-            }
-            Self::NotFound => "there is no such asset or worker, or no such service",
+            Self::TooLarge => "the message is over 64 KiB",
+            Self::TooMany => "too many outputs in one turn, timers, or unanswered effects",
+            Self::Invalid => "the timer id or the path is not allowed",
+            Self::NotFound => "there is no such asset",
         })
     }
 }
@@ -204,67 +179,35 @@ pub fn effect(path: &str, body: impl AsRef<[u8]>) -> Result<u64, Error> {
     checked(unsafe { sys::effect(path.as_ptr(), path.len(), body.as_ptr(), body.len()) })
 }
 
-/// In [`App::answer`], whether the body is only the start of the service's: it was too long, broke off, or was not kept.
+/// In [`App::answer`], whether the body is only the start of the service's: it was over 64 KiB, broke off, or was not kept.
 pub fn answer_is_cut() -> bool {
-    services::IS_CUT.get()
+    // SAFETY: the call touches no memory.
+    unsafe { sys::answer_is_cut() != 0 }
 }
 
-/// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import` or `jobs` for each of
-/// [`Export`], [`Import`] and [`jobs::Jobs`] that the app implements, and `presence` for [`App::left`].
+/// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import` or both for an app that
+/// implements [`Export`] or [`Import`].
 #[macro_export]
 macro_rules! app {
-    (@export $slot:ident $app:ty) => {
+    (@export $slot:ident) => {
         #[unsafe(no_mangle)]
         extern "C" fn statite_export() {
             $slot.with(|slot| slot.export())
         }
     };
-    (@import $slot:ident $app:ty) => {
+    (@import $slot:ident) => {
         #[unsafe(no_mangle)]
         extern "C" fn statite_import(len: usize) {
             $slot.with(|slot| slot.import(len))
         }
     };
-    (@jobs $slot:ident $app:ty) => {
-        ::std::thread_local! {
-            static WORKER: $crate::jobs::WorkerSlot<<$app as $crate::jobs::Jobs>::Worker> =
-                const { $crate::jobs::WorkerSlot::new() };
-        }
-
-        #[unsafe(no_mangle)]
-        extern "C" fn statite_job_done(job: u64, status: u32, len: usize) {
-            $slot.with(|slot| slot.turn(len, |app, body| $crate::jobs::deliver(app, job, status, body)))
-        }
-
-        #[unsafe(no_mangle)]
-        extern "C" fn statite_worker_start(len: usize) {
-            WORKER.with(|worker| worker.start(len))
-        }
-
-        #[unsafe(no_mangle)]
-        extern "C" fn statite_job_run(flags: u32, len: usize) {
-            WORKER.with(|worker| worker.run(flags, len))
-        }
-    };
-    (@presence $slot:ident $app:ty) => {
-        #[unsafe(no_mangle)]
-        extern "C" fn statite_left(client: u32, why: u32) {
-            $slot.with(|slot| slot.turn(0, |app, _| $crate::App::left(app, $crate::Client(client), why.into())))
-        }
-
-        #[unsafe(no_mangle)]
-        extern "C" fn statite_returned(client: u32, afresh: u32) {
-            let client = $crate::Client(client);
-            $slot.with(|slot| slot.turn(0, |app, _| $crate::App::returned(app, client, afresh != 0)))
-        }
-    };
-    ($app:ty $(, $feature:ident)*) => {
+    ($app:ty $(, $upgrade:ident)*) => {
         const _: () = {
             use $crate::{App, Client, glue::Slot};
 
     ::std::thread_local!(static SLOT: Slot<$app> = const { Slot::new() });
 
-            $($crate::app!(@$feature SLOT $app);)*
+            $($crate::app!(@$upgrade SLOT);)*
 
             #[unsafe(no_mangle)]
             extern "C" fn statite_start(len: usize) {
@@ -288,19 +231,7 @@ macro_rules! app {
 
             #[unsafe(no_mangle)]
             extern "C" fn statite_answer(effect: u64, status: u32, len: usize) {
-                SLOT.with(|slot| slot.turn(len, |app, body| {
-                    App::response(app, effect, $crate::Response::receive(effect, status as u16, body))
-                }))
-            }
-
-            #[unsafe(no_mangle)]
-            extern "C" fn statite_answer_part(effect: u64, offset: usize, total: usize, len: usize) {
-                SLOT.with(|slot| slot.turn(len, |_, part| $crate::Response::receive_part(effect, offset, total, part)))
-            }
-
-            #[unsafe(no_mangle)]
-            extern "C" fn statite_effect_overdue(effect: u64) {
-                SLOT.with(|slot| slot.turn(0, |app, _| App::overdue(app, effect)))
+                SLOT.with(|slot| slot.turn(len, |app, body| App::answer(app, effect, status as u16, body)))
             }
         };
     };

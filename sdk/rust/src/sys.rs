@@ -16,5 +16,6 @@ unsafe extern "C" {
     pub fn asset_read(name: *const u8, name_len: usize, offset: usize, into: *mut u8, capacity: usize)
     -> i32;
     pub fn effect(path: *const u8, path_len: usize, body: *const u8, body_len: usize) -> i64;
+    pub fn answer_is_cut() -> u32;
     pub fn export_data(bytes: *const u8, len: usize) -> i32;
 }

@@ -10,7 +10,7 @@ use statite_sky::SkyTime;
 
 use crate::faults::Hit;
 use crate::violation::{Check, require};
-use crate::{Fault, Handover, Limits, Severity};
+use crate::{Fault, Limits, Severity};
 
 /// A silence that begins this soon after a fault counts from the fault. A wait shorter than this does not count as a
 /// silence.
@@ -119,13 +119,6 @@ impl AbruptLoss {
         let absences = hits.filter(|hit| hit.fault.severity == Severity::Absence && hit.began <= until);
         until.saturating_sub(absences.map(|hit| hit.ended).fold(from, SkyTime::max))
     }
-}
-
-/// How long after the fault a new source's first output came, if the old one fell silent at the fault.
-pub(crate) fn new_source_after_s(hit: &Hit, resume: Duration, handovers: &[Handover]) -> Option<f64> {
-    let next = handovers.iter().find(|it| it.at_s > hit.began.as_secs_f64())?;
-    let after = next.at_s - hit.began.as_secs_f64();
-    (after - next.gap_ms / 1e3 < resume.max(IN_FLIGHT).as_secs_f64()).then_some(after)
 }
 
 pub(crate) fn judge(fault: &Fault, resume: Duration, limits: &Limits) -> Check {

@@ -116,17 +116,6 @@ fn resuming_takes_too_long() {
 }
 
 #[test]
-fn a_fault_that_changes_the_source_is_reported_apart_from_one_that_does_not() {
-    let resumes = |moves_at| {
-        let story =
-            Story::new().hit(10_000..10_000, Severity::Single).moving(moves_at).stalled(10_010..10_400);
-        let figures = story.verdict().figures;
-        (figures.failover_s.max.map(|it| (it * 1e3).round()), figures.resume_in_place_s.max)
-    };
-    assert_eq!([10_010, 15_000].map(resumes), [(Some(400.0), None), (None, Some(0.4))]);
-}
-
-#[test]
 fn a_fault_that_is_reported_late_is_timed_from_when_it_happened() {
     let story = Story::new().hit(10_000..10_000, Severity::Single).stalled(10_010..10_400);
     let mut events = story.events();

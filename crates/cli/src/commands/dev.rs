@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use std::thread;
 
 use miette::{IntoDiagnostic, Result, WrapErr, miette};
-use statite_admin::{AssetSource, NewSession};
-use statite_client::{ClientEvent, ClientSettings, Grant, Options, Session, Tracks};
+use statite_admin::NewSession;
+use statite_client::{ClientEvent, Grant, Options, Session};
 use statite_lab::feed::{Event, Stamped};
 use statite_lab::scenario::Source;
 use statite_membrane::Bundle;
@@ -21,7 +21,6 @@ use crate::local_cluster::{LocalCluster, UNTIL_STOPPED};
 use crate::output::{print, printable};
 use crate::project;
 use crate::scenario_args::Overrides;
-use crate::service_args::{ServiceArgs, ensure_app_may_call};
 
 const SCENARIO: &str = include_str!("../../../../scenarios/dev.toml");
 /// Longer outputs are cut short.
@@ -34,7 +33,6 @@ const BYTES_SHOWN: usize = 400;
 #[command(after_help = "Examples:
   statite dev notes
   statite dev notes --args 'turbine 7' --set sky.speedup=5
-  statite dev notes --services services.toml
   statite dev notes --duration 10s < inputs.txt")]
 pub struct Args {
     /// The app's directory or its manifest
@@ -53,8 +51,6 @@ pub struct Args {
     overrides: Overrides,
     #[command(flatten)]
     console: ConsoleArgs,
-    #[command(flatten)]
-    services: ServiceArgs,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -65,24 +61,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         project::build(&args.project)?;
     }
     let bundle = movable_bundle(&args.project)?;
-    let services = args.services.load()?;
-    ensure_app_may_call(&services.0, &bundle, "give --services a file that has it")?;
     let is_command = statite_membrane::check(&bundle).is_ok_and(|summary| summary.is_command);
     let (home, manifest) = Bundle::read_manifest(&args.project).into_diagnostic()?;
     let (name, directory) = (&manifest.name, args.dir.unwrap_or_else(|| home.join(".statite")));
 
-    let local_cluster = LocalCluster::start(scenario, name, &directory, console, services)?;
+    let local_cluster = LocalCluster::start(scenario, name, &directory, console)?;
     let (lab, site) = (local_cluster.lab.handle(), SiteId(0));
     let events = lab.subscribe();
     let new = NewSession { args: args.args.into(), ..NewSession::new(name, site, bundle.bytes().clone()) };
     let mut operator = local_cluster.operator()?;
-    operator.assets = AssetSource::Memory(bundle.loaded_parts());
     let id = operator.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
     let site = lab.sky.stable_name(site).expect("every sky has a site");
     let token = local_cluster.key.token(Grant { session: id.0, client: 0, site, cell: operator.cell() });
-    let options =
-        Options { settings: ClientSettings { tracks: Tracks::ALL, ..<_>::default() }, ..<_>::default() };
-    let session = Session::open(&local_cluster.cluster, token, options).into_diagnostic()?;
+    let session = Session::open(&local_cluster.cluster, token, Options::default()).into_diagnostic()?;
     println!(
         "{name} is session {id}. The console is at {}\n\
          Other commands reach it with --cluster {}\n\
@@ -134,9 +125,6 @@ fn show_clients_side(session: &Session, is_command: bool) {
                 String::from_utf8_lossy(&payload).lines().for_each(|line| say("output", line));
             }
             ClientEvent::Output { payload, .. } => say("output", &describe(&payload)),
-            ClientEvent::Transient(output) => {
-                say(&format!("track {}", output.track), &describe(&output.payload))
-            }
             // Hosts serve nobody until they have compiled the app and run its start.
             ClientEvent::Refused(refusal) if source.is_none() && refusal.reason == Reason::Unreachable => {
                 say("starting", "the app has not answered yet");
@@ -156,11 +144,10 @@ fn show_clients_side(session: &Session, is_command: bool) {
             ClientEvent::Settled(inputs) => pending
                 .extract_if(inputs, |_| true)
                 .for_each(|number| say("settled", &format!("input {number}"))),
-            ClientEvent::Waking => say("waking", "the session was parked"),
             ClientEvent::Reopened if std::mem::take(&mut is_refused) => {
                 say("reopened", "the session answers again")
             }
-            _ => {}
+            ClientEvent::Reopened | ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
         }
     }
 }

@@ -76,10 +76,7 @@ fn run_one(args: &Args, mut setup: Setup) -> miette::Result<bool> {
     print_line(&report.to_string());
     real.iter().for_each(|real| print_line(&format!("\n{}", real.compare(&report))));
     args.json.as_deref().map_or(Ok(()), |path| save(path, &report))?;
-    let expect = &setup.scenario.expect;
-    let allows_refusals =
-        expect.limits_latency() && !expect.no_refusal && expect.kept_under_overload.is_none();
-    Ok((allows_refusals || report.contains_overload()) && report.missed_latencies.is_empty())
+    Ok(report.contains_overload())
 }
 
 fn run_many(args: &Args, seeds: std::ops::Range<u64>) -> miette::Result<bool> {

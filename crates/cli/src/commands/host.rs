@@ -3,14 +3,23 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
+use serde_json::json;
 use statite_host::{Host, HostConfig, RealEnvironment};
 use statite_lab::FaultInjector;
+use statite_protocol::wire::SessionStatus;
 use tracing_subscriber::filter::Targets;
 
-use super::drain;
+use crate::exit;
+use crate::operator_args::{HostOrProcess, OperatorArgs};
+use crate::output::list;
 use crate::server::{self, LogFormat};
+
+/// How long after the end of a drain's wait the host may still answer.
+const LAST_ANSWER_TIME: Duration = Duration::from_millis(500);
 
 /// Run one host from its configuration file, or drain a running one
 #[derive(clap::Args)]
@@ -48,14 +57,36 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    Drain(drain::Args),
+    Drain(Drain),
     /// Print the JSON schema of hosts' configuration files
     Schema,
 }
 
+/// Make a host hand over its sessions and decline new ones. It keeps running
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 1 if some session still needs the host when the wait is over.
+
+Examples:
+  statite host drain 7 && ssh sat7 systemctl restart statite
+  statite host drain 7 --wait 0s --json
+  statite host drain 7 --undo")]
+struct Drain {
+    /// A host with all its cells, such as 7, or one of its processes, such as 7.2
+    #[arg(value_parser = HostOrProcess::parse)]
+    host: HostOrProcess,
+    /// Let the host take sessions again
+    #[arg(long)]
+    undo: bool,
+    /// How long to wait for the last session to leave
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    wait: Duration,
+    #[command(flatten)]
+    operator: OperatorArgs,
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.action {
-        Some(Action::Drain(args)) => return drain::run(&args),
+        Some(Action::Drain(args)) => return drain(&args),
         Some(Action::Schema) => println!("{:#}", HostConfig::json_schema().as_value()),
         None => {
             let config = HostConfig::load(&args.config.expect("clap requires it")).into_diagnostic()?;
@@ -74,4 +105,51 @@ fn serve(config: &HostConfig, injects_faults: bool) -> Result<()> {
         None => Host::start(config, Arc::new(RealEnvironment)),
     };
     host.and_then(Host::serve).into_diagnostic()
+}
+
+fn drain(args: &Drain) -> Result<ExitCode> {
+    let mut operator = args.operator.connect()?;
+    let give_up = Instant::now() + args.wait;
+    // The hosts' configuration may have cells that the operator's file lacks.
+    operator.survey_in_haste(args.wait).into_diagnostic()?;
+    let processes = args.host.processes(operator.cluster().file.book.cells());
+    let (host, cells) = (processes[0].host, processes.iter().map(|it| it.cell).collect::<Vec<_>>());
+    let name = match args.host {
+        HostOrProcess::Host(host) => host.to_string(),
+        HostOrProcess::Process(process) => format!("{host}.{}", process.cell),
+    };
+    operator.drain_each(&processes, !args.undo).into_diagnostic()?;
+    if args.undo {
+        args.operator.print(
+            json!({ "host": host, "cells": cells, "draining": false }),
+            &format!("{name} takes sessions again"),
+        );
+        return Ok(ExitCode::SUCCESS);
+    }
+
+    let remaining = loop {
+        let mut sessions = Vec::new();
+        for (&process, status) in processes.iter().zip(operator.status_of(&processes)) {
+            let status = status.into_diagnostic()?;
+            ensure!(
+                status.draining,
+                "{process} has restarted or been told to take sessions again; drain it anew"
+            );
+            sessions.extend(status.sessions.into_iter().filter(SessionStatus::needs_host));
+        }
+        if sessions.is_empty() || Instant::now() >= give_up {
+            break sessions;
+        }
+        thread::sleep(Duration::from_millis(100));
+        operator.timeout = give_up.saturating_duration_since(Instant::now()) + LAST_ANSWER_TIME;
+    };
+    let ids: Vec<_> = remaining.iter().map(|held| held.session.to_string()).collect();
+    let text = match &remaining[..] {
+        [] => format!("{name} is drained, and may be stopped"),
+        some => {
+            format!("{name} is draining, but is still needed by {}", list(some.iter().map(|held| &held.name)))
+        }
+    };
+    args.operator.print(json!({ "host": host, "cells": cells, "draining": true, "remaining": ids }), &text);
+    Ok(exit::verdict(remaining.is_empty()))
 }

@@ -15,10 +15,6 @@ use crate::output::{print, printable, timestamp};
 const READ_EVERY: Duration = Duration::from_millis(200);
 /// A survey waits for hosts that do not answer, so it is repeated less often than logs are read.
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
-/// A source may keep a session after it has set, if no other host can take it.
-const STILL_READ_FOR: Duration = Duration::from_secs(600);
-/// Within this time every satellite has been over the site that ever will be.
-const LONGEST_LOOK_BACK: Duration = Duration::from_secs(2 * 86_400);
 
 /// Print apps' recent log lines, following them from host to host
 #[derive(clap::Args)]
@@ -37,22 +33,14 @@ pub struct Args {
     /// Print what hosts did with the sessions, instead of what the apps logged
     #[arg(long)]
     notices: bool,
-    /// In a cluster of over 64 hosts, read those that have been over the site within this time
-    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration, value_name = "TIME")]
-    look_back: Duration,
     #[command(flatten)]
     operator: OperatorArgs,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
-    let (mut survey, session) = match &args.session {
-        Some(name) => operator.look_up(name).map(|(survey, session)| (survey, Some(session))),
-        None => operator.catch_up().map(|survey| (survey, None)),
-    }
-    .into_diagnostic()?;
-    operator.add_past_hosts(&mut survey, session.as_ref(), args.look_back.min(LONGEST_LOOK_BACK));
-    let mut surveyed = Instant::now();
+    let (mut survey, mut surveyed) = (operator.survey().into_diagnostic()?, Instant::now());
+    let session = args.session.as_deref().map(|name| survey.look_up(name)).transpose().into_diagnostic()?;
     let topic = if args.notices { Topic::Notices } else { Topic::AppLogs };
     let mut reader = Reader::new(topic, session.as_ref().map(|session| session.id()));
     loop {
@@ -71,9 +59,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         thread::sleep(READ_EVERY);
         if surveyed.elapsed() >= SURVEY_EVERY {
-            survey = operator.catch_up().unwrap_or(survey);
-            operator.add_past_hosts(&mut survey, session.as_ref(), surveyed.elapsed() + STILL_READ_FOR);
-            surveyed = Instant::now();
+            (survey, surveyed) = (operator.survey().unwrap_or(survey), Instant::now());
         }
     }
 }

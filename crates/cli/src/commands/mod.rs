@@ -1,14 +1,11 @@
 //! The subcommands. An error means that the command could not run.
 
-mod api;
 mod check;
 mod cluster;
 mod completions;
-mod console;
 mod demo;
 mod deploy;
 mod dev;
-mod drain;
 mod dry_run;
 mod forwarder;
 mod host;
@@ -23,7 +20,7 @@ mod scenario;
 pub mod session;
 mod sim;
 mod station;
-pub mod status;
+mod status;
 mod terminal;
 mod token;
 mod up;
@@ -41,14 +38,12 @@ pub enum Command {
     Scenario(scenario::Args),
     Keys(keys::Args),
     Token(token::Args),
-    Api(api::Args),
     Station(station::Args),
     Terminal(terminal::Args),
     Forwarder(forwarder::Args),
     Sim(sim::Args),
     Host(host::Args),
     Status(status::Args),
-    Console(console::Args),
     Cluster(cluster::Args),
     Session(session::Args),
     New(new::Args),
@@ -72,14 +67,12 @@ impl Command {
             Self::Scenario(args) => scenario::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),
-            Self::Api(args) => api::run(args),
             Self::Station(args) => station::run(args),
             Self::Terminal(args) => terminal::run(args),
             Self::Forwarder(args) => forwarder::run(args),
             Self::Sim(args) => sim::run(args),
             Self::Host(args) => host::run(args),
             Self::Status(args) => status::run(args),
-            Self::Console(args) => console::run(args),
             Self::Cluster(args) => cluster::run(args),
             Self::Session(args) => session::run(args),
             Self::New(args) => new::run(args),

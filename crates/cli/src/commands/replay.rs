@@ -97,14 +97,8 @@ fn payload(event: &Event) -> Option<&[u8]> {
         Event::Start { args: bytes }
         | Event::Input { payload: bytes, .. }
         | Event::Answer { body: bytes, .. }
-        | Event::DetailedAnswer { body: bytes, .. } => Some(bytes),
-        Event::JobDone(result) => Some(&result.body),
-        Event::AnswerPart(part) => Some(&part.bytes),
-        Event::Joined { .. }
-        | Event::Presence { .. }
-        | Event::Timer { .. }
-        | Event::Overdue { .. }
-        | Event::Upgrade { .. } => None,
+        | Event::CutAnswer { body: bytes, .. } => Some(bytes),
+        Event::Joined { .. } | Event::Timer { .. } | Event::Upgrade { .. } => None,
     }
 }
 

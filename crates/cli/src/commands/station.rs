@@ -1,6 +1,5 @@
 //! `statite station`: a site's witness, terminal and forwarder in one process.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
@@ -28,31 +27,22 @@ pub struct Args {
     /// Where it keeps its records [default: the credential's path, ending in .data]
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
-    /// Serve /metrics here. It asks for no credential, and shows the names of the site's sessions
-    #[arg(long, value_name = "IP:PORT")]
-    metrics: Option<SocketAddr>,
     #[command(flatten)]
     ground: GroundArgs,
 }
 
-pub fn run(Args { credential: path, directory, metrics, ground }: Args) -> Result<ExitCode> {
+pub fn run(Args { credential: path, directory, ground }: Args) -> Result<ExitCode> {
     let (cluster, credential) = (load_cluster(&ground.cluster)?, read_secret(&path).into_diagnostic()?);
     let settings =
         Settings { directory: directory.unwrap_or_else(|| path.with_extension("data")), bind: ground.bind() };
     server::run_with_default_log(|| {
-        let mut station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
+        let station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
         let witness = station.witness();
         ground.reload_on_sighup(cluster.clone(), move || {
             witness.renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
         })?;
-        let terminal = ground
-            .terminal(cluster, Some(station.id().site))?
-            .at_station(station.witness(), station.meters());
-        let metrics = metrics.map(|address| station.serve_metrics(address)).transpose().into_diagnostic()?;
+        let terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());
         announce(&terminal);
-        if let Some(address) = metrics {
-            println!("Metrics are at http://{address}/metrics");
-        }
         thread::spawn(move || terminal.serve());
         Err(station.wait_for_failure()).into_diagnostic()
     })

@@ -1,15 +1,16 @@
 //! `statite status`: the cluster at a glance.
 
-pub mod stations;
+mod stations;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Instant, SystemTime};
 
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{OperatorError, SessionSurvey};
+use statite_admin::{CREW, OperatorError, SessionSurvey};
+use statite_cluster::ClusterFile;
 use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State, Wanted};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};
@@ -25,7 +26,7 @@ use crate::output::{list, mib};
 /// Show every host and station, and whether every session is serving
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 1 if an open session is not serving or has a stuck call to its service, or if silent hosts may hold one of which no station knows.
+    after_help = "Exits with 1 if an open session is not serving or has a stuck call to its service, or if enough hosts are down to hide one.
 
 Examples:
   statite status
@@ -41,15 +42,15 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-pub struct Row<'a> {
-    pub host: HostId,
+struct Row<'a> {
+    host: HostId,
     cell: CellId,
-    pub state: &'static str,
+    state: &'static str,
     in_range_of: Vec<&'a str>,
-    pub source_of: usize,
+    source_of: usize,
     follower_of: usize,
     state_bytes: u64,
-    pub disk_failing: bool,
+    disk_failing: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -57,7 +58,7 @@ pub struct Row<'a> {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
     let mut survey = operator.survey().into_diagnostic()?;
-    operator.consult_stations(&mut survey, &Wanted::Open);
+    survey.add_records(&operator.read_records(Wanted::Open));
     let unheld: Vec<_> = survey.unheld().into_iter().filter(|it| !it.is_unstarted).collect();
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let stations = Stations::ask(&mut operator);
@@ -65,8 +66,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let rows: Vec<_> = survey.hosts.iter().map(|(host, status)| Row::new(sky, now, *host, status)).collect();
     let mut open = survey.sessions();
     open.retain(|session| session.is_open());
-    let unserved: Vec<_> =
-        open.iter().filter(|session| !session.state().is_some_and(State::is_healthy)).collect();
+    let unserved: Vec<_> = open.iter().filter(|session| session.state() != Some(&State::Serving)).collect();
 
     let mut text = String::from("HOST\tSTATE\tSOURCE OF\tFOLLOWS\tMEMORY\tIN RANGE OF\n");
     let shown: Vec<_> = rows.iter().filter(|row| args.all || !row.is_idle()).collect();
@@ -89,8 +89,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         open.len() - unserved.len(),
         open.len() + unheld.len()
     );
-    for gap in &survey.gaps {
-        text += &format!("\nSessions of site {} may not be counted: {gap}", gap.site);
+    let hiding = cells_that_may_hide_a_crew(&rows, &operator.cluster().file);
+    for (cell, down) in &hiding {
+        text += &format!(
+            "\n{down} hosts of cell {cell} do not answer, and may hold sessions that are not counted; start, \
+             remove or revoke them"
+        );
     }
     for row in rows.iter().filter(|row| row.disk_failing) {
         text += &format!(
@@ -118,15 +122,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "stale_elements": stale_elements,
         "stuck_calls": stuck.iter().map(halt).collect::<Vec<_>>(),
         "stations": stations.rows, "sites_without_stations": stations.sites_without,
-        "cells_unseen": BTreeSet::from_iter(survey.gaps.iter().flat_map(|gap| &gap.hosts).map(|it| it.cell)),
-        "sites_unseen": Vec::from_iter(survey.gaps.iter().map(|gap| gap.site)),
+        "cells_unseen": hiding.keys().collect::<Vec<_>>(),
     });
     args.operator.print(json, &text);
-    Ok(exit::verdict(unserved.is_empty() && unheld.is_empty() && stuck.is_empty() && survey.gaps.is_empty()))
+    Ok(exit::verdict(unserved.is_empty() && unheld.is_empty() && stuck.is_empty() && hiding.is_empty()))
+}
+
+/// With how many of their hosts are down. Only its own crew knows of a session, and one of those may have lost its disk.
+/// Hosts that are away do not count, since most hosts of a large sky always are.
+fn cells_that_may_hide_a_crew(rows: &[Row], file: &ClusterFile) -> BTreeMap<CellId, usize> {
+    let is_down =
+        |row: &&Row| matches!(row.state, "silent" | "faulty") && file.is_usable(row.host.in_cell(row.cell));
+    let mut down = BTreeMap::new();
+    rows.iter().filter(is_down).for_each(|row| *down.entry(row.cell).or_default() += 1);
+    down.retain(|_, down| *down > CREW / 2);
+    down
 }
 
 impl<'a> Row<'a> {
-    pub fn new(
+    fn new(
         sky: &'a Sky,
         now: SkyTime,
         process: ProcessId,

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
-use statite_admin::{NameError, Operator};
+use statite_admin::{NameError, Operator, OperatorError};
 use statite_client::{CellId, Grant};
 use statite_net::Identity;
 use statite_protocol::SessionId;
@@ -15,7 +15,7 @@ use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster, signing_key}
 use crate::lifetime::Lifetime;
 
 /// How many hosts are asked, and for how long. The second round is only for when none answers in the first.
-const ROUNDS: [(usize, Duration); 2] = [(16, Duration::from_millis(500)), (128, Duration::from_secs(3))];
+const ROUNDS: [(usize, Duration); 2] = [(8, Duration::from_millis(500)), (128, Duration::from_secs(3))];
 
 /// Print a token that opens one session as one client. Another for the same client renews it
 #[derive(clap::Args)]
@@ -54,11 +54,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = load_cluster(&args.cluster)?;
     let key = signing_key(&cluster, &args.cluster, args.key.as_deref())?;
     let mut operator = Operator::new(&cluster, key.operator(), None).into_diagnostic()?;
-    let advice = "cannot find the session; with its whole id, --site and --cell, no host is asked";
-    let id = args.session.parse::<SessionId>().ok();
-    let look = |operator: &mut Operator| operator.look_for(&args.session).into_diagnostic().wrap_err(advice);
-    let survey = id.is_none().then(|| look(&mut operator)).transpose()?;
-    if survey.is_none() && (args.site.is_none() || args.cell.is_none()) {
+    if args.site.is_none() || args.cell.is_none() {
         catch_up_briefly(&mut operator);
     }
     let cluster = operator.cluster().clone();
@@ -69,12 +65,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let site =
         is_known.then(|| choose_site(&cluster.sky, args.site.as_deref())).transpose()?.map(|(_, name)| name);
 
-    let (session, site, cell) = match (id, site, cell) {
-        (Some(session), Some(site), Some(cell)) => (session, site, cell),
+    let (session, site, cell) = match (args.session.parse::<SessionId>(), site, cell) {
+        (Ok(session), Some(site), Some(cell)) => (session, site, cell),
         _ => {
-            let survey = survey.map_or_else(|| look(&mut operator), Ok)?;
-            let (id, site, cell) = match survey.find(&args.session) {
-                Err(NameError::Unheld(it))
+            let advice = "cannot find the session; with its whole id, --site and --cell, no host is asked";
+            let (id, site, cell) = match operator.find(&args.session) {
+                Err(OperatorError::Name(NameError::Unheld(it)))
                     if let Some(cell) = it.cell.or(cell).filter(|_| !it.is_unstarted) =>
                 {
                     (it.id, it.site, cell)
@@ -100,7 +96,8 @@ fn catch_up_briefly(operator: &mut Operator) {
     for (count, time) in ROUNDS {
         operator.timeout = time;
         let hosts: Vec<_> = by_urgency(operator.cluster()).into_iter().take(count).collect();
-        let answering = operator.first_to_answer(&hosts);
+        let answers = hosts.iter().zip(operator.info_of(&hosts));
+        let answering: Vec<_> = answers.filter_map(|(&host, info)| info.ok().map(|_| host)).collect();
         if !answering.is_empty() {
             operator.timeout = usual;
             operator.catch_up_with(&answering);

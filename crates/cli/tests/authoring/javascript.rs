@@ -10,8 +10,8 @@ use std::{
 
 use statite_membrane::{Assets, Bindings, Bundle, Engine, LogLevel, Program, Wasm};
 use statite_protocol::{
-    AnswerDetails, App, BaseMetadata, Batch, BundleHash, ClientId, Emission, Event, Handling, HostId,
-    Machine, Note, Position, Seq,
+    App, BaseMetadata, Batch, BundleHash, ClientId, Emission, Event, Handling, HostId, Machine, Note,
+    Position, Seq,
 };
 
 mod loops;
@@ -25,8 +25,6 @@ const EVALUATOR: &str = r#"
     let kept = [];
     export const start = (args) => kept.push(statite.text(args));
     export const joined = (client) => kept.push(client);
-    export const left = (client, why) => statite.broadcastTransient(`${client} ${why}`);
-    export const returned = (client, afresh) => statite.sendTransient(client, "back", { track: 15, dependent: afresh });
     export async function input(client, payload) {
         statite.send(client, String(await eval(`(async () => { ${statite.text(payload)} })()`)));
     }
@@ -103,10 +101,7 @@ impl Moving {
             Emission::Handling(Handling::Ended { ticket, failure: Some(_), .. }) => {
                 Some(format!("{ticket} failed"))
             }
-            Emission::Transient(it) => {
-                Some(format!("{:?} {} {} {:?}", it.to.map(|to| to.0), it.track, it.is_dependent, it.payload))
-            }
-            Emission::EffectChange(_) | Emission::Handling(_) | Emission::Job(_) => None,
+            Emission::Handling(_) => None,
         };
         Ok(emitted.into_iter().filter_map(text).collect::<Vec<_>>().join(", "))
     }
@@ -175,23 +170,12 @@ fn wasm_toolchain_javascript_moves_between_engines_after_every_turn() {
     let mut app = Moving::start(BUILT.clone());
     app.turn(Event::Joined { client: ClientId(2) }).unwrap();
     globals_work(&mut app);
-    live_data_works(&mut app);
     awaiting_spans_turns(&mut app);
     exceptions_fail_only_their_turn(&mut app);
     data_passes_to_the_next_version(&mut app);
     inputs_wait_for_a_top_level_await(&app.bundle);
     inputs_fail_if_loading_does(&app.bundle);
     no_input_vanishes_at_the_memory_limit(&app.bundle);
-}
-
-fn live_data_works(app: &mut Moving) {
-    use statite_protocol::{Presence, Removal};
-    let mut tell = |change| app.turn(Event::Presence { client: ClientId(2), change }).unwrap();
-    assert_eq!(tell(Presence::Removed(Removal::FellBehind)), r#"None 0 false b"2 fell_behind""#);
-    assert_eq!(tell(Presence::Afresh), r#"Some(2) 15 true b"back""#);
-    assert!(
-        app.run("statite.broadcastTransient('', { track: 16 })").unwrap_err().contains("expected a track")
-    );
 }
 
 fn globals_work(app: &mut Moving) {
@@ -225,7 +209,7 @@ fn awaiting_spans_turns(app: &mut Moving) {
     assert_eq!(app.turn(answer).unwrap(), "201 made");
     (0..2).for_each(|_| _ = app.run("return (await statite.effect('/a')).cut").unwrap());
     let whole = Event::Answer { effect: Seq(2), status: 200, body: "".into() };
-    let cut = Event::answer(Seq(3), 200, "".into(), AnswerDetails { is_cut: true, ..Default::default() });
+    let cut = Event::CutAnswer { effect: Seq(3), status: 200, body: "".into() };
     assert_eq!([whole, cut].map(|answer| app.turn(answer).unwrap()), ["false", "true"]);
 
     let twice = "let n = 0; const id = setInterval(() => { statite.broadcast(`${++n}`); if (n == 2) clearInterval(id) })";

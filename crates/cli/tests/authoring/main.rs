@@ -4,8 +4,8 @@ mod javascript;
 
 use std::{fs, path::Path, process::Command};
 
-use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm, Worker};
-use statite_protocol::{App, ClientId, Emission, Event, JobRun, PreviousJob, Seq};
+use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
+use statite_protocol::{App, ClientId, Emission, Event};
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -142,7 +142,7 @@ fn wasm_toolchain_builds_a_new_c_project() {
     a_new_project_builds_and_remembers_across_a_move("c");
 }
 
-/// A counter that hands its count on, and starts ten higher in each later version. Its worker describes each job.
+/// A counter that hands its count on, and starts ten higher in each later version.
 const UPGRADABLE: &str = r#"
 use statite_sdk::{App, Client, Export, Import};
 struct Counter(u64);
@@ -159,21 +159,12 @@ impl Import for Counter {
         if count > 10 { Err("the count is too high".into()) } else { Ok(Counter(count + 10)) }
     }
 }
-impl statite_sdk::jobs::Jobs for Counter {
-    type Worker = Echo;
-    fn job_done(&mut self, _: u64, _: Result<&[u8], statite_sdk::jobs::JobError>) {}
-}
-struct Echo(String);
-impl statite_sdk::jobs::Worker for Echo {
-    fn start(name: &str) -> Self { Echo(name.into()) }
-    fn run(&mut self, job: statite_sdk::jobs::Job) -> Vec<u8> { format!("{} {job:?}", self.0).into() }
-}
-statite_sdk::app!(Counter, export, import, jobs);
+statite_sdk::app!(Counter, export, import);
 "#;
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
-fn wasm_toolchain_builds_a_rust_app_that_can_be_upgraded_and_has_a_worker() {
+fn wasm_toolchain_builds_a_rust_app_that_can_be_upgraded() {
     struct Offering(Bundle);
     impl Bindings for Offering {
         fn probe(&mut self) -> u64 {
@@ -189,8 +180,6 @@ fn wasm_toolchain_builds_a_rust_app_that_can_be_upgraded_and_has_a_worker() {
     let root = directory.path();
     assert_eq!(statite(root, &["new", "counter"]).0, 0);
     fs::write(root.join("counter/src/lib.rs"), UPGRADABLE).unwrap();
-    let manifest = root.join("counter/statite.toml");
-    fs::write(&manifest, fs::read_to_string(&manifest).unwrap() + "[workers.echo]").unwrap();
     let (status, said) = statite(root, &["check", "--build", "counter"]);
     assert_eq!(status, 0, "{said}");
 
@@ -207,9 +196,4 @@ fn wasm_toolchain_builds_a_rust_app_that_can_be_upgraded_and_has_a_worker() {
     assert!(run(&upgrade).unwrap_err().why.contains("the count is too high"));
     run(&input).unwrap();
     assert_eq!(emitted[1], Emission::Output { to: Some(ClientId(3)), payload: "12".into() });
-
-    let mut worker = Worker::new(&program, 0, Box::new(Offering(program.bundle().clone()))).unwrap();
-    worker.start().unwrap();
-    let job = JobRun { job: Seq(1), args: "a".into(), previous: PreviousJob::Lost, is_warm_up: false };
-    assert_eq!(worker.run(&job).unwrap(), "echo Job { args: [97], is_warm_up: false, has_lost_state: true }");
 }

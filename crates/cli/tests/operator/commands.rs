@@ -43,7 +43,6 @@ fn a_host_is_not_drained_while_a_recovery_needs_its_log() {
     client.ask("...");
     let [first, second, third] = fleet.crew("job");
     [first, second, third].into_iter().for_each(|host| fleet.kill(host));
-    fleet.restart_stations();
     [first, second].into_iter().for_each(|host| fleet.restart(host));
     eventually("both are up", || fleet.output("status").1.contains("3 of 4 hosts answer"));
     assert_eq!(fleet.failed_json(&format!("host drain {first} --wait 0s"))["remaining"][0], id);

@@ -305,14 +305,8 @@ fn the_old_key_cannot_rid_a_host_of_the_peers_that_have_shown_it_to_be_out_of_da
     for file in [moved, revoked] {
         let signed = statite_cluster::Signed::new(&ClusterFile { version: 9, ..file }, &key);
         let configuration = statite_cluster::Configuration::unsigned(first.clone()).merge(&[signed]).unwrap();
-        // A host that stalls for a second is unreachable, which is neither answer.
-        let mut answer = Ok(());
-        eventually("it answers", || {
-            answer = fleet.thief().publish(&[statite_net::HostId(3).into()], &configuration).remove(0);
-            !matches!(answer, Err(statite_admin::OperatorError::Unreachable(_)))
-        });
-        let refusal = answer.expect_err("it took the version").to_string();
-        assert!(refusal.contains("SIGHUP"), "{refusal}");
+        let answer = fleet.thief().publish(&[statite_net::HostId(3).into()], &configuration).remove(0);
+        assert!(answer.expect_err("it took the version").to_string().contains("SIGHUP"));
     }
 }
 

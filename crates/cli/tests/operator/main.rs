@@ -1,6 +1,5 @@
 //! docs/operating.md, followed step by step against hosts that run as processes with no emulation.
 
-mod api_credential;
 mod cells;
 mod clocks;
 mod commands;
@@ -11,7 +10,6 @@ mod endings;
 mod fleet;
 mod leak;
 mod load;
-mod many;
 mod metrics;
 mod orbits;
 mod owners;

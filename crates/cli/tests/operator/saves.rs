@@ -153,7 +153,6 @@ fn a_save_joins_one_hosts_base_and_log_to_the_longer_log_of_a_newcomer() {
     client.ask("..");
     (0..HOSTS).for_each(|host| fleet.kill(host));
     delete_bases(&fleet.path(&format!("data-{newcomer}")));
-    fleet.restart_stations();
     [founder, newcomer].into_iter().for_each(|host| fleet.restart(host));
     eventually("both are up", || fleet.show("job")["holders"].as_array().is_some_and(|it| it.len() == 2));
     let holders = fleet.show("job")["holders"].clone();

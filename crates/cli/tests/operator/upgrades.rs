@@ -13,11 +13,11 @@ use crate::fleet::{Fleet, HOSTS, Process, eventually};
 use crate::service::Service;
 
 /// A version whose import traps.
-pub const BROKEN: u64 = 40;
+const BROKEN: u64 = 40;
 
 impl Fleet {
     /// Writes the project `vN`, and returns its hash. Only version 1 traps on an input that starts with `T`.
-    pub fn write_version(&self, version: u64, service: &Service) -> String {
+    fn write_version(&self, version: u64, service: &Service) -> String {
         let module = include_str!("versions.wat")
             .replace("$VERSION", &version.to_string())
             .replace("$PAGES", &(1 + version % 3 * 20).to_string())
@@ -195,8 +195,7 @@ fn an_upgrade_mends_a_suspended_session_and_a_save_from_either_side_of_it_replay
 fn a_bundle_is_deleted_once_no_base_or_log_names_it_and_not_before() {
     let (mut fleet, service) = (Fleet::configured(1, "keep_unused_bundles = '2s'"), Service::start());
     let id = fleet.create_first_version(&service);
-    let [first, second, unused, deployed] =
-        [1, 2, 3, 4].map(|version| fleet.write_version(version, &service));
+    let [first, second, unused] = [1, 2, 3].map(|version| fleet.write_version(version, &service));
     let suspended = fleet.json("session create idle --app v1")["id"].as_str().unwrap().to_owned();
     let idle_client = fleet.client(&suspended, 0);
     (0..3).for_each(|_| _ = idle_client.0.send("T").unwrap());
@@ -206,23 +205,18 @@ fn a_bundle_is_deleted_once_no_base_or_log_names_it_and_not_before() {
     fleet.json("session upgrade job --app v2");
 
     let held = |fleet: &Fleet| BTreeSet::from_iter((0..HOSTS).flat_map(|host| fleet.bundles_on(host)));
-    fleet.json("deploy v4");
     fleet.json("deploy v3");
-    fleet.json(&format!("deploy --remove {unused}"));
     let crew = fleet.crew("idle");
     crew[1..].iter().for_each(|&host| fleet.kill(host));
     fleet.restart(crew[0]);
-    eventually("what was removed is gone", || !fleet.bundles_on(crew[0]).contains(&unused));
+    eventually("what was only deployed is gone", || !fleet.bundles_on(crew[0]).contains(&unused));
     assert!(fleet.bundles_on(crew[0]).contains(&first), "a session that waits for its hosts needs it");
     crew[1..].iter().for_each(|&host| fleet.restart(host));
 
     fleet.await_state("idle", "suspended");
     fleet.json("session close idle");
-    eventually("only what runs or is deployed is left", || {
-        held(&fleet) == [second.clone(), deployed.clone()].into()
-    });
+    eventually("only the version that runs is left", || held(&fleet) == [second.clone()].into());
     fleet.cut_power();
     assert_eq!(client.ask("E").count, 2);
-    assert_eq!(fleet.json("deploy --list")[0]["app"], deployed);
     eventually("the service is still called", || service.applied(&id) == [1, 2]);
 }

@@ -57,17 +57,10 @@ impl Process {
         self.bases.keys().any(|&(of, _)| of == session)
     }
 
-    /// For each session that it is a member of, a position before which it has no entry.
-    pub fn log_starts(&self) -> impl Iterator<Item = (SessionId, Position)> {
-        let logs = self.logs.iter().filter(|(_, log)| log.is_member());
-        logs.map(|(&session, log)| (session, log.former.first().map_or(log.start, |entry| entry.position)))
-    }
-
     pub(super) fn run_job(&mut self, env: &mut Environment, session: SessionId) -> Option<Worked> {
         let (setup, number) = (env.setup, env.numbers[&session]);
         let costs = &setup.sessions[number].costs;
-        let share = setup.busy_share(&setup.sessions[number], self.id.host, env.now());
-        let turn = costs.step.mul_f64(share * env.slowdown(self.id.host));
+        let turn = costs.step.mul_f64(setup.busy_share(&setup.sessions[number], self.id.host, env.now()));
         // The turns that start a session and admit its client stand for no inputs.
         let usage = |app: &Counter, turns: u32| {
             let turns = if app.0 <= 2 { 0 } else { turns };
@@ -76,12 +69,12 @@ impl Process {
         };
         let copy = self.workers.copies.get_mut(&session)?;
         let (mut job, _) = copy.next_job()?;
-        let recordings = &env.recordings[number];
+        let recordings = &mut env.recordings[number];
         match &mut job.order {
             Order::Run(batch) => set_payloads(&mut batch.events, Bytes::new()),
             Order::Replay { entries, .. } => {
                 for Entry { position, data, .. } in entries {
-                    recordings.get(*position).into_iter().for_each(|recording| *data = recording);
+                    recordings.get(position).into_iter().for_each(|recording| data.clone_from(recording));
                 }
             }
             Order::DeltaSync { .. } => {}

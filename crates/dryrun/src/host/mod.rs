@@ -54,7 +54,6 @@ pub(crate) struct Process {
     unfinished: BTreeMap<SessionId, Unfinished>,
     donor: Donor,
     fetches: BTreeMap<TransferId, Incoming>,
-    parts: BTreeMap<statite_protocol::SessionId, fetch::Part>,
 }
 
 impl Process {
@@ -79,7 +78,6 @@ impl Process {
             unfinished: BTreeMap::new(),
             donor: Donor::new(&env.setup.scenario),
             fetches: BTreeMap::new(),
-            parts: BTreeMap::new(),
         }
     }
 
@@ -154,7 +152,7 @@ impl Process {
         let stream = StreamId { from: self.id, to, lane: Lane::Live(message.session.0[0] % LANES) };
         let event = HostEvent::Input(Input::Peer { from: self.id.host, message });
         let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
-        env.agenda.send(stream, bytes + HEADERS, spread, event);
+        env.network.send(&mut env.agenda, stream, bytes + HEADERS, spread, event);
     }
 
     fn tell_siblings(&mut self, env: &mut Environment) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use statite_protocol::wire::{HostMessage, PeerMessage, ToStation};
 use statite_protocol::{
     BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
-    Position, ServiceAnswer, ServiceName, SessionId, Speed, Term, Ticket, Time, Write,
+    Position, ServiceAnswer, SessionId, Speed, Term, Ticket, Time, Write,
 };
 use statite_simhost::{Base, Host, Step, Transfer, Worked, Workers, take_step};
 use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
@@ -42,16 +42,19 @@ impl Host for Surroundings<'_, '_> {
     fn answer(&mut self, input: Input) {
         let delay = match input {
             Input::Trial(..) => TRIAL,
-            Input::Synced(_) => SYNC + self.env.sync_delay(self.process.id.host),
-            Input::LogRead { .. } | Input::Service { .. } | Input::SetAside { .. } => SYNC,
+            Input::Synced(_) | Input::LogRead { .. } | Input::Service { .. } | Input::SetAside { .. } => SYNC,
             _ => Duration::ZERO,
         };
         self.process.answer(self.env, delay, input);
     }
 
     fn observe(&mut self, session: SessionId, notice: Notice) -> Done {
-        let (number, host) = (self.env.numbers[&session], self.process.id.host);
-        self.env.agenda.defer(move |world, at| world.recorder.on_notice(at, number, host, &notice));
+        self.env.recorder.on_notice(
+            self.env.now(),
+            self.env.numbers[&session],
+            self.process.id.host,
+            &notice,
+        );
         Ok(())
     }
 
@@ -76,9 +79,9 @@ impl Host for Surroundings<'_, '_> {
         Ok(())
     }
 
-    fn call(&mut self, session: SessionId, service: ServiceName, term: Term, call: Call) -> Done {
+    fn call(&mut self, session: SessionId, term: Term, call: Call) -> Done {
         assert!(call == Call::Position, "the app has no effects");
-        self.answer(Input::Service { session, service, term, answer: ServiceAnswer::Position(None) });
+        self.answer(Input::Service { session, term, answer: ServiceAnswer::Position(None) });
         Ok(())
     }
 
@@ -100,9 +103,7 @@ impl Host for Surroundings<'_, '_> {
     fn trial(&mut self) -> (Speed, Cores) {
         let (setup, host) = (self.env.setup, self.process.id.host);
         let total = setup.scenario.hosts.cores(host).map_or(f32::INFINITY, |it| it.get() as f32);
-        let mut speed = setup.trial(host, self.env.now());
-        speed.slowness *= self.env.slowdown(host) as f32;
-        (speed, Cores { total, ..Cores::UNLIMITED })
+        (setup.trial(host, self.env.now()), Cores { total, ..Cores::UNLIMITED })
     }
 
     /// Every write is synced at once, as on a host that some client is always waiting for.
@@ -160,8 +161,7 @@ impl Host for Surroundings<'_, '_> {
 
     fn on_copy_dropped(&mut self, session: SessionId) {
         self.process.unfinished.remove(&session);
-        let (number, host) = (self.env.numbers[&session], self.process.id.host);
-        self.env.agenda.defer(move |world, _| world.recorder.on_copy_dropped(number, host));
+        self.env.recorder.on_copy_dropped(self.env.numbers[&session], self.process.id.host);
     }
 
     fn schedule(&mut self, session: SessionId, step: Step<Snapshot>) {

@@ -82,8 +82,6 @@ struct Inbound {
     lost: u64,
     /// The highest number so far, and when it came.
     latest: Option<(u64, Nanos)>,
-    /// How long the last datagram took.
-    delay: Nanos,
     lately: PeerTraffic,
 }
 
@@ -99,7 +97,7 @@ impl Trunks {
         let muted = AtomicBool::new(fleet.muted);
         let pacers = fleet.machines.iter().map(|_| TrunkPacer::default()).collect();
         let mut is_ground = vec![true; fleet.machines.len()];
-        fleet.host_machines.iter().flatten().for_each(|&machine| is_ground[machine] = false);
+        fleet.host_machines.iter().for_each(|&machine| is_ground[machine] = false);
         terminals.iter().filter(|it| it.site.is_some()).for_each(|it| is_ground[it.machine] = true);
         let beacons = Mutex::new(Beacons::new(fleet.this, is_ground));
         Ok(Self { seed, muted, senders: [sender()?, sender()?], trunks, pacers, fleet, beacons })
@@ -178,16 +176,13 @@ impl Trunks {
     }
 
     fn send(&self, machine: usize, lane: Lane, outbound: &mut Outbound, clock: &Clock) {
-        let inbound = self.trunks[machine][lane as usize].inbound.lock();
-        let (reverse, delay) = (inbound.offset.upper(clock.now()), inbound.delay);
-        drop(inbound);
+        let reverse = self.trunks[machine][lane as usize].inbound.lock().offset.upper(clock.now());
         let header = Header {
             seed: self.seed,
             machine: self.fleet.this,
             number: outbound.sent,
             sent: clock.now(),
             reverse,
-            delay,
         };
         outbound.sent += 1;
         outbound.datagram.clear();
@@ -208,7 +203,6 @@ impl Trunks {
         let datagram = wire::unseal(datagram, &self.fleet.key)?;
         let (header, items) = wire::parse(datagram).filter(|(header, _)| header.seed == self.seed)?;
         let offset = self.trunks.get(header.machine)?[lane as usize].inbound.lock().observe(&header, arrived);
-        self.pacers[header.machine].on_delay(header.delay, arrived);
         let mut due_trains = Vec::new();
         for item in items {
             match item {
@@ -283,8 +277,8 @@ impl Inbound {
         }
         self.offset.observe(header.sent, arrived, header.reverse);
         self.lately.datagrams += 1;
-        self.delay = arrived.saturating_sub(self.offset.to_local(header.sent));
-        self.lately.worst_delay = self.lately.worst_delay.max(Duration::from_nanos(self.delay));
+        let delay = Duration::from_nanos(arrived.saturating_sub(self.offset.to_local(header.sent)));
+        self.lately.worst_delay = self.lately.worst_delay.max(delay);
         self.offset
     }
 }

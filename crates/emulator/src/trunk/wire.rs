@@ -11,7 +11,7 @@ use crate::link::Class;
 
 const TAG_BYTES: usize = blake3::OUT_LEN;
 /// The largest header, plus the hash.
-pub(super) const HEADER_ROOM: usize = 66 + TAG_BYTES;
+pub(super) const HEADER_ROOM: usize = 56 + TAG_BYTES;
 /// The largest item, excluding a train's bytes.
 pub(super) const ITEM_ROOM: usize = 40;
 
@@ -24,8 +24,6 @@ pub(super) struct Header {
     pub sent: Nanos,
     /// See [`Offset`](super::offset::Offset).
     pub reverse: Option<i64>,
-    /// How long the latest datagram from the peer took.
-    pub delay: Nanos,
 }
 
 #[derive(Serialize, Deserialize)]

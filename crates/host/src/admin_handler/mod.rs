@@ -8,25 +8,23 @@ mod upload;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use statite_admin::{AppInfo, BEYOND_THE_API, Call, Reply};
+use statite_admin::{Call, Reply};
 use statite_cluster::{Signed, Unusable};
 use statite_membrane::Bundle;
 use statite_net::{Endpoint, Peer};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::{self, Request, Response};
-use statite_store::{Bundles, Log};
+use statite_store::{Bases, Bundles, Log};
 use statite_sys::Worker;
 
 use self::download::Downloads;
 use self::upload::Uploads;
 use crate::configuration::Configurator;
-use crate::dependencies::Dependencies;
 use crate::mail::{Mail, Mailbox};
 use crate::telemetry::Telemetry;
 use crate::{HostError, bundles};
 
 const MOST_WAITING: usize = 64;
-const MOST_HOLDERS: usize = 4;
 /// Larger calls are decoded on the worker thread, so that they cannot stall the live thread.
 const LARGEST_QUICK_CALL: usize = 256 << 10;
 /// A base or a log is read one part per round trip, so that an export does not crowd out live traffic.
@@ -35,9 +33,6 @@ const PART_BYTES: usize = 1 << 20;
 pub(crate) struct AdminHandler {
     admin_worker: Arc<AdminWorker>,
     worker: Worker,
-    /// For calls that wait for other hosts.
-    fetcher: Worker,
-    dependencies: Arc<Dependencies>,
 }
 
 struct AdminWorker {
@@ -51,18 +46,19 @@ struct AdminWorker {
 }
 
 impl AdminHandler {
-    pub fn new(configurator: Arc<Configurator>, log: Arc<Log>, dependencies: Arc<Dependencies>) -> Self {
-        let Dependencies { bases, bundles, telemetry, mailbox, .. } = &*dependencies;
-        let (bundles, telemetry, mailbox) = (bundles.clone(), telemetry.clone(), mailbox.clone());
-        let (uploads, downloads) = (Uploads::new(bases.clone()), Downloads::new(bases.clone()));
+    pub fn new(
+        configurator: Arc<Configurator>,
+        log: Arc<Log>,
+        bases: Bases,
+        bundles: Bundles,
+        telemetry: Arc<Telemetry>,
+        mailbox: Mailbox,
+    ) -> Self {
+        let uploads = Uploads::new(bases.clone());
+        let downloads = Downloads::new(bases);
         let admin_worker =
             Arc::new(AdminWorker { configurator, log, downloads, bundles, uploads, telemetry, mailbox });
-        Self {
-            admin_worker,
-            worker: Worker::new("admin-worker"),
-            fetcher: Worker::new("admin-fetcher"),
-            dependencies,
-        }
+        Self { admin_worker, worker: Worker::new("admin-worker") }
     }
 
     /// Returns `None` if the call went to the worker, which posts the reply later.
@@ -74,9 +70,6 @@ impl AdminHandler {
         operate: impl FnOnce(Request) -> Response,
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
-        if !matches!(operator, Peer::Operator(_)) && !call.as_ref().is_some_and(Call::is_open_to_api) {
-            return Some(Reply::Refused(BEYOND_THE_API.into()));
-        }
         Some(match call {
             Some(Call::Node(Request::Found(spec))) if !spec.ancestors.is_empty() => {
                 Reply::Refused("a restored session must be founded from its base".into())
@@ -95,19 +88,8 @@ impl AdminHandler {
                 return stations::pass_call(endpoint, operator, station, call);
             }
             Some(Call::Node(request)) => Reply::Node(operate(request)),
-            _ if self.worker.backlog() + self.fetcher.backlog() >= MOST_WAITING => {
+            _ if self.worker.backlog() >= MOST_WAITING => {
                 Reply::Refused("the host is busy; try again".into())
-            }
-            Some(Call::FetchApp { bundle, mut holders }) => {
-                let host = self.dependencies.clone();
-                holders.retain(|&it| it != host.host);
-                holders.truncate(MOST_HOLDERS);
-                self.fetcher.run(move || {
-                    let reply =
-                        bundles::fetch(&host, bundle, &holders).map_or_else(Reply::Refused, |()| Reply::Done);
-                    host.mailbox.post(Mail::Answer { to: operator, reply: wire::encode(&reply) });
-                });
-                return None;
             }
             _ => {
                 let (admin_worker, bytes) = (self.admin_worker.clone(), bytes.clone());
@@ -159,29 +141,10 @@ impl AdminWorker {
         Ok(Reply::Done)
     }
 
-    fn put_bundle(&self, bytes: Bytes) -> Result<Reply, String> {
-        let bundle = Bundle::decode(bytes).map_err(|error| error.to_string())?;
-        let lacking = bundles::lacking_parts(&self.bundles, &bundle)?;
-        if !lacking.is_empty() {
-            return Ok(Reply::LacksParts(lacking));
-        }
-        statite_membrane::check(&bundle).map_err(|rejection| rejection.to_string())?;
-        self.bundles.put(bundle.bytes()).map_err(|error| format!("cannot store the bundle: {error}"))?;
-        if bundle.is_slow_to_load() {
-            self.mailbox.post(Mail::Hint(bundles::Hint {
-                bundle: bundle.hash(),
-                holders: Vec::new(),
-                is_deployed: false,
-            }));
-        }
-        Ok(Reply::Done)
-    }
-
     fn execute(&self, call: Call) -> Result<Reply, String> {
         let Self { log, bundles, .. } = self;
         Ok(match call {
             Call::Node(_)
-            | Call::FetchApp { .. }
             | Call::HostInfo
             | Call::Certificates
             | Call::ConnectedStations
@@ -218,25 +181,14 @@ impl AdminWorker {
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))
             }
-            Call::HasBundle(hash) => Reply::HasBundle(bundles::read_whole(bundles, &hash)?.is_some()),
-            Call::KeepBundle(hash) => bundles::keep(bundles, hash).map(|()| Reply::Done)?,
-            Call::ReleaseBundle(hash) => bundles::release(bundles, hash).map(|()| Reply::Done)?,
-            Call::KeptBundles => Reply::KeptBundles(bundles::kept(bundles)?),
-            Call::AppInfo(hash) => {
-                let bundle = bundles::read(bundles, &hash).ok_or("it does not hold that bundle")?;
-                let (summary, manifest) = (statite_membrane::check(&bundle), bundle.manifest());
-                Reply::AppInfo(AppInfo {
-                    name: manifest.name.clone(),
-                    initial_memory: summary.map_err(|rejection| rejection.to_string())?.initial_memory,
-                    services: manifest.capabilities.services.iter().cloned().collect(),
-                })
-            }
-            Call::GetBundle(hash) => {
-                Reply::Bytes(bundles::read_file(bundles, &hash).ok_or("it does not hold that bundle")?)
-            }
-            Call::PutBundle(bytes) => self.put_bundle(bytes)?,
-            Call::PutAssetPart(bytes) => {
-                bundles.put(&bytes).map_err(|error| format!("cannot store the app's assets: {error}"))?;
+            Call::HasBundle(hash) => Reply::HasBundle(bundles::read(bundles, &hash).is_some()),
+            Call::GetBundle(hash) => Reply::Bytes(
+                bundles::read(bundles, &hash).ok_or("it does not hold that bundle")?.bytes().clone(),
+            ),
+            Call::PutBundle(bytes) => {
+                let bundle = Bundle::decode(bytes).map_err(|error| error.to_string())?;
+                statite_membrane::check(&bundle).map_err(|rejection| rejection.to_string())?;
+                bundles.put(bundle.bytes()).map_err(|error| format!("cannot store the bundle: {error}"))?;
                 Reply::Done
             }
             Call::ReadBase { session, base, offset } => {

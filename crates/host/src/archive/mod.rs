@@ -17,10 +17,8 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
-use statite_membrane::{Bundle, PartHash};
 use statite_protocol::{BundleHash, Divergence, HostId, Index, Position, SessionSpec, Term};
 
 pub(crate) use self::left_out::LeftOutSaves;
@@ -39,15 +37,6 @@ const UNFINISHED: &str = "unfinished";
 
 fn upgrade_file(bundle: BundleHash) -> String {
     format!("{}.bundle", blake3::Hash::from(bundle))
-}
-
-fn part_file(part: PartHash) -> String {
-    format!("{}.asset", blake3::Hash::from(part))
-}
-
-/// The files that hold a bundle's large assets, with their hashes.
-fn part_files(bundle: Bytes) -> Vec<(String, PartHash)> {
-    Bundle::decode(bundle).iter().flat_map(Bundle::parts).map(|part| (part_file(part), part)).collect()
 }
 
 #[derive(Debug, thiserror::Error)]

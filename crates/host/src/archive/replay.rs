@@ -11,7 +11,7 @@ use statite_protocol::{
 use statite_store::BaseReader;
 use statite_transfer::Base;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, part_file, upgrade_file};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, upgrade_file};
 use crate::copy::{bundle_of, restore};
 
 const UPGRADED: &str =
@@ -145,15 +145,10 @@ impl Archive {
     fn bundle(&self, name: &str, hash: BundleHash) -> Result<Bundle, ArchiveError> {
         let bundle =
             Bundle::decode(self.read(name)?.into()).map_err(|problem| self.damaged(name, problem))?;
-        if bundle.hash() != hash {
-            return Err(self.damaged(name, "it is not the app that the session ran"));
+        match bundle.hash() == hash {
+            true => Ok(bundle),
+            false => Err(self.damaged(name, "it is not the app that the session ran")),
         }
-        let loaded = bundle.load_assets(&|&part| match self.read(&part_file(part)) {
-            Ok(bytes) if blake3::hash(&bytes) == part => Ok(bytes.into()),
-            Ok(_) => Err(self.damaged(&part_file(part), "it does not match its hash").to_string()),
-            Err(error) => Err(error.to_string()),
-        });
-        loaded.map(|()| bundle).map_err(app_error)
     }
 
     fn next_part(&self, log: &mut BufReader<File>) -> Result<Option<Vec<Entry>>, ArchiveError> {

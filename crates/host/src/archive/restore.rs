@@ -1,7 +1,8 @@
 //! Restores a save as a new session. The log is replayed here, so hosts get nothing but a base.
 
-use statite_admin::{AssetSource, NewSession, Operator, OperatorError};
-use statite_membrane::{Bundle, Engine};
+use bytes::Bytes;
+use statite_admin::{NewSession, Operator, OperatorError};
+use statite_membrane::Engine;
 use statite_protocol::{Ancestor, BaseMetadata, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
 use statite_transfer::Base;
 
@@ -18,7 +19,7 @@ pub struct SavedState {
     /// How many of the unanswered effects may never have been committed. The original may have made others under their
     /// keys, and the service would give the answers to those.
     pub doubtful_effects: u64,
-    pub bundle: Bundle,
+    bundle: Bytes,
     base_metadata: BaseMetadata,
     first_base: Base,
 }
@@ -34,13 +35,12 @@ impl Archive {
         }
         let (ledger, base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
-        machine.app.leave_session(&ledger.effects);
+        machine.app.leave_session(ledger.last_answer_told());
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
-        let doubtful_effects =
-            ledger.effects.awaited_by_app().filter(|&(effect, _)| effect > committed_effects).count() as u64;
+        let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));
         statite_membrane::admit(machine.app.program().bundle()).map_err(app_error)?;
-        let bundle = machine.app.program().bundle().clone();
+        let bundle = machine.app.program().bundle().bytes().clone();
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base =
             Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
@@ -59,7 +59,7 @@ impl Archive {
 impl SavedState {
     /// How many effects the app has not had the answers to.
     pub fn unanswered_effects(&self) -> u64 {
-        self.ledger.effects.awaited_by_app().count() as u64
+        self.ledger.effects.last().beyond(self.ledger.last_answer_told())
     }
 
     /// Those of them that it calls, unless another session has had them rejected since.
@@ -83,9 +83,8 @@ impl SavedState {
             args: original.args.clone(),
             needs: Needs { state_bytes: self.first_base.image.memory().len() as u64, ..Needs::default() },
             claims_name: true,
-            ..NewSession::new(name, site, self.bundle.bytes().clone())
+            ..NewSession::new(name, site, self.bundle.clone())
         };
-        operator.assets = AssetSource::Memory(self.bundle.loaded_parts());
         operator.restore(&new, &ancestors, &|session, output| self.first_base.write(session, output))
     }
 }

@@ -1,6 +1,6 @@
 //! Copies a session from its hosts' disks. This works even if no host has a live copy or a vote.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
@@ -15,7 +15,7 @@ use statite_store::BaseReader;
 
 use super::plan::{COMMIT_TIME, End, Plan, Stretch, newest_end, plans, plans_for_base};
 use super::salvage::readable_plans;
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved, UNFINISHED, part_files, upgrade_file};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved, UNFINISHED, upgrade_file};
 
 /// Bases are replaced and crews move while a save is made, and each attempt asks the hosts again.
 const ATTEMPTS: usize = 4;
@@ -167,8 +167,7 @@ impl Archive {
 
     fn remove_files(&self) {
         let _ = fs::remove_file(self.directory.join(SUMMARY));
-        let is_ours =
-            |name: &str| [BASE, LOG].contains(&name) || name.ends_with(".bundle") || name.ends_with(".asset");
+        let is_ours = |name: &str| [BASE, LOG].contains(&name) || name.ends_with(".bundle");
         for file in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
             if file.file_name().to_str().is_some_and(is_ours) {
                 let _ = fs::remove_file(file.path());
@@ -190,8 +189,8 @@ impl Archive {
         // The log comes first. A host keeps a base for as long as that is being read, but not the entries after it.
         let upgrades = self.copy_log(operator, plan)?.into_iter().map(|hash| (upgrade_file(hash), hash));
         self.copy_base(operator, plan)?;
-        let bundles = upgrades.chain([(BUNDLE.into(), self.base_bundle(&spec, base)?)]);
-        let bundles = self.copy_bundles(operator, holders.to_vec(), bundles)?;
+        let bundles: Vec<_> = upgrades.chain([(BUNDLE.into(), self.base_bundle(&spec, base)?)]).collect();
+        bundles.iter().try_for_each(|(name, hash)| self.copy_bundle(operator, holders, name, *hash))?;
 
         let End { through, confirmed, is_last, committed } = plan.end;
         let saved = Saved {
@@ -205,7 +204,7 @@ impl Archive {
             reformed: plan.reformed,
             short_of,
         };
-        let files: Vec<_> = bundles.iter().map(String::as_str).chain([BASE, LOG]).collect();
+        let files: Vec<_> = bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG]).collect();
         self.finish(&saved, &files).map(|()| saved)
     }
 
@@ -218,24 +217,19 @@ impl Archive {
         Ok(())
     }
 
-    /// Copies them with their assets, and returns the names of the files. A member that has never built a copy, or not yet
-    /// replayed an upgrade, may lack a bundle.
-    fn copy_bundles(
+    /// A member that has never built a copy, or not yet replayed an upgrade, may lack a bundle.
+    fn copy_bundle(
         &self,
         operator: &mut Operator,
-        mut holders: Vec<HostId>,
-        bundles: impl Iterator<Item = (String, BundleHash)>,
-    ) -> Result<Vec<String>, ArchiveError> {
-        let (mut names, mut parts) = (Vec::new(), BTreeMap::new());
-        let mut copy = |name: String, hash| {
-            let bytes = operator.download(&mut holders, hash)?;
-            self.write(&name, &bytes).inspect(|()| names.push(name)).map(|()| bytes)
-        };
-        for (name, hash) in bundles {
-            parts.extend(part_files(copy(name, hash)?));
+        holders: &[HostId],
+        name: &str,
+        hash: BundleHash,
+    ) -> Result<(), ArchiveError> {
+        let mut fetched = Err(ArchiveError::NoHolder);
+        for &host in holders {
+            fetched = fetched.or_else(|_| Ok(fetch_bytes(operator, host, &Call::GetBundle(hash))?));
         }
-        parts.into_iter().try_for_each(|(name, hash)| copy(name, hash).map(drop))?;
-        Ok(names)
+        self.write(name, &fetched?)
     }
 
     /// An empty file stands for a fresh instance.

@@ -9,10 +9,6 @@ use statite_net::{Endpoint, Peer, ProcessId};
 use super::contact::Contact;
 
 const SEARCH_EVERY: Duration = Duration::from_millis(500);
-/// Hundreds of hosts that start together on busy machines would keep each other too busy to finish any handshake. So
-/// with this many to choose from, the interval doubles up to the longest.
-const MANY_HOSTS: usize = 64;
-const LONGEST_INTERVAL: Duration = Duration::from_secs(4);
 const DIALLED_IN_A_SEARCH: usize = 3;
 
 /// Does nothing unless `peer` is a connected host of this cell. The host's other cells will have missed what it has.
@@ -29,13 +25,12 @@ pub(super) fn challenge_everybody(contact: &Contact, endpoint: &mut Endpoint) {
 /// While its neighbours are silent, a host dials the others that it knows, a few at a time.
 pub(super) struct Search {
     due: Instant,
-    interval: Duration,
     next: usize,
 }
 
 impl Search {
     pub fn new(now: Instant) -> Self {
-        Self { due: now + SEARCH_EVERY, interval: SEARCH_EVERY, next: rand::random::<u16>().into() }
+        Self { due: now + SEARCH_EVERY, next: rand::random::<u16>().into() }
     }
 
     pub fn deadline(&self, contact: &Contact) -> Option<Instant> {
@@ -55,15 +50,11 @@ impl Search {
         }
         self.due = now + SEARCH_EVERY;
         if !contact.needs_search(now) {
-            self.interval = SEARCH_EVERY;
             return;
         }
         challenge_everybody(contact, endpoint);
         let known = Vec::from_iter(contact.known());
         let hosts = if known.is_empty() { file.book.host_ids() } else { known };
-        if hosts.len() >= MANY_HOSTS {
-            (self.due, self.interval) = (now + self.interval, LONGEST_INTERVAL.min(2 * self.interval));
-        }
         for _ in 0..DIALLED_IN_A_SEARCH.min(hosts.len()) {
             self.next = (self.next + 1) % hosts.len();
             let host = hosts[self.next];

@@ -10,7 +10,6 @@ mod challenges;
 mod contact;
 mod gossip;
 mod notices;
-mod silences;
 mod stored;
 
 use std::sync::Arc;
@@ -30,7 +29,6 @@ use self::catch_up::DiskIds;
 use self::contact::KnownPeers;
 pub(crate) use self::gossip::Gossip;
 use self::notices::Notices;
-use self::silences::Silences;
 pub(crate) use self::stored::Stored;
 use crate::mail::{Mail, Mailbox};
 use crate::{HostConfig, HostError};
@@ -48,7 +46,6 @@ pub(crate) struct Configurator {
     is_shut_out: AtomicBool,
     /// Towards a majority. See [`catch_up`].
     counts: AtomicBool,
-    silences: Silences,
     mailbox: Mailbox,
 }
 
@@ -73,7 +70,6 @@ impl Configurator {
             is_starting: true.into(),
             is_shut_out: false.into(),
             counts: false.into(),
-            silences: Silences::default(),
             mailbox,
         })
     }
@@ -392,7 +388,6 @@ impl Configurator {
             protocol: Versions::SPOKEN,
             certificate: self.credential.lock().certificate().bytes().to_vec(),
             time: self.net.time(),
-            silences: self.silences.report(),
         }
     }
 }

@@ -1,7 +1,6 @@
 //! What the transfer manager sees of this host: copies to cut bases from, and the routes to other hosts.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -11,18 +10,17 @@ use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
 use statite_transfer::{Base, Donor};
 
-use super::{Cutter, MemoryBudget};
+use super::Cutter;
 
 pub(crate) struct Donors {
     pub(super) cutters: Mutex<HashMap<SessionId, Cutter>>,
     id: HostId,
     cluster: Cluster,
-    memory: Arc<MemoryBudget>,
 }
 
 impl Donors {
-    pub fn new(id: HostId, cluster: Cluster, memory: Arc<MemoryBudget>) -> Self {
-        Self { cutters: Mutex::default(), id, cluster, memory }
+    pub fn new(id: HostId, cluster: Cluster) -> Self {
+        Self { cutters: Mutex::default(), id, cluster }
     }
 
     fn cutter(&self, session: SessionId) -> Result<Cutter, &'static str> {
@@ -31,8 +29,8 @@ impl Donors {
 }
 
 impl Donor for Donors {
-    fn cut(&self, session: SessionId) -> Result<Base, String> {
-        self.cutter(session)?.cut()
+    fn cut(&self, session: SessionId, spare: Option<Image>) -> Result<Base, String> {
+        self.cutter(session)?.cut(spare)
     }
 
     fn cut_again(&self, session: SessionId, earlier: Image) -> Result<(Base, Lines), String> {
@@ -41,10 +39,6 @@ impl Donor for Donors {
 
     fn size(&self, session: SessionId) -> u64 {
         self.cutter(session).map_or(0, |cutter| cutter.size())
-    }
-
-    fn spare_memory(&self) -> u64 {
-        self.memory.uncharged()
     }
 
     fn route(&self, to: HostId) -> Option<Route> {

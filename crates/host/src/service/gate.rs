@@ -6,11 +6,9 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, Transport,
@@ -18,66 +16,31 @@ use ureq::unversioned::transport::{
 
 use super::trim::Trimmed;
 
-/// A request that has begun waits this long for its lease to be renewed, since it would have to begin again.
-const RENEWAL_WAIT: Duration = Duration::from_secs(1);
-
-/// Lets one attempt send for as long as the source's lease lasts.
+/// When the lease that covers one call ends. A fence brings that forward.
 #[derive(Clone, Debug)]
-pub(super) struct Permit(Arc<Shared>);
+pub(super) struct LeaseEnd(Arc<Mutex<Instant>>);
 
-#[derive(Debug)]
-struct Shared {
-    /// `None` once it is revoked, which is final.
-    end: Mutex<Option<Instant>>,
-    has_changed: Condvar,
-    abandonment: (Sender<()>, Receiver<()>),
-    /// Sent and received.
-    bytes: AtomicUsize,
-}
-
-impl From<Instant> for Permit {
+impl From<Instant> for LeaseEnd {
     fn from(end: Instant) -> Self {
-        let (end, abandonment) = (Some(end).into(), crossbeam_channel::bounded(1));
-        Self(Shared { end, has_changed: Condvar::new(), abandonment, bytes: 0.into() }.into())
+        Self(Arc::new(Mutex::new(end)))
     }
 }
 
-impl Permit {
-    pub fn renew(&self, later: Instant) {
-        self.0.end.lock().iter_mut().for_each(|end| *end = later);
-        self.0.has_changed.notify_all();
+impl LeaseEnd {
+    pub fn make_now(&self) {
+        let mut end = self.0.lock();
+        *end = Instant::now().min(*end);
     }
 
-    pub fn revoke(&self) {
-        *self.0.end.lock() = None;
-        self.0.has_changed.notify_all();
-    }
-
-    /// Also ends the wait for an answer.
-    pub fn abandon(&self) {
-        self.revoke();
-        _ = self.0.abandonment.0.try_send(());
-    }
-
-    pub fn abandonment(&self) -> Receiver<()> {
-        self.0.abandonment.1.clone()
-    }
-
-    /// How many bytes its request has sent and received since this was last asked.
-    pub fn take_progress(&self) -> usize {
-        self.0.bytes.swap(0, Ordering::Relaxed)
-    }
-
-    fn holds_within(&self, wait: Duration) -> bool {
-        let mut end = self.0.end.lock();
-        self.0.has_changed.wait_while_for(&mut end, |end| end.is_some_and(|end| Instant::now() >= end), wait);
-        end.is_some_and(|end| Instant::now() < end)
+    fn has_come(&self) -> bool {
+        let end = self.0.lock();
+        Instant::now() >= *end
     }
 }
 
 thread_local! {
     /// That of the request which this thread is making. One that was left behind must not leave under a later lease.
-    static LEASE: RefCell<Option<Permit>> = const { RefCell::new(None) };
+    static LEASE: RefCell<Option<LeaseEnd>> = const { RefCell::new(None) };
     static AWAITS_ANSWER: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -90,20 +53,8 @@ pub(super) fn note_answer() {
     AWAITS_ANSWER.set(false);
 }
 
-pub(super) fn open(permit: Permit) {
-    LEASE.set(Some(permit));
-    AWAITS_ANSWER.set(false);
-}
-
-/// Whether nobody wants this thread's answer any more.
-pub(super) fn is_revoked() -> bool {
-    LEASE.with_borrow(|permit| permit.as_ref().is_none_or(|it| it.0.end.lock().is_none()))
-}
-
-pub(super) fn note_progress(bytes: usize) {
-    LEASE.with_borrow(|permit| {
-        permit.iter().for_each(|it| _ = it.0.bytes.fetch_add(bytes, Ordering::Relaxed))
-    });
+pub(super) fn open_until(end: LeaseEnd) {
+    LEASE.set(Some(end));
 }
 
 /// For an agent that calls one service only.
@@ -112,8 +63,7 @@ pub(super) fn connector() -> impl Connector {
 }
 
 fn pass() -> Result<(), Error> {
-    let wait = if AWAITS_ANSWER.get() { RENEWAL_WAIT } else { Duration::ZERO };
-    let has_ended = LEASE.with_borrow(|permit| !permit.as_ref().is_some_and(|it| it.holds_within(wait)));
+    let has_ended = LEASE.with_borrow(|lease| lease.as_ref().is_none_or(LeaseEnd::has_come));
     if has_ended { Err(io::Error::other("the lease ended").into()) } else { Ok(()) }
 }
 
@@ -136,7 +86,7 @@ impl Connector for GatedConnector {
             *self.spare.lock() = Some(inner);
             return Err(too_late);
         }
-        Ok(Some(Gated { inner: Trimmed::new(inner), is_reset: false }))
+        Ok(Some(Gated { inner: Trimmed::new(inner) }))
     }
 }
 
@@ -150,8 +100,6 @@ fn is_idle(connection: &mut dyn Transport) -> bool {
 #[derive(Debug)]
 struct Gated {
     inner: Trimmed,
-    /// The service has stopped reading. It may have answered first, as when it refuses a long body.
-    is_reset: bool,
 }
 
 impl Transport for Gated {
@@ -160,16 +108,9 @@ impl Transport for Gated {
     }
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
-        if self.is_reset {
-            return Ok(());
-        }
         pass()?;
         AWAITS_ANSWER.set(true);
-        note_progress(amount);
-        let sent = self.inner.transmit_output(amount, timeout);
-        let resets = [io::ErrorKind::BrokenPipe, io::ErrorKind::ConnectionReset];
-        self.is_reset = matches!(&sent, Err(Error::Io(error)) if resets.contains(&error.kind()));
-        if self.is_reset { Ok(()) } else { sent }
+        self.inner.transmit_output(amount, timeout)
     }
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
@@ -181,7 +122,7 @@ impl Transport for Gated {
     }
 
     fn is_open(&mut self) -> bool {
-        !self.is_reset && self.inner.is_open()
+        self.inner.is_open()
     }
 
     fn is_tls(&self) -> bool {

@@ -1,30 +1,25 @@
 //! The HTTP side of an effect. `docs/outside-service.md` describes it from the service's end.
 
 use std::collections::HashMap;
-use std::io::{self, Read};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Once};
+use std::sync::Once;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
 use statite_membrane::is_service_url;
 use statite_protocol::{
-    Ancestor, Call, Digest, Effect, EffectKey, LONGEST_REQUEST, MAX_PAYLOAD, Method, REJECTED_FROM, Seq,
-    ServiceAnswer, ServicePosition, SessionId, Term,
+    Ancestor, Call, Digest, Effect, EffectKey, LONGEST_REQUEST, Seq, ServiceAnswer, ServicePosition,
+    SessionId, Term, inherited_effects,
 };
-use ureq::http::request::Builder;
-use ureq::http::{Request, Response, StatusCode, Uri};
+use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::resolver::{DefaultResolver, Resolver};
-use ureq::{Agent, AsSendBody, Body, SendBody, Timeout};
+use ureq::{Agent, Body, RequestBuilder, Timeout};
 
-use super::answer::{self, Contents};
-use super::gate::{self, Permit};
+use super::answer;
+use super::gate::{self, LeaseEnd};
 use super::resolver::RememberingResolver;
-use super::secret::Secret;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 /// Each attempt that runs out of time to connect doubles it for the next, up to this. Then it begins again, since a
@@ -42,8 +37,6 @@ pub(super) enum Unanswered {
     Status(StatusCode),
     #[error("the service has not answered yet")]
     Silent,
-    #[error("the app has given the call up")]
-    GivenUp,
     #[error("the service has seen a later term")]
     Stale,
     #[error("the service's position is malformed: {0}")]
@@ -57,33 +50,12 @@ impl Unanswered {
     }
 }
 
-/// The session whose calls these are, and those from which it has inherited effects.
-pub(super) struct Sender {
-    pub session: SessionId,
+/// One session's connection to the service that its manifest grants.
+pub(super) struct ServiceClient {
+    session: SessionId,
     ancestors: Vec<Ancestor>,
     /// The term under which each ancestor's effects are sent.
     inherited_terms: Mutex<HashMap<SessionId, Term>>,
-}
-
-impl Sender {
-    pub fn new(session: SessionId, ancestors: &[Ancestor]) -> Arc<Self> {
-        let inherited_terms = Mutex::new(ancestors.iter().map(|it| (it.session, it.term)).collect());
-        Self { session, ancestors: ancestors.to_vec(), inherited_terms }.into()
-    }
-
-    /// The ancestor has reached this term.
-    pub fn note_term(&self, ancestor: SessionId, term: Term) {
-        self.inherited_terms.lock().entry(ancestor).and_modify(|known| *known = term.max(*known));
-    }
-}
-
-/// One session's connection to one service.
-pub(super) struct ServiceClient {
-    sender: Arc<Sender>,
-    quotes_key: bool,
-    secret: Option<Secret>,
-    /// The last attempt had no answer. If the service hung up on a long body, it may answer one that is only announced.
-    has_failed: AtomicBool,
     address: String,
     agent: Mutex<Agent>,
     /// The last effect whose answer broke off, and how often.
@@ -93,22 +65,22 @@ pub(super) struct ServiceClient {
 }
 
 impl ServiceClient {
-    pub fn new(sender: Arc<Sender>, address: &str) -> Self {
-        Self::with(system_roots, DefaultResolver::default(), sender, address)
+    pub fn new(session: SessionId, address: &str) -> Self {
+        Self::with(system_roots, DefaultResolver::default(), session, address)
     }
 
     fn with(
         roots: impl FnOnce() -> RootCerts,
         resolver: impl Resolver,
-        sender: Arc<Sender>,
+        session: SessionId,
         address: &str,
     ) -> Self {
         let agent = Mutex::new(agent(roots, resolver, address));
+        let (ancestors, inherited_terms) = Default::default();
         Self {
-            sender,
-            quotes_key: false,
-            secret: None,
-            has_failed: false.into(),
+            session,
+            ancestors,
+            inherited_terms,
             address: address.to_owned(),
             agent,
             broken: Mutex::default(),
@@ -116,22 +88,22 @@ impl ServiceClient {
         }
     }
 
-    pub fn named(self, quotes_key: bool, secret: Option<Secret>) -> Self {
-        Self { quotes_key, secret, ..self }
+    pub fn restored_from(self, ancestors: &[Ancestor]) -> Self {
+        let inherited_terms = Mutex::new(ancestors.iter().map(|it| (it.session, it.term)).collect());
+        Self { ancestors: ancestors.to_vec(), inherited_terms, ..self }
     }
 
     pub fn call(
         &self,
         term: Term,
         call: &Call,
-        permit: impl Into<Permit>,
+        not_after: impl Into<LeaseEnd>,
     ) -> Result<ServiceAnswer, Unanswered> {
-        gate::open(permit.into());
+        gate::open_until(not_after.into());
         let outcome = match call {
-            Call::Effect { number, effect } => self.effect(term, *number, effect),
-            Call::Position => self.position(self.sender.session, term),
+            Call::Effect { number, effect } => self.post(term, *number, effect),
+            Call::Position => self.position(self.session, term),
         };
-        self.has_failed.store(outcome.is_err() && gate::awaits_answer(), Ordering::Relaxed);
         // The service's authority may have been unreadable, or not yet installed.
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
             *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address);
@@ -150,44 +122,16 @@ impl ServiceClient {
         *self.connect_time.lock()
     }
 
-    fn send(&self, request: Builder, body: impl AsSendBody) -> Result<Response<Body>, ureq::Error> {
-        let (agent, mut request) = (self.agent.lock().clone(), request.body(body)?);
-        if let Some((name, value)) = self.secret.as_ref().map(|it| it.header.clone()) {
-            request.headers_mut().insert(name, value);
-        }
+    fn with_timeouts<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        let connect_time = self.connect_time();
         // A request with settings of its own cannot resume an earlier TLS session.
-        match self.connect_time() {
-            CONNECT_TIME => agent.run(request),
-            longer => agent.run(agent.configure_request(request).timeout_connect(Some(longer)).build()),
+        if connect_time == CONNECT_TIME {
+            return request;
         }
+        request.config().timeout_connect(Some(connect_time)).build()
     }
 
-    fn send_effect(&self, mut request: Builder, effect: &Effect) -> Result<Response<Body>, ureq::Error> {
-        for (name, value) in &effect.headers {
-            request = request.header(name, value);
-        }
-        let length: usize = effect.pieces().map(Bytes::len).sum();
-        if length == 0 && !matches!(effect.method, Method::Post | Method::Put | Method::Patch) {
-            return self.send(request, ());
-        }
-        if !effect.headers.iter().any(|(name, _)| name == "content-type") {
-            request = request.header("Content-Type", "application/octet-stream");
-        }
-        let announces = !effect.rest.is_empty() && self.has_failed.load(Ordering::Relaxed);
-        if announces {
-            request = request.header("Expect", "100-continue");
-        }
-        let mut body = Pieces { current: effect.body.clone(), later: effect.rest.iter() };
-        match self.send(request.header("Content-Length", length), SendBody::from_reader(&mut body))? {
-            response if announces && response.status() == StatusCode::EXPECTATION_FAILED => {
-                gate::note_answer();
-                Err(ureq::Error::StatusCode(response.status().as_u16()))
-            }
-            response => Ok(response),
-        }
-    }
-
-    fn effect(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
+    fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
         let refusal = |why: &'static str| ServiceAnswer::Substitute {
             number,
@@ -200,20 +144,20 @@ impl ServiceClient {
         let Some(target) = self.target(&effect.path) else {
             return Ok(refusal("the path leads outside the granted service"));
         };
-        let Sender { session: own, ancestors, inherited_terms } = &*self.sender;
-        let EffectKey { session, number: key } = EffectKey::of(number, *own, ancestors);
-        let term = inherited_terms.lock().get(&session).copied().unwrap_or(term);
-        let quote = if self.quotes_key { "\"" } else { "" };
-        let request = (Request::builder().method(effect.method.name()).uri(target))
-            .header("Idempotency-Key", format!("{quote}{session}/{key}{quote}"))
+        let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
+        let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
+        let request = self.with_timeouts(self.agent.lock().post(target));
+        let mut response = request
+            .header("Idempotency-Key", format!("{session}/{key}"))
             .header("Statite-Session", session.to_string())
             .header("Statite-Effect", key.0)
-            .header("Statite-Term", term.0);
-        let mut response = self.send_effect(request, effect)?;
+            .header("Statite-Term", term.0)
+            .content_type("application/octet-stream")
+            .send(&effect.body[..])?;
         gate::note_answer();
         if response.status() == StatusCode::CONFLICT && response.headers().contains_key("Statite-Stale-Term")
         {
-            if session != *own {
+            if session != self.session {
                 self.follow_ancestor(session, term, &response);
             }
             return Err(Unanswered::Stale);
@@ -221,23 +165,13 @@ impl ServiceClient {
         if let Some(postponed) = answer::postponement(&response) {
             return Ok(postponed);
         }
-        let status = response.status().as_u16();
-        // Only an operator can put this right, and another host's request with the same key may have been accepted.
-        if status == StatusCode::UNAUTHORIZED && self.secret.is_some() {
-            return Ok(ServiceAnswer::Postponed { status, retry_after: None });
+        let mut body = Vec::new();
+        match answer::read_body(&mut response, &mut body) {
+            Err(error) if self.count_broken(number) < MOST_BROKEN_ANSWERS => {
+                Err(ureq::Error::from(error).into())
+            }
+            read => Ok(answer::to_effect(number, &response, body, read.is_err())),
         }
-        let limit = effect.answer_limit.map_or(MAX_PAYLOAD, |limit| limit as usize);
-        let limit = if status >= REJECTED_FROM { limit.min(MAX_PAYLOAD) } else { limit };
-        let mut contents = Contents::default();
-        if let Err(error) = contents.read_body(&mut response, limit, self.secret.as_ref())
-            && (gate::is_revoked() || self.count_broken(number) < MOST_BROKEN_ANSWERS)
-        {
-            return Err(ureq::Error::from(error).into());
-        }
-        if effect.answer_limit.is_some() {
-            contents.read_headers(&response, self.secret.as_ref());
-        }
-        Ok(answer::to_effect(number, &response, contents))
     }
 
     fn count_broken(&self, number: Seq) -> u32 {
@@ -257,7 +191,12 @@ impl ServiceClient {
             _ => None,
         };
         let next = stated.filter(is_later).or_else(asked).unwrap_or(rejected.next());
-        self.sender.note_term(ancestor, next);
+        self.note_term(ancestor, next);
+    }
+
+    /// The ancestor has reached this term.
+    pub fn note_term(&self, ancestor: SessionId, term: Term) {
+        self.inherited_terms.lock().entry(ancestor).and_modify(|known| *known = term.max(*known));
     }
 
     fn position(&self, session: SessionId, term: Term) -> Result<ServiceAnswer, Unanswered> {
@@ -271,9 +210,10 @@ impl ServiceClient {
         if !is_service_url(&self.address) {
             return Ok(ServiceAnswer::Position(None));
         }
-        let request = Request::get(format!("{}/.statite/position", self.address));
-        let request = request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0);
-        let mut response = self.send(request, ())?;
+        let request =
+            self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position", self.address)));
+        let mut response =
+            request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()?;
         if let Some(postponed) = answer::postponement(&response) {
             return Ok(postponed);
         }
@@ -286,16 +226,18 @@ impl ServiceClient {
             // Gateways refuse or redirect a path that they do not know, in many ways.
             _ => return Ok(ServiceAnswer::Position(None)),
         }
-        let mut contents = Contents::default();
-        contents.read_body(&mut response, MAX_PAYLOAD, self.secret.as_ref()).map_err(ureq::Error::from)?;
+        let mut body = Vec::new();
+        answer::read_body(&mut response, &mut body).map_err(ureq::Error::from)?;
         // Others answer every path with the same page or object.
-        let stated: Value = serde_json::from_slice(&contents.body).unwrap_or_default();
+        let stated: Value = serde_json::from_slice(&body).unwrap_or_default();
         if stated.get("effects").or(stated.get("digest")).is_none() {
             return Ok(ServiceAnswer::Position(None));
         }
         let Stated { effects, digest, term } =
             serde_json::from_value(stated).map_err(|error| Unanswered::Position(error.to_string()))?;
         let digest = u64::from_str_radix(&digest, 16).map_err(|_| Unanswered::Position(digest))?;
+        // The service counts this session's own effects, and the ledger counts all of the app's.
+        let effects = Seq(effects.0.saturating_add(inherited_effects(&self.ancestors).0));
         Ok(ServiceAnswer::Position(Some(ServicePosition { effects, digest: Digest(digest), term })))
     }
 
@@ -308,24 +250,10 @@ impl ServiceClient {
     }
 }
 
-struct Pieces<'a> {
-    current: Bytes,
-    later: std::slice::Iter<'a, Bytes>,
-}
-
-impl Read for Pieces<'_> {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        if self.current.is_empty() {
-            self.current = self.later.next().cloned().unwrap_or_default();
-        }
-        (&mut self.current).reader().read(into)
-    }
-}
-
 fn agent(roots: impl FnOnce() -> RootCerts, resolver: impl Resolver, address: &str) -> Agent {
     let mut config = Agent::config_builder()
         .http_status_as_error(false)
-        // A redirect or a proxy would take the request, and its secret, somewhere that is not granted.
+        // A redirect or a proxy would lead somewhere that the manifest does not grant.
         .max_redirects(0)
         .proxy(None)
         .user_agent(concat!("statite/", env!("CARGO_PKG_VERSION")))

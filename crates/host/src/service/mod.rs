@@ -1,61 +1,68 @@
-//! Calls to outside services. A session has a thread and a connection for each of its own, so one slow
+//! Calls to the outside service. Each session has its own thread and connection, so one slow
 //! service holds up nobody else.
 
 mod answer;
-mod caller;
 mod gate;
 mod http;
 mod requests;
 mod resolver;
-mod secret;
 mod trim;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use statite_protocol::{BundleHash, Call, Input, ServiceAnswer, ServiceName, SessionId, SessionSpec, Term};
+use statite_protocol::{BundleHash, Call, Input, ServiceAnswer, SessionId, SessionSpec, Term};
+use statite_store::Bundles;
 use statite_sys::Worker;
 
-use self::caller::Caller;
-pub(crate) use self::caller::ServiceSources;
-use self::gate::Permit;
-use self::http::Sender;
+use self::gate::LeaseEnd;
+use self::http::ServiceClient;
 use self::requests::Requests;
+use crate::bundles;
 use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
 
 pub(crate) struct ServiceCallers {
-    sessions: HashMap<SessionId, SessionCallers>,
-    sources: Arc<ServiceSources>,
+    sessions: HashMap<SessionId, (Arc<SessionCaller>, Worker)>,
+    /// Of each session's latest call.
+    leases: HashMap<SessionId, LeaseEnd>,
+    bundles: Bundles,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
 }
 
-struct SessionCallers {
-    sender: Arc<Sender>,
-    by_service: HashMap<ServiceName, CallerThread>,
-}
-
-struct CallerThread {
-    /// Only the worker locks it.
-    caller: Arc<Mutex<Caller>>,
-    worker: Worker,
-    /// That of the latest call.
-    permit: Option<Permit>,
+struct SessionCaller {
+    spec: Arc<SessionSpec>,
+    bundles: Bundles,
+    /// Holds `None` if the manifest grants no service.
+    service: OnceLock<Option<Arc<ServiceClient>>>,
+    /// Those of the latest call.
+    requests: Mutex<Option<Requests>>,
+    /// Only the first of a run of failures is logged.
+    failing: AtomicBool,
 }
 
 impl ServiceCallers {
-    pub fn new(sources: ServiceSources, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
-        Self { sessions: HashMap::new(), sources: sources.into(), telemetry, mailbox }
+    pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
+        let (sessions, leases) = Default::default();
+        Self { sessions, leases, bundles, telemetry, mailbox }
     }
 
-    pub fn add(&mut self, session: SessionId, spec: &SessionSpec) {
-        let sender = || Sender::new(session, &spec.ancestors);
-        self.sessions
-            .entry(session)
-            .or_insert_with(|| SessionCallers { sender: sender(), by_service: HashMap::new() });
+    pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
+        self.sessions.entry(session).or_insert_with(|| {
+            let (spec, bundles) = (spec.clone(), self.bundles.clone());
+            let caller = SessionCaller {
+                spec,
+                bundles,
+                service: OnceLock::new(),
+                requests: None.into(),
+                failing: false.into(),
+            };
+            (caller.into(), Worker::new("service"))
+        });
     }
 
     pub fn forget(&mut self, session: SessionId) {
@@ -63,70 +70,92 @@ impl ServiceCallers {
         self.sessions.remove(&session);
     }
 
-    /// This host is no longer the source, so no more of any request may leave. One that has
+    /// This host is no longer the source, so a request that is still waiting for its connection must not leave. One that has
     /// left is followed to its end, so that the next source does not take a conflict for its answer.
     pub fn end_lease(&mut self, session: SessionId) {
-        for (service, thread) in self.sessions.get_mut(&session).into_iter().flat_map(|it| &mut it.by_service)
-        {
-            let Some(permit) = thread.permit.take() else { continue };
-            permit.revoke();
-            let (caller, report) = (thread.caller.clone(), reporter(&self.mailbox, session, service));
-            thread.worker.run(move || {
-                if let Some(requests) = caller.lock().requests.take().filter(Requests::needs_report) {
-                    statite_sys::spawn("requests", move || requests.outlast(report));
-                }
-            });
-        }
+        let lease = self.leases.remove(&session).inspect(LeaseEnd::make_now);
+        let Some((caller, worker)) = lease.and(self.sessions.get_mut(&session)) else { return };
+        let (caller, mailbox) = (caller.clone(), self.mailbox.clone());
+        let report = move |term, answer| mailbox.input(Input::Service { session, term, answer });
+        worker.run(move || {
+            if let Some(requests) = caller.requests.lock().take().filter(Requests::needs_report) {
+                statite_sys::spawn("requests", move || requests.outlast(report));
+            }
+        });
     }
 
     pub fn note_term(&self, session: SessionId, ancestor: SessionId, term: Term) {
-        self.sessions.get(&session).into_iter().for_each(|it| it.sender.note_term(ancestor, term));
+        if let Some(Some(service)) = self.sessions.get(&session).and_then(|(caller, _)| caller.service.get())
+        {
+            service.note_term(ancestor, term);
+        }
     }
 
-    pub fn renew(&self, session: SessionId, service: &ServiceName, not_after: Instant) {
-        self.permit(session, service).into_iter().for_each(|permit| permit.renew(not_after));
-    }
-
-    pub fn abandon(&self, session: SessionId, service: &ServiceName) {
-        self.permit(session, service).into_iter().for_each(Permit::abandon);
-    }
-
-    fn permit(&self, session: SessionId, service: &ServiceName) -> Option<&Permit> {
-        self.sessions.get(&session)?.by_service.get(service)?.permit.as_ref()
-    }
-
-    /// The protocol makes one call at a time to a service in each term, which bounds the queue.
+    /// The protocol makes one call at a time in each term, which bounds the queue.
     pub fn call(
         &mut self,
-        (session, service): (SessionId, ServiceName),
+        session: SessionId,
         bundle: Option<BundleHash>,
         term: Term,
         call: Call,
         not_after: Instant,
     ) {
-        let (telemetry, report) = (self.telemetry.clone(), reporter(&self.mailbox, session, &service));
-        let Some((callers, bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
-            return report(term, ServiceAnswer::Failed);
+        let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
+        let report = move |answer| mailbox.input(Input::Service { session, term, answer });
+        let Some(((caller, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
+            return report(ServiceAnswer::Failed);
         };
-        let thread = callers.by_service.entry(service).or_insert_with_key(|service| {
-            let caller = Caller::new(service.clone(), callers.sender.clone(), self.sources.clone());
-            CallerThread { caller: Arc::new(caller.into()), worker: Worker::new("service"), permit: None }
-        });
-        let (caller, permit) = (thread.caller.clone(), thread.permit.insert(not_after.into()).clone());
-        thread.worker.run(move || {
-            let (answer, has_failed) = caller.lock().call(bundle, term, call, permit);
-            telemetry.metrics.failed_calls.inc_by(has_failed.into());
+        let (caller, not_after) = (caller.clone(), LeaseEnd::from(not_after));
+        self.leases.insert(session, not_after.clone());
+        worker.run(move || {
+            let outcome = caller.call(&bundle, term, &call, not_after);
+            let failure = match &outcome {
+                Ok(ServiceAnswer::Postponed { status, .. }) => Some(format!("the service answered {status}")),
+                other => other.as_ref().err().cloned(),
+            };
+            let was_failing = caller.failing.swap(failure.is_some(), Ordering::Relaxed);
+            if let Some(why) = failure {
+                if !was_failing {
+                    tracing::warn!(%session, %term, why, "a call to the app's service failed, and is retried until it is answered");
+                }
+                telemetry.metrics.failed_calls.inc();
+            }
             telemetry.metrics.calls.inc();
-            report(term, answer);
+            let account = |_| caller.requests.lock().as_mut().map_or(ServiceAnswer::NoneOpen, Requests::account);
+            report(outcome.unwrap_or_else(account));
         });
     }
 }
 
-fn reporter(
-    mailbox: &Mailbox,
-    session: SessionId,
-    service: &ServiceName,
-) -> impl Fn(Term, ServiceAnswer) + use<> {
-    let (mailbox, service) = (mailbox.clone(), service.clone());
-    move |term, answer| mailbox.input(Input::Service { session, service: service.clone(), term, answer })
+impl SessionCaller {
+    fn call(
+        &self,
+        bundle: &BundleHash,
+        term: Term,
+        call: &Call,
+        not_after: LeaseEnd,
+    ) -> Result<ServiceAnswer, String> {
+        match (self.service(bundle)?, call) {
+            (Some(service), _) => {
+                let mut latest = self.requests.lock();
+                latest.take_if(|requests| !requests.are_for(term, call));
+                let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone()));
+                requests.attempt(service, not_after).map_err(|why| why.to_string())
+            }
+            (None, Call::Position) => Ok(ServiceAnswer::Position(None)),
+            (None, Call::Effect { .. }) => Err("the manifest grants no service".into()),
+        }
+    }
+
+    /// No upgrade changes the service, so whichever version is current will do.
+    fn service(&self, bundle: &BundleHash) -> Result<Option<&Arc<ServiceClient>>, String> {
+        if let Some(known) = self.service.get() {
+            return Ok(known.as_ref());
+        }
+        let bundle = bundles::read(&self.bundles, bundle).ok_or("the app's bundle is not on this host")?;
+        let address = bundle.manifest().capabilities.service.as_deref();
+        let connect =
+            |address| ServiceClient::new(self.spec.id(), address).restored_from(&self.spec.ancestors);
+        Ok(self.service.get_or_init(|| address.map(connect).map(Arc::new)).as_ref())
+    }
 }

@@ -7,16 +7,14 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender, never, select_biased};
-use statite_protocol::{Call, LONGEST_REQUEST, Seq, ServiceAnswer, Term};
+use crossbeam_channel::{Receiver, Sender};
+use statite_protocol::{Call, LONGEST_REQUEST, ServiceAnswer, Term};
 
-use super::gate::{self, Permit};
+use super::gate::{self, LeaseEnd};
 use super::http::{ServiceClient, Unanswered};
 
 /// Besides the time to connect.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
-/// An attempt that has moved more bytes than this during its wait is sending or receiving a long body, and is not silent.
-const LEAST_PROGRESS: usize = 160 << 10;
 
 type Outcome = Result<ServiceAnswer, Unanswered>;
 
@@ -28,8 +26,7 @@ struct Ended {
 
 pub(super) struct Requests {
     term: Term,
-    /// `None` for a call that asks for the position.
-    effect: Option<Seq>,
+    call: Call,
     open: usize,
     /// Since when some request has been open.
     since: Instant,
@@ -41,10 +38,10 @@ pub(super) struct Requests {
 }
 
 impl Requests {
-    pub fn new(term: Term, call: &Call) -> Self {
+    pub fn new(term: Term, call: Call) -> Self {
         Self {
             term,
-            effect: effect_of(call),
+            call,
             open: 0,
             since: Instant::now(),
             outcomes: crossbeam_channel::unbounded(),
@@ -54,12 +51,12 @@ impl Requests {
     }
 
     pub fn are_for(&self, term: Term, call: &Call) -> bool {
-        self.term == term && self.effect == effect_of(call)
+        self.term == term && self.call == *call
     }
 
     /// Makes one more request. The wait grows with the silence, which bounds the number that are open.
-    pub fn attempt(&mut self, service: &Arc<ServiceClient>, call: Call, permit: Permit) -> Outcome {
-        let late = self.wait(Duration::ZERO, &never());
+    pub fn attempt(&mut self, service: &Arc<ServiceClient>, not_after: LeaseEnd) -> Outcome {
+        let late = self.wait(Duration::ZERO);
         if late.is_ok() || self.has_lost {
             return late;
         }
@@ -67,20 +64,15 @@ impl Requests {
             self.since = Instant::now();
         }
         let patience = (self.since.elapsed() / 2).clamp(service.connect_time() + FIRST_WAIT, LONGEST_REQUEST);
-        let (service, term, own_permit, report) =
-            (service.clone(), self.term, permit.clone(), self.outcomes.0.clone());
+        let (service, term, call, report) =
+            (service.clone(), self.term, self.call.clone(), self.outcomes.0.clone());
         let request = move || {
-            let outcome = service.call(term, &call, own_permit);
+            let outcome = service.call(term, &call, not_after);
             _ = report.send(Ended { outcome, is_lost: gate::awaits_answer() });
         };
         thread::Builder::new().name("request".into()).spawn(request).map_err(ureq::Error::from)?;
         self.open += 1;
-        loop {
-            match self.wait(patience, &permit.abandonment()) {
-                Err(Unanswered::Silent) if permit.take_progress() > LEAST_PROGRESS => {}
-                outcome => return outcome,
-            }
-        }
+        self.wait(patience)
     }
 
     /// What the protocol is told of an attempt that had no answer.
@@ -96,8 +88,7 @@ impl Requests {
     pub fn outlast(mut self, report: impl Fn(Term, ServiceAnswer)) {
         while self.open > 0 {
             // A gateway may have given up on a service that is still working.
-            let is_postponed =
-                matches!(self.wait(LONGEST_REQUEST, &never()), Ok(ServiceAnswer::Postponed { .. }));
+            let is_postponed = matches!(self.wait(LONGEST_REQUEST), Ok(ServiceAnswer::Postponed { .. }));
             if std::mem::take(&mut self.has_lost) || is_postponed {
                 report(self.term, ServiceAnswer::Failed);
             }
@@ -109,14 +100,11 @@ impl Requests {
         self.open > 0 || self.was_slow
     }
 
-    fn wait(&mut self, patience: Duration, abandonment: &Receiver<()>) -> Outcome {
+    fn wait(&mut self, patience: Duration) -> Outcome {
         let deadline = Instant::now() + patience;
         loop {
-            let Ended { outcome, is_lost } = select_biased! {
-                recv(self.outcomes.1) -> ended => ended.expect("it holds a sender itself"),
-                recv(abandonment) -> _ => return Err(Unanswered::GivenUp),
-                default(deadline.saturating_duration_since(Instant::now())) => return Err(Unanswered::Silent),
-            };
+            let Ended { outcome, is_lost } =
+                self.outcomes.1.recv_deadline(deadline).or(Err(Unanswered::Silent))?;
             self.open -= 1;
             self.has_lost |= is_lost && outcome.is_err();
             if self.open == 0 || !outcome.as_ref().is_ok_and(may_be_contradicted) {
@@ -126,14 +114,10 @@ impl Requests {
     }
 }
 
-fn effect_of(call: &Call) -> Option<Seq> {
-    if let Call::Effect { number, .. } = call { Some(*number) } else { None }
-}
-
 /// Whether this would be the wrong answer if another request with its key went on to be applied.
 fn may_be_contradicted(answer: &ServiceAnswer) -> bool {
     match answer {
-        ServiceAnswer::Effect { status, .. } | ServiceAnswer::Detailed { status, .. } => {
+        ServiceAnswer::Effect { status, .. } | ServiceAnswer::Cut { status, .. } => {
             matches!(status, 202 | 300..)
         }
         other => matches!(other, ServiceAnswer::Conflict { .. }),

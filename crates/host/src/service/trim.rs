@@ -1,4 +1,4 @@
-//! Drops the parts of an answer that nobody reads: headers beyond a limit, trailers, and the extensions of chunks.
+//! Drops the parts of an answer that nothing here reads: most headers, trailers, and the extensions of chunks.
 //!
 //! The HTTP client rejects an answer with too much of those, or with forms that are old but legal. The call would then be repeated for ever.
 
@@ -6,15 +6,10 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use ureq::Error;
-use ureq::http::HeaderName;
 use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
 
 /// The first of each is kept, besides the length and a `transfer-encoding` that has any effect.
-const NEEDED_HEADERS: [&str; 5] =
-    ["connection", "content-encoding", "date", "retry-after", "statite-stale-term"];
-/// So many others are kept for the app, with so many bytes.
-const OTHER_HEADERS: usize = 64;
-const OTHER_BYTES: usize = 8 << 10;
+const NEEDED_HEADERS: [&str; 4] = ["connection", "date", "retry-after", "statite-stale-term"];
 /// Stands in for a `content-length` that is not one number. The body is then not read.
 pub(super) const UNKNOWN_LENGTH: &str = "statite-unknown-length";
 /// The rest of a longer line is dropped.
@@ -55,7 +50,7 @@ impl Transport for Trimmed {
             }
             let mut input = self.buffers().input().to_vec();
             self.buffers().input_consume(input.len());
-            self.answer.take_all(input.drain(earlier..).as_slice());
+            input.drain(earlier..).for_each(|byte| self.answer.take(byte));
             append(self.buffers(), &mut input);
         }
         Ok(append(self.inner.buffers(), &mut self.answer.kept) > 0)
@@ -87,15 +82,12 @@ fn is_only_an_indent(line: &[u8]) -> bool {
 struct Answer {
     part: Part,
     line: Vec<u8>,
-    is_line_cut: bool,
     /// A header's line has ended, unless the next one is indented.
     may_be_folded: bool,
     kept: Vec<u8>,
     /// At most two of the lengths that the head states. `None` is one that is no number.
     lengths: BTreeSet<Option<u64>>,
     seen: BTreeSet<String>,
-    /// How many other headers have been kept, and their bytes.
-    others: (usize, usize),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -115,32 +107,16 @@ enum Part {
 }
 
 impl Answer {
-    fn take_all(&mut self, mut bytes: &[u8]) {
-        while let Some(&first) = bytes.first() {
-            let length = match self.part {
-                Part::Rest => bytes.len(),
-                Part::Chunk(left) => {
-                    self.part =
-                        if left > bytes.len() { Part::Chunk(left - bytes.len()) } else { Part::ChunkEnd };
-                    left.min(bytes.len())
-                }
-                _ => {
-                    self.take(first);
-                    bytes = &bytes[1..];
-                    continue;
-                }
-            };
-            self.kept.extend_from_slice(&bytes[..length]);
-            bytes = &bytes[length..];
-        }
-    }
-
-    /// For a byte of a line.
     fn take(&mut self, byte: u8) {
         if std::mem::take(&mut self.may_be_folded) && !b" \t".contains(&byte) {
             self.end_line();
         }
         match self.part {
+            Part::Rest => self.kept.push(byte),
+            Part::Chunk(left) => {
+                self.kept.push(byte);
+                self.part = if left > 1 { Part::Chunk(left - 1) } else { Part::ChunkEnd };
+            }
             // An indented line is not the empty one that ends the headers, even if it has nothing else.
             Part::Headers { .. } if byte == b'\n' && is_only_an_indent(&self.line) => self.line.clear(),
             Part::Headers { .. } if byte == b'\n' && !self.line.trim_ascii_end().is_empty() => {
@@ -149,7 +125,7 @@ impl Answer {
             }
             _ if byte == b'\n' => self.end_line(),
             _ if self.line.len() < LONGEST_LINE => self.line.push(byte),
-            _ => self.is_line_cut = true,
+            _ => {}
         }
     }
 
@@ -158,18 +134,6 @@ impl Answer {
         if let Some(kept) = self.trim(String::from_utf8_lossy(line.trim_ascii_end()).into_owned()) {
             self.kept.extend([kept.as_bytes(), b"\r\n"].concat());
         }
-        self.is_line_cut = false;
-    }
-
-    /// A line that has been cut short is dropped, since half of a value could pass for all of it.
-    fn has_room_for(&mut self, name: &str, length: usize) -> bool {
-        let (count, bytes) = (self.others.0 + 1, self.others.1 + length);
-        let is_name = name != UNKNOWN_LENGTH && HeaderName::from_bytes(name.as_bytes()).is_ok();
-        let has_room = is_name && !self.is_line_cut && count <= OTHER_HEADERS && bytes <= OTHER_BYTES;
-        if has_room {
-            self.others = (count, bytes);
-        }
-        has_room
     }
 
     /// Returns what is kept of a line.
@@ -182,7 +146,7 @@ impl Answer {
                 let mut words = upper.split_once("HTTP/")?.1.split_ascii_whitespace();
                 let (version, status) = (words.next()?, words.next()?);
                 self.part = Part::Headers { is_interim: status.starts_with('1'), is_chunked: false };
-                (self.lengths, self.seen, self.others) = Default::default();
+                (self.lengths, self.seen) = Default::default();
                 // A later version is to be read as the latest that is known.
                 return Some(format!("HTTP/1.{} {status} ", u8::from(version != "1.0")));
             }
@@ -209,10 +173,7 @@ impl Answer {
                     return None;
                 }
                 if name != "transfer-encoding" {
-                    let is_kept = match NEEDED_HEADERS.contains(&&*name) {
-                        true => self.seen.insert(name.clone()),
-                        false => self.has_room_for(&name, line.len()),
-                    };
+                    let is_kept = NEEDED_HEADERS.contains(&&*name) && self.seen.insert(name.clone());
                     return is_kept.then(|| format!("{name}: {}", value.trim()));
                 }
                 let value = value.to_ascii_lowercase();

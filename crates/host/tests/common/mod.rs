@@ -4,7 +4,6 @@
 
 mod sink;
 mod technician;
-mod terms;
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};

@@ -68,8 +68,6 @@ pub(crate) struct ClusterSpec<'a> {
     pub program: &'a Path,
     /// The directory for what hosts print.
     pub output: &'a Path,
-    pub services: &'a statite_cluster::Services,
-    pub secrets: &'a Path,
 }
 
 impl Testbed {
@@ -95,7 +93,6 @@ impl Testbed {
         book.stations = stations.iter().map(|station| station.id).collect();
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
-        file.services = cluster_spec.services.clone();
         let mut testbed = Self {
             clock: *clock,
             key,
@@ -139,7 +136,6 @@ impl Testbed {
             log_directory: disk.log.clone(),
             base_directory: disk.bases.clone(),
             cell: host.cell.0,
-            secrets: cluster_spec.secrets.to_owned(),
             share_file_pool: true,
             release_mib_s: cluster_spec.scenario.lab.release_mib_s,
             engine: traits.engine.to_string().parse().doing("choose an engine")?,
@@ -164,9 +160,10 @@ impl Testbed {
         };
         let least_turn_time = cluster_spec.scenario.hosts.least_turn_time(host.host);
         let cores = cluster_spec.scenario.hosts.cores(host.host);
-        let calibrated = cluster_spec.scenario.hosts.calibrated;
+        let calibration = cluster_spec.scenario.hosts.calibrated.then(crate::calibration::slowness);
+        let calibration = calibration.transpose().doing("time this machine's processor")?;
         let conditions =
-            Conditions { speed: traits.speed, calibrated, least_turn_time, cores, ..Conditions::default() };
+            Conditions { speed: traits.speed, calibration, least_turn_time, cores, ..Conditions::default() };
         Ok(HostProcess::new(host, disk, conditions, launch))
     }
 

@@ -49,9 +49,6 @@ struct State {
     conditions: Conditions,
     /// The processor time of earlier processes, which have been killed.
     spent: Duration,
-    /// Bytes, as last read, and the part of them that earlier processes wrote.
-    written: u64,
-    written_before: u64,
     disk_fault_hits: u64,
 }
 
@@ -78,14 +75,8 @@ impl RunningChild {
 
 impl HostProcess {
     pub fn new(id: ProcessId, disk: HostDisk, conditions: Conditions, launch: Launch) -> Arc<Self> {
-        let state = Mutex::new(State {
-            running: None,
-            conditions,
-            spent: Duration::ZERO,
-            written: 0,
-            written_before: 0,
-            disk_fault_hits: 0,
-        });
+        let state =
+            Mutex::new(State { running: None, conditions, spent: Duration::ZERO, disk_fault_hits: 0 });
         Arc::new(Self { id, disk, launch, state, changed: Condvar::new() })
     }
 
@@ -147,7 +138,6 @@ impl HostProcess {
         let _ = waitid(Id::Pid(pid), WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT);
         let mut state = self.state.lock();
         state.spent += usage::cpu(pid);
-        state.written_before = state.written;
         let killed = state.running.take().is_some_and(|running| running.killed);
         let status = child.wait();
         drop(state);
@@ -224,16 +214,12 @@ impl HostProcess {
     }
 
     pub fn usage(&self) -> Usage {
-        let mut state = self.state.lock();
+        let state = self.state.lock();
         let pid = state.running.as_ref().map(|running| running.pid);
-        let written_bytes =
-            pid.and_then(usage::written_bytes).map_or(state.written, |it| state.written_before + it);
-        state.written = written_bytes;
         let cpu = state.spent + pid.map_or(Duration::ZERO, usage::cpu);
         drop(state);
         Usage {
             cpu_s: cpu.as_secs_f64(),
-            written_bytes,
             memory_bytes: pid.and_then(usage::resident_bytes).unwrap_or(0),
             disk_bytes: self.disk.bytes(),
             file_pool_bytes: 0,

@@ -12,9 +12,6 @@ use serde::{Deserialize, Serialize};
 pub struct Usage {
     /// Since the run began, processes that have been killed included.
     pub cpu_s: f64,
-    /// To disks, over the same time.
-    #[serde(default)]
-    pub written_bytes: u64,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     /// Belongs to the machine, and to no one host.
@@ -28,7 +25,6 @@ impl std::iter::Sum for Usage {
     fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
         all.fold(Self::default(), |a, b| Self {
             cpu_s: a.cpu_s + b.cpu_s,
-            written_bytes: a.written_bytes + b.written_bytes,
             memory_bytes: a.memory_bytes + b.memory_bytes,
             disk_bytes: a.disk_bytes + b.disk_bytes,
             file_pool_bytes: a.file_pool_bytes + b.file_pool_bytes,
@@ -48,11 +44,6 @@ pub(super) fn resident_bytes(pid: Pid) -> Option<u64> {
     let pages: u64 =
         fs::read_to_string(format!("/proc/{pid}/statm")).ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(pages * sysconf(SysconfVar::PAGE_SIZE).ok()?? as u64)
-}
-
-pub(super) fn written_bytes(pid: Pid) -> Option<u64> {
-    let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
-    counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
 }
 
 pub(super) fn open_files(pid: Pid) -> Option<u64> {

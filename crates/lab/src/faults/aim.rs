@@ -138,8 +138,7 @@ impl FaultRunner<'_> {
         let processes = hosts.into_iter().flat_map(|host| cells.iter().map(move |&cell| host.in_cell(cell)));
         // A host on another machine counts as up. That machine checks for itself.
         let up = |host: &ProcessId| world.testbed.hosts.get(host).is_none_or(|process| process.is_up());
-        let is_started = |&process: &ProcessId| world.fleet.layout.machine_of(process).is_some();
-        let hosts: BTreeSet<_> = processes.filter(is_started).filter(up).collect();
+        let hosts: BTreeSet<_> = processes.filter(up).collect();
         if hosts.is_empty() { None } else { aim(Victim::Hosts(hosts)) }
     }
 }

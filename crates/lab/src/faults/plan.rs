@@ -25,17 +25,6 @@ pub(super) struct Plan {
     pub drawn: Vec<Firing>,
 }
 
-/// Each firing of a fault, with its seed and its time from the start of the load, if none has to wait for its target.
-pub fn firings(scenario: &Scenario) -> Vec<(Duration, Fault, u64)> {
-    let Plan { timed, mut drawn } = Plan::of(scenario);
-    let mut healed = Duration::ZERO;
-    for firing in &mut drawn {
-        firing.after += healed;
-        healed = firing.after + firing.fault.lasts.unwrap_or(scenario.duration);
-    }
-    timed.into_iter().chain(drawn).map(|it| (it.after, it.fault, it.seed)).collect()
-}
-
 impl Plan {
     pub fn of(scenario: &Scenario) -> Self {
         let mut random = SmallRng::seed_from_u64(scenario.seed);

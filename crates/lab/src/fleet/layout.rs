@@ -1,8 +1,7 @@
 //! Which machine each host process and each session's clients live on.
 //!
 //! The first few machines are the ground machines, which run clients, checkers and sinks. The rest run the host
-//! processes. Each process is placed separately, so a host's cells may all be on different machines. A process that
-//! no session can need has no machine, and is never started.
+//! processes. Each process is placed separately, so a host's cells may all be on different machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,8 +25,6 @@ const CREWS_TRIED: u64 = 4;
 /// A fault or a tie can move a session to any host near its site. This multiple of its weight is spread over those
 /// hosts, in addition to what the forecast puts on its crew.
 const UNFORESEEN: f64 = 1.0;
-/// In a sky of so few hosts, any of them may be the nearest spare.
-const SMALL_SKY: u32 = 200;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -36,7 +33,7 @@ pub(crate) struct Layout {
     /// How many processes each cell has.
     hosts: u32,
     /// By [`ProcessId::index`].
-    pub processes: Vec<Option<usize>>,
+    pub processes: Vec<usize>,
     /// By session.
     pub sessions: Vec<usize>,
     /// By session, the cell that the layout assumes. Empty on one machine, where the operator chooses.
@@ -53,8 +50,6 @@ pub(crate) struct LoadForecast {
     cells: Vec<CellId>,
     /// By [`ProcessId::index`].
     processes: Vec<Expected>,
-    /// The hosts that are started, each in every cell, since stations and the host's own processes call all of those.
-    needed: BTreeSet<HostId>,
     step: Duration,
     steps: usize,
 }
@@ -79,7 +74,7 @@ impl Layout {
     /// The layout for one machine, which runs both the clients and all the hosts.
     pub fn alone(scenario: &Scenario, sky: &Sky) -> Self {
         let (hosts, sessions) = (sky.host_count(), scenario.session_plans(sky).len());
-        let processes = vec![Some(0); hosts as usize * usize::from(scenario.hosts.cells)];
+        let processes = vec![0; hosts as usize * usize::from(scenario.hosts.cells)];
         Self {
             ground: 1,
             hosts,
@@ -100,17 +95,12 @@ impl Layout {
     }
 
     pub fn processes_on(&self, machine: usize) -> impl Iterator<Item = ProcessId> {
-        let here = self.processes.iter().enumerate().filter(move |&(_, &home)| home == Some(machine));
+        let here = self.processes.iter().enumerate().filter(move |&(_, &home)| home == machine);
         here.map(|(index, _)| ProcessId::at_index(index, self.hosts))
     }
 
-    pub fn machine_of(&self, process: ProcessId) -> Option<usize> {
+    pub fn machine_of(&self, process: ProcessId) -> usize {
         self.processes[process.index(self.hosts)]
-    }
-
-    /// How many processes are started, on all machines together.
-    pub fn process_count(&self) -> usize {
-        self.processes.iter().flatten().count()
     }
 }
 
@@ -132,14 +122,12 @@ impl LoadForecast {
                 Expected::default();
                 sky.host_count() as usize * usize::from(scenario.hosts.cells)
             ],
-            needed: BTreeSet::new(),
             step,
             steps: steps as usize,
         };
         let weights = weights(&load_forecast.plans);
         load_forecast.expect_forecast(sky.forecast(&demand).placements, &weights);
         load_forecast.expect_unforeseen(sky, &weights);
-        load_forecast.add_spare_hosts(sky);
         load_forecast
     }
 
@@ -184,19 +172,7 @@ impl LoadForecast {
         }
     }
 
-    /// After a fault a crew can take on a host that is not overhead.
-    fn add_spare_hosts(&mut self, sky: &Sky) {
-        if sky.host_count() <= SMALL_SKY {
-            self.needed.extend(sky.hosts());
-        }
-        for site in sky.sites() {
-            self.needed
-                .extend((0..self.steps as u32).flat_map(|step| sky.hosts_near(site, self.step * step)));
-        }
-    }
-
     fn add_load(&mut self, process: ProcessId, step: usize, weight: f64) {
-        self.needed.insert(process.host);
         *self.processes[process.index(self.hosts)].load.entry(step).or_default() += weight;
     }
 
@@ -208,11 +184,8 @@ impl LoadForecast {
     }
 
     pub fn lay_out(&self, machines: usize, ground: usize) -> Layout {
-        let processes: Vec<_> = self
-            .spread_processes(machines - ground)
-            .into_iter()
-            .map(|machine| Some(ground + machine?))
-            .collect();
+        let processes: Vec<_> =
+            self.spread_processes(machines - ground).into_iter().map(|machine| ground + machine).collect();
         Layout {
             ground,
             hosts: self.hosts,
@@ -223,12 +196,10 @@ impl LoadForecast {
         }
     }
 
-    fn busiest(&self, machines: Range<usize>, homes: &[Option<usize>]) -> Vec<usize> {
+    fn busiest(&self, machines: Range<usize>, homes: &[usize]) -> Vec<usize> {
         let mut most = vec![0.0; machines.end];
         for (Expected { load, .. }, &home) in self.processes.iter().zip(homes) {
-            if let Some(home) = home {
-                most[home] = load.values().sum::<f64>().max(most[home]);
-            }
+            most[home] = load.values().sum::<f64>().max(most[home]);
         }
         let mut machines: Vec<_> = machines.collect();
         machines.sort_by(|&a, &b| most[b].total_cmp(&most[a]));
@@ -261,10 +232,9 @@ impl LoadForecast {
 
     /// Assigns processes to machines, the busiest first. Each goes to the machine with the fewest likely crew mates.
     /// Ties go to the least load while it is busy, and then to the fewest processes.
-    fn spread_processes(&self, machines: usize) -> Vec<Option<usize>> {
+    fn spread_processes(&self, machines: usize) -> Vec<usize> {
         let peak = |expected: &Expected| expected.load.values().copied().fold(0.0, f64::max);
         let mut order: Vec<_> = self.processes.iter().map(peak).enumerate().collect();
-        order.retain(|&(process, _)| self.needed.contains(&ProcessId::at_index(process, self.hosts).host));
         order.sort_by(|(_, a), (_, b)| b.total_cmp(a));
 
         let mut homes: Vec<Option<usize>> = vec![None; self.processes.len()];
@@ -287,7 +257,7 @@ impl LoadForecast {
             counts[home] += 1.0;
             load.iter().for_each(|(&step, ours)| loads[home][step] += ours);
         }
-        homes
+        homes.into_iter().flatten().collect()
     }
 }
 
@@ -336,31 +306,9 @@ mod tests {
     fn crews_are_split_and_the_ground_holds_no_host() {
         let (layout, sky) = lay_out(8, 6, 1);
         assert_eq!(layout.sessions, [0, 0, 0, 1, 1, 1]);
-        assert_eq!(
-            BTreeSet::from_iter(layout.processes.iter().flatten().copied()),
-            BTreeSet::from_iter(2..8)
-        );
+        assert_eq!(BTreeSet::from_iter(layout.processes.iter().copied()), BTreeSet::from_iter(2..8));
         for crew in crews(&sky) {
             assert_eq!(BTreeSet::from(crew.map(|host| layout.machine_of(host.into()))).len(), 3, "{crew:?}");
-        }
-    }
-
-    #[test]
-    fn only_hosts_that_pass_near_a_site_are_started() {
-        let text = r#"
-            duration = "5m"
-            sky = { sites = ["hornsea"], shells = [{ planes = 32, sats = 50, altitude_km = 550, inclination = 53, min_elevation = 29 }] }
-            hosts.cells = 2
-            sessions = [{ count = 1 }]"#;
-        let scenario: Scenario = toml::from_str(text).unwrap();
-        let sky = scenario.sky.build().unwrap();
-        let layout = Layout::new(6, 1, &scenario, &sky);
-        assert!(layout.process_count() < 200, "{}", layout.process_count());
-        for window in sky.windows(SiteId(0), Duration::ZERO, Duration::from_secs(420)) {
-            assert!(
-                window.host.processes(2).all(|process| layout.machine_of(process).is_some()),
-                "{window:?}"
-            );
         }
     }
 

@@ -78,7 +78,7 @@ struct State {
     passed: BTreeMap<Milestone, SkyTime>,
     /// Why the run cannot go on.
     stopped: Option<String>,
-    session_numbers: BTreeMap<SessionId, u32>,
+    session_ids: BTreeMap<u32, SessionId>,
     cpu_s: BTreeMap<usize, f64>,
     /// When each machine last reported its processor time.
     heard: BTreeMap<usize, SkyTime>,
@@ -190,11 +190,11 @@ impl Fleet {
 
     /// Every session of the run, by number, once it has been created. Only ground machines are told.
     pub fn session_ids(&self) -> BTreeMap<u32, SessionId> {
-        self.state.lock().session_numbers.iter().map(|(&id, &number)| (number, id)).collect()
+        self.state.lock().session_ids.clone()
     }
 
     pub fn number_of(&self, session: SessionId) -> Option<u32> {
-        self.state.lock().session_numbers.get(&session).copied()
+        self.state.lock().session_ids.iter().find(|&(_, &id)| id == session).map(|(&number, _)| number)
     }
 
     pub fn broadcast_fault(&self, resolved: ResolvedFault) {
@@ -268,18 +268,7 @@ impl Fleet {
             Message::Heard { .. } => (self.layout.ground, false),
             Message::Hello { .. } | Message::Welcome { .. } | Message::Refused { .. } => return,
         };
-        // The first machine aims the faults, so it needs every notice. Any other needs only its own sessions'.
-        let home = match message {
-            Message::Heard { id, .. } => {
-                self.number_of(id).map(|number| self.layout.sessions[number as usize])
-            }
-            _ => None,
-        };
-        let concerns = |machine: usize| {
-            machine < recipients
-                && (sender_too || machine != from)
-                && home.is_none_or(|home| machine == home || machine == 0)
-        };
+        let concerns = |machine: usize| machine < recipients && (sender_too || machine != from);
         let outboxes = self.outboxes.lock();
         if let Message::Strike(resolved) = &message {
             self.state.lock().faults.push((self.clock.now(), resolved.clone()));
@@ -299,7 +288,7 @@ impl Fleet {
                     history.cell = cell;
                     history.roles.founded(founders);
                 });
-                self.state.lock().session_numbers.insert(id, number);
+                self.state.lock().session_ids.insert(number, id);
             }
             Message::Heard { at, host, id, notice } => self.host_reports.hear(at, host, id, &notice),
             Message::Strike(resolved) => _ = self.fault_sender.try_send(resolved),
@@ -346,8 +335,7 @@ fn listen(fleet: &Weak<Fleet>, machine: usize, mut inbox: Inbox) {
     }
 }
 
-/// Reports from this machine's hosts are handled here, and their notices are also sent to the ground machines that
-/// need them.
+/// Reports from this machine's hosts are handled here, and their notices are also sent to the ground machines.
 impl Watcher for Fleet {
     fn report(&self, host: ProcessId, report: Report) {
         if let Report::Notice(id, notice) = &report {

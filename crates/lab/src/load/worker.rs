@@ -1,8 +1,7 @@
 //! A load thread: it serves several sessions' clients, each when it has something to do.
 
 use std::os::fd::AsFd;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use nix::poll::{PollFd, PollFlags, ppoll};
 use statite_check::Distribution;
@@ -44,9 +43,6 @@ pub(crate) fn offer(world: &World, sessions: &[&Session], thread: usize) -> Resu
     // The default would let every sleep run 50 µs over.
     let _ = nix::sys::prctl::set_timerslack(1);
     let polls = world.testbed.cores.load.get(thread).is_some_and(|&core| cores::keep_to(&[core]).is_ok());
-    if !world.fleet.place.is_alone() {
-        wait_for_reference_runs(world);
-    }
     let mut all: Vec<_> = sessions.iter().map(|session| SessionClients::new(world, session)).collect();
     let outcome = serve(
         &mut all,
@@ -55,15 +51,6 @@ pub(crate) fn offer(world: &World, sessions: &[&Session], thread: usize) -> Resu
     );
     all.iter_mut().for_each(SessionClients::close);
     outcome
-}
-
-/// They fill a ground machine while they build their states. Its clients would be too late to hear their sources, and
-/// their complaints would move the sessions.
-fn wait_for_reference_runs(world: &World) {
-    let is_starting = |it: &Session| it.plan.lifetime.opens.is_none() && !it.gauges.checking.load(Relaxed);
-    while world.sessions.iter().any(is_starting) && !world.period.was_stopped() {
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }
 
 /// Closes and removes each session as it finishes. After an error the unfinished ones remain in `all`.

@@ -61,9 +61,6 @@ pub struct Evidence {
     pub declined_at_first: u64,
     /// The processor time of all host processes, from start to end.
     pub cpu_s: f64,
-    /// What hosts wrote to their disks while load was offered.
-    #[serde(default)]
-    pub written_bytes: u64,
     #[serde(default)]
     pub station_cpu_s: f64,
     /// The processor time of the lab, its link emulator and its checkers, while load was offered.
@@ -184,8 +181,6 @@ impl Report {
         let (figures, served) = (verdict.figures.clone(), verdict.figures.inputs.served as f64);
         let names = sky.sites().filter_map(|site| sky.site_name(site)).map(str::to_owned);
         let state_mib = plans.iter().map(|plan| plan.load.state_mib);
-        let total = |rate: fn(&crate::scenario::Load) -> f64| plans.iter().map(|plan| rate(&plan.load)).sum();
-        let input_bytes = ratio(total(|load| load.bytes_per_second()), total(|load| load.input_rate()));
         let bare_path = BarePath::of(&evidence.bare_paths, &evidence.faults);
 
         let mut report = Self {
@@ -222,12 +217,7 @@ impl Report {
             bare_path_ms: bare_path.as_ref().and_then(BarePath::lower),
             bare_path,
             link: Link::of(&evidence.links, &figures, scenario.links.mtu),
-            usage: HostUsage::of(
-                evidence,
-                served,
-                served * input_bytes.unwrap_or(0.0),
-                state_mib.map(f64::from).sum(),
-            ),
+            usage: HostUsage::of(evidence, served, state_mib.map(f64::from).sum()),
             lab: LabHealth::of(evidence),
             saturation: (evidence.machines > 1).then(|| {
                 Saturation::of(

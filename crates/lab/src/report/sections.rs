@@ -33,9 +33,6 @@ pub struct Link {
     pub ground_growth: Option<f64>,
     pub mtu: usize,
     pub drops: Drops,
-    /// For each link whose queue was ever full, the live and bulk bytes that it dropped.
-    #[serde(default)]
-    pub dropped_bytes: std::collections::BTreeMap<String, Bytes>,
 }
 
 /// Of all hosts together, while load was offered.
@@ -49,9 +46,6 @@ pub struct HostUsage {
     /// Mean memory divided by the sum of the sessions' states.
     pub memory_per_state: Option<f64>,
     pub peak_disk_mib: f64,
-    /// Bytes written to disks, for each byte of input.
-    #[serde(default)]
-    pub written_per_input_byte: Option<f64>,
     /// The most copies that one process held at once, according to its own reports.
     pub most_copies: usize,
 }
@@ -108,7 +102,6 @@ impl Faults {
 impl Link {
     pub(super) fn of(links: &Record, figures: &Figures, mtu: usize) -> Self {
         let bulk_bytes = links.between_hosts.iter().map(|bytes| bytes.bulk).sum();
-        let dropping = links.links.iter().filter(|it| it.dropped.total() > 0);
         let handovers = figures.handovers.planned + figures.handovers.unplanned;
         let (ground_bytes, forwarded) =
             (links.ground.iter().map(Bytes::total).sum::<u64>(), links.forwarded_bytes);
@@ -121,13 +114,12 @@ impl Link {
             bulk_bytes,
             mtu,
             drops: links.drops,
-            dropped_bytes: dropping.map(|it| (it.link.to_string(), it.dropped)).collect(),
         }
     }
 }
 
 impl HostUsage {
-    pub(super) fn of(evidence: &Evidence, served: f64, served_bytes: f64, state_mib: f64) -> Self {
+    pub(super) fn of(evidence: &Evidence, served: f64, state_mib: f64) -> Self {
         let over_machines = |figure: &dyn Fn(&[Usage]) -> f64| -> f64 {
             evidence
                 .findings
@@ -151,7 +143,6 @@ impl HostUsage {
             peak_memory_mib: peak_mib(|usage| usage.memory_bytes),
             memory_per_state: ratio(mean_memory_mib, state_mib),
             peak_disk_mib: peak_mib(|usage| usage.disk_bytes),
-            written_per_input_byte: ratio(evidence.written_bytes as f64, served_bytes),
             most_copies: evidence.peaks.iter().map(|(_, peak)| peak.copies).max().unwrap_or(0),
         }
     }

@@ -96,7 +96,6 @@ impl Evidence {
         self.pushed_back += other.pushed_back;
         self.declined_at_first += other.declined_at_first;
         self.cpu_s += other.cpu_s;
-        self.written_bytes += other.written_bytes;
         self.station_cpu_s += other.station_cpu_s;
         self.lab_cpu_s += other.lab_cpu_s;
         self.whole_lab_cpu_s += other.whole_lab_cpu_s;

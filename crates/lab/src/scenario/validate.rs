@@ -64,9 +64,6 @@ impl Scenario {
         within("draw.gap_s", self.draw.gap_s[0], 0.0..=1e6)?;
         within("draw.gap_s", self.draw.gap_s[1], self.draw.gap_s[0]..=1e6)?;
 
-        for name in &self.expect.untimed {
-            self.require_profile("expect.untimed", name)?;
-        }
         self.validate_uneven()?;
         self.load.validate(self.duration).map_err(|mistake| mistake.under("load"))?;
         for (name, load) in &self.profiles {
@@ -80,11 +77,6 @@ impl Scenario {
             fault.validate(&sky, self, &plans).map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
         }
         Ok(())
-    }
-
-    fn require_profile(&self, key: &str, name: &str) -> Checked {
-        let problem = format!("there is no profile {name}; add a table [profiles.{name}]");
-        require(self.profiles.contains_key(name), key, problem)
     }
 
     fn validate_uneven(&self) -> Result<(), Mistake> {
@@ -128,7 +120,8 @@ impl Scenario {
         }
         let named = group.profile.iter().map(|name| ("profile", name));
         for (key, name) in named.chain(group.mix.keys().map(|name| ("mix", name))) {
-            self.require_profile(key, name)?;
+            let problem = format!("there is no profile {name}; add a table [profiles.{name}]");
+            require(self.profiles.contains_key(name), key, problem)?;
         }
         group.mix.iter().try_for_each(|(name, &share)| within(&format!("mix.{name}"), share, SHARE))?;
         require(group.mix.values().sum::<f64>() <= 1.0 + 1e-9, "mix", "the shares add up to more than 1")
@@ -301,10 +294,6 @@ impl Kind {
     fn validate(self, sky: &Sky) -> Checked {
         match self {
             Self::SlowDisk { sync_ms } => within("sync_ms", sync_ms, MILLIS),
-            Self::Stutter { runs_ms, period_ms } => {
-                within("period_ms", period_ms, 1.0..=60_000.0)?;
-                within("runs_ms", runs_ms, 0.0..=period_ms)
-            }
             Self::ClockJump { by_s } => within("by_s", by_s, -1e9..=1e9),
             Self::Speed { speed } => within("speed", speed, 0.001..=100.0),
             Self::Lose { chance } => within("chance", chance, SHARE),

@@ -15,7 +15,7 @@ use statite_emulator::MAX_PROCESSES;
 use statite_sky::Sky;
 use statite_sky::forecast::{Demand, Forecast, Resources};
 
-pub(crate) use self::costs::{TURN_TIME, app_cores, longest_log_mib};
+pub(crate) use self::costs::{app_cores, longest_log_mib};
 pub use self::demand::demand;
 pub use self::machine::Machine;
 use self::machine::USABLE_CORES;
@@ -51,8 +51,6 @@ pub struct Sizing {
 pub struct Run {
     pub machines: usize,
     pub ground_machines: usize,
-    /// How many host processes are started.
-    pub processes: usize,
     /// The busiest host machine, including what the lab and the kernel use.
     pub busiest_machine: Use,
     /// For 95% of its time, a copy is on a machine with no more cores busy than this.

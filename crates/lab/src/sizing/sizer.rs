@@ -74,7 +74,6 @@ impl Sizer<'_> {
         let mut run = Run {
             machines,
             ground_machines: layout.ground,
-            processes: layout.process_count(),
             polling_cores,
             lab_cores: polling_cores as f64,
             busiest_pair_mbit: self.busiest_pair(layout),
@@ -106,7 +105,7 @@ impl Sizer<'_> {
         }
         let fullest_by_minute = self.fullest_by_minute(&with_hosts);
         let with_hosts: Vec<Use> = with_hosts.into_iter().flat_map(|(_, steps)| steps).collect();
-        let programs_mib = layout.process_count() as f64 * costs::PROGRAM_MIB;
+        let programs_mib = layout.processes.len() as f64 * costs::PROGRAM_MIB;
         Run {
             mean_memory_mib: run.mean_memory_mib + programs_mib,
             peak_memory_mib: run.peak_memory_mib + programs_mib,
@@ -140,7 +139,7 @@ impl Sizer<'_> {
             memory_mib: count * costs::IDLE_PROCESS_MIB,
             ..Use::default()
         };
-        self.sum_of(|process| layout.machine_of(process) == Some(machine))
+        self.sum_of(|process| layout.machine_of(process) == machine)
             .into_iter()
             .map(|used| used.plus(idle))
             .collect()
@@ -158,8 +157,7 @@ impl Sizer<'_> {
     }
 
     fn polling_cores(&self) -> Option<usize> {
-        let cores::Threads { relay, load, .. } =
-            cores::polling_threads(self.scenario, self.plans, self.machine?.cores as usize)?;
+        let (relay, load) = cores::polling_threads(self.scenario, self.plans, self.machine?.cores as usize)?;
 
         // One more keeps the disk's core awake.
         Some(relay + load + 1)

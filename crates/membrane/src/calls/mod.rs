@@ -1,9 +1,6 @@
 //! Host calls: the two interfaces through which an app reaches the [`Membrane`].
 
-mod effects;
-mod jobs;
 mod native;
-mod transients;
 pub(crate) mod wasi;
 
 use wasmtime::{Linker, Module};
@@ -13,10 +10,7 @@ use crate::membrane::Membrane;
 /// Every host call. Inspection has already refused a module that imports one it was not granted.
 pub(crate) fn linker(module: &Module) -> wasmtime::Result<Linker<Membrane>> {
     let mut linker = Linker::new(module.engine());
-    effects::define(&mut linker)?;
     native::define(&mut linker)?;
-    jobs::define(&mut linker)?;
-    transients::define(&mut linker)?;
     wasi::define(&mut linker, module)?;
     Ok(linker)
 }

@@ -30,6 +30,8 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
         .func_wrap(MODULE, "timer_cancel", timer_cancel)?
         .func_wrap(MODULE, "log", log)?
         .func_wrap(MODULE, "asset_read", asset_read)?
+        .func_wrap(MODULE, "effect", effect)?
+        .func_wrap(MODULE, "answer_is_cut", |caller: Caller| u32::from(caller.data().turn.is_answer_cut))?
         .func_wrap(MODULE, "export_data", export_data)?
         .func_wrap(MODULE, "hold_inputs", hold_inputs)?
         .func_wrap(MODULE, "inputs_held", inputs_held)?
@@ -40,7 +42,7 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn status(result: Result<(), Declined>) -> i32 {
+fn status(result: Result<(), Declined>) -> i32 {
     result.map_or_else(|declined| declined as i32, |()| 0)
 }
 
@@ -83,9 +85,6 @@ fn random(mut caller: Caller, at: u32, len: u32) -> Result<()> {
 }
 
 fn timer_set(mut caller: Caller, id: u64, deadline: u64) -> i32 {
-    if caller.data().worker.is_some() {
-        return Declined::Invalid as i32;
-    }
     status(caller.data_mut().state.timers.set(id, deadline))
 }
 
@@ -120,9 +119,14 @@ fn asset_read(
     let Some(asset) = name.and_then(|name| membrane.bundle.assets().get(name)).cloned() else {
         return Ok(Declined::NotFound as i32);
     };
-    let Ok(len) = i32::try_from(asset.len()) else { return Ok(Declined::TooLarge as i32) };
     write_part(&mut caller, at, capacity, &asset, offset.into())?;
-    Ok(len)
+    Ok(asset.len() as i32)
+}
+
+fn effect(mut caller: Caller, path: u32, path_len: u32, body: u32, body_len: u32) -> Result<i64> {
+    let (guest, membrane) = reading(&mut caller);
+    let number = membrane.effect(guest.read(path, path_len)?, guest.read(body, body_len)?);
+    Ok(number.map_or_else(|declined| declined as i64, |number| number as i64))
 }
 
 fn export_data(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
@@ -141,8 +145,7 @@ fn inputs_held(caller: Caller) -> u32 {
 /// An app that asks has dealt with any growth that was refused, so that is not why its turn fails, if it does.
 fn memory_limit(mut caller: Caller) -> u64 {
     caller.data_mut().turn.refused_growth = None;
-    let Membrane { worker, bundle, .. } = caller.data();
-    worker.as_ref().map_or(bundle.manifest().limits.memory_bytes(), |worker| worker.memory_limit)
+    caller.data().bundle.manifest().limits.memory_bytes()
 }
 
 fn turn_continues(mut caller: Caller) {

@@ -9,11 +9,10 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use super::compiler::{self, Code};
-use super::{Budget, CACHE, Program, Reason, Rejection, Summary, check, inspect};
+use super::{Budget, Program, Reason, Rejection, Summary, check, compiler};
 use crate::{Bundle, Engine, asyncify::cache_directory};
 
 /// How long a host waits before it compiles a module again. The wait doubles with each failure.
@@ -40,91 +39,39 @@ pub fn admit(bundle: &Bundle) -> Result<Summary, Rejection> {
     Ok(summary)
 }
 
-/// A host's record of the code of large modules, and of the bundles that it could not compile. None is refused for good,
-/// since the fault may have been the machine's.
-pub struct Verdicts {
+/// A host's record of the bundles that it could not compile. None is refused for good, since the fault may have been
+/// the machine's.
+pub struct Refusals {
     directory: PathBuf,
 }
 
-impl Verdicts {
-    /// Nobody else may be able to write to the directory, since the code in it is run.
+impl Refusals {
     pub fn kept_in(directory: &Path) -> Self {
         Self { directory: directory.to_owned() }
     }
 
-    /// [`Program::load`], unless that has failed lately. Code that is on the disk is not compiled again.
+    /// [`Program::load`], unless that has failed lately.
     pub fn load(&self, bundle: &Bundle, engine: Engine) -> Result<Arc<Program>, Rejection> {
         Program::cached_or(bundle, engine, || {
-            // A module that has been compiled is safe to inspect.
-            let link = |code: &Code| Program::link(bundle, engine, inspect(bundle)?, code.modules(engine)?);
-            // Code that was made for another processor is compiled again.
-            let kept = self.kept_code(bundle, engine).and_then(|code| link(&code).ok());
-            kept.map_or_else(|| self.compile(bundle, engine, link), Ok)
+            let path = self.directory.join(format!("{}.{engine}.refusal", name(&bundle.hash())));
+            let (last_wait, why) = read(&path).unwrap_or_default();
+            // A wall clock that has gone back only ends the wait early.
+            let age =
+                fs::metadata(&path).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+            if age.is_some_and(|age| age < last_wait) {
+                return Err(Reason::FailedLately(why).into());
+            }
+            let outcome = Program::compile(bundle, engine, Budget::to_run(bundle));
+            let _ = match &outcome {
+                Ok(_) => fs::remove_file(&path),
+                Err(rejection) => {
+                    let wait = next_wait(last_wait, rejection);
+                    fs::write(&path, format!("{}\n{}", wait.as_secs(), rejection.0[0]))
+                }
+            };
+            outcome
         })
     }
-
-    /// Puts a large module's code on the disk, for a later [`load`](Self::load), which also reports any failure. The
-    /// bundle's assets need not be loaded.
-    pub fn compile_ahead(&self, bundle: &Bundle, engine: Engine) {
-        let slot = CACHE.lock().slot((bundle.hash(), engine));
-        let program = slot.lock();
-        if bundle.is_slow_to_compile()
-            && program.strong_count() == 0
-            && self.kept_code(bundle, engine).is_none()
-        {
-            let _ = self.compile(bundle, engine, |_| Ok(()));
-        }
-    }
-
-    /// Deletes the code of a bundle that is no longer wanted.
-    pub fn forget(&self, bundle: [u8; 32]) {
-        let _ = fs::remove_file(self.code_path(bundle));
-    }
-
-    fn compile<T>(
-        &self,
-        bundle: &Bundle,
-        engine: Engine,
-        finish: impl FnOnce(&Code) -> Result<T, Rejection>,
-    ) -> Result<T, Rejection> {
-        let path = self.directory.join(format!("{}.refusal", label(bundle, engine)));
-        let (last_wait, why) = read(&path).unwrap_or_default();
-        // A wall clock that has gone back only ends the wait early.
-        let age = fs::metadata(&path).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-        if age.is_some_and(|age| age < last_wait) {
-            return Err(Reason::FailedLately(why).into());
-        }
-        let began = Instant::now();
-        let outcome = check(bundle).and_then(|_| {
-            let code = compiler::compile(bundle, engine, Budget::to_run(bundle))?;
-            if bundle.is_slow_to_compile() {
-                let _ = code.write(&self.code_path(bundle.hash()), &label(bundle, engine));
-                tracing::info!(?bundle, took = ?began.elapsed(), "compiled an app");
-            }
-            finish(&code)
-        });
-        let _ = match &outcome {
-            Ok(_) => fs::remove_file(&path),
-            Err(rejection) => {
-                let wait = next_wait(last_wait, rejection);
-                fs::write(&path, format!("{}\n{}", wait.as_secs(), rejection.0[0]))
-            }
-        };
-        outcome
-    }
-
-    fn kept_code(&self, bundle: &Bundle, engine: Engine) -> Option<Code> {
-        Code::read(&self.code_path(bundle.hash()), &label(bundle, engine))
-    }
-
-    fn code_path(&self, bundle: [u8; 32]) -> PathBuf {
-        self.directory.join(format!("{}.code", blake3::Hash::from(bundle)))
-    }
-}
-
-/// Names all that the outcome of compiling depends on.
-fn label(bundle: &Bundle, engine: Engine) -> String {
-    format!("{}.{engine}", name(&bundle.hash()))
 }
 
 fn next_wait(last: Duration, rejection: &Rejection) -> Duration {

@@ -3,7 +3,7 @@
 
 use std::{mem, sync::Arc};
 
-use statite_protocol::{App, BundleHash, Emission, Event, Trap};
+use statite_protocol::{BundleHash, Emission, Event, Trap};
 
 use super::Wasm;
 use crate::{
@@ -81,21 +81,13 @@ impl Wasm {
         emitted: &mut Vec<Emission>,
     ) -> Result<(), Trap> {
         let room = new.program.outline.summary.max_memory as usize;
-        // Lent bodies are in the memory that is about to go.
-        let pieces = self.finish_bodies().into_iter().map(Emission::EffectChange).collect();
-        let turn = Turn { exported: Some((Vec::new(), room)), emitted: pieces, ..Turn::default() };
+        let turn = Turn { exported: Some((Vec::new(), room)), ..Turn::default() };
         let mut turn = self.run_half(bundle, turn).map_err(during("exporting"))?;
         let Some((data, _)) = turn.exported.take().filter(|&(_, limit)| limit == room) else {
             return Err(Trap::new(format!("the data is more than the new version's {room} bytes of memory")));
         };
 
         let mut state = self.membrane().state.clone();
-        let granted = &new.program.bundle().manifest().capabilities;
-        if let Some(service) = state.effects.services().find(|it| !granted.has_service(it)) {
-            return Err(Trap::new(format!(
-                "the new version must be granted {service}, which has effects to answer"
-            )));
-        }
         // Only the app knows whether the data has their work, so to report them as failed is a guess.
         if let count @ 1.. = state.unfinished.inputs
             && !may_fail_inputs
@@ -105,17 +97,13 @@ impl Wasm {
                  them reported as failed, although the new version may have some or all of their work"
             )));
         }
-        state.effects.forget_parts();
         state.files.clear();
         state.closed = 0;
-        state.jobs.cancel_all();
         (state.holds_inputs, state.unfinished) = Default::default();
         if !new.membrane().grants(Capability::Timers) {
             state.timers = Default::default();
         }
         new.membrane().state = state;
-        let had_named_services = !self.program.bundle().manifest().capabilities.services.is_empty();
-        turn.emitted.extend(new.membrane().services(had_named_services));
         trade_bindings_and_tape(self, new);
         let imported = new.run_half(bundle, Turn { payload: data.into(), ..turn }).and_then(|turn| {
             new.membrane().tape.finish().map(|()| turn).map_err(|failure| explain(&failure.into(), None))

@@ -5,7 +5,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EffectCounts, Event, Hash};
+use super::{Event, Hash};
 use crate::convert::{take, whole};
 
 #[derive(Serialize, Deserialize)]
@@ -35,7 +35,8 @@ pub struct State {
     pub started: bool,
     pub clock: u64,
     pub timers: BTreeMap<u64, u64>,
-    pub effects: EffectCounts,
+    pub effects_emitted: u64,
+    pub effects_answered: u64,
     pub holds_inputs: bool,
     pub unfinished: Unfinished,
     pub files: BTreeMap<u32, OpenFile>,
@@ -43,8 +44,6 @@ pub struct State {
     pub closed: u8,
     #[serde(skip_deserializing)]
     pub process: Option<Process>,
-    #[serde(skip_deserializing)]
-    pub jobs: super::NoJobs,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use statite_protocol as now;
 
-use super::{ClientId, Digest, Effects, Failure, Hash, HostId, Index, Owner, Position, Seq, SessionId, Term};
+use super::{ClientId, Digest, Failure, Hash, HostId, Index, Owner, Position, Seq, SessionId, Term};
 
 /// Stands for the service's status of an effect that was never sent.
 const UNSENT: u16 = u16::MAX;
@@ -21,8 +21,6 @@ pub struct BaseMetadata {
     pub attempts: Vec<(Subject, Digest, HostId)>,
     #[serde(skip_serializing, deserialize_with = "skip_disks")]
     pub _disks: (),
-    #[serde(skip_deserializing)]
-    pub presence: BTreeMap<ClientId, ()>,
 }
 
 /// Version 2 ends before them.
@@ -45,7 +43,12 @@ pub enum Subject {
 pub struct Ledger {
     pub started: bool,
     pub clients: Clients,
-    pub effects: Effects,
+    pub effects: Backlog,
+    pub effect_paths: Vec<String>,
+    pub rejections: Rejections,
+    pub rejected: BTreeMap<Seq, Rejected>,
+    pub past_rejections: PastRejections,
+    pub untold_effects: Vec<Effect>,
     pub uptime: Duration,
     pub failed_at: Vec<Duration>,
     pub suspension: Option<Suspension>,
@@ -57,13 +60,7 @@ pub struct Ledger {
     pub upgrades: Upgrades,
     pub saving: Saving,
     pub last_change: Index,
-    #[serde(skip_deserializing)]
-    pub jobs: NoJobs,
 }
-
-/// Stands for both the ledger's jobs and the membrane's count of them.
-#[derive(Default, Serialize)]
-pub struct NoJobs {}
 
 #[derive(Serialize, Deserialize)]
 pub struct Clients {
@@ -72,8 +69,6 @@ pub struct Clients {
     pub broadcasts: Backlog,
     pub own_weight: u64,
     pub away: u64,
-    #[serde(skip_deserializing)]
-    pub transient_broadcasts: BTreeMap<u32, i64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,8 +87,6 @@ pub struct Account {
     pub hashes: Vec<[u8; 4]>,
     pub checkpoint: Option<(Seq, Seq)>,
     pub outbox: Outbox,
-    #[serde(skip_deserializing)]
-    pub transients: BTreeMap<u32, i64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -130,12 +123,10 @@ pub struct Outbox {
     pub past_broadcast: Seq,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Backlog {
     pub settled: Seq,
-    #[serde(skip_serializing)]
     pub digest: Digest,
-    #[serde(skip_serializing)]
     pub inherited: Seq,
     pub items: Vec<Bytes>,
 }
@@ -152,6 +143,34 @@ pub enum Removal {
     Expired,
     FellBehind,
     Barred,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Effect {
+    pub path: String,
+    pub body: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Rejections {
+    pub records: [Record; 3],
+    #[serde(serialize_with = "severities")]
+    pub unsettled: BTreeMap<Seq, u16>,
+}
+
+fn severities<S: Serializer>(statuses: &BTreeMap<Seq, u16>, to: S) -> Result<S::Ok, S::Error> {
+    let severity = |status| match status {
+        UNSENT => "Unsent",
+        500.. => "ServerError",
+        _ => "Refusal",
+    };
+    to.collect_map(statuses.iter().map(|(effect, &status)| (effect, severity(status))))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub left_out: u64,
+    pub digest: Digest,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -173,7 +192,7 @@ impl From<Rejected> for now::Rejected {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct PastRejections {
     pub kept: BTreeMap<Seq, Kept>,
     pub forgotten: Seq,

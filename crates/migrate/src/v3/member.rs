@@ -109,7 +109,6 @@ impl From<Crew> for now::Crew {
                 .collect(),
             confirmed: now::Term(crew.confirmed),
             loss_accepted: now::Term(crew.loss_accepted),
-            unshown_gaps: [].into(),
             stopped_at: crew.stopped_at,
         }
     }

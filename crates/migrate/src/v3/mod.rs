@@ -10,7 +10,6 @@
 //! | renamed | `#[serde(rename = "...")]` |
 //! | of another type | `#[serde(serialize_with = "...")]`, or `#[serde(into = "...")]` on its type |
 
-mod effects;
 mod header;
 mod ledger;
 mod member;
@@ -18,7 +17,6 @@ mod recording;
 
 use serde::{Deserialize, Serialize};
 
-pub use effects::*;
 pub use header::*;
 pub use ledger::*;
 pub use member::*;

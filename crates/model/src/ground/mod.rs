@@ -12,14 +12,11 @@ mod world;
 use stateright::{Model, Property};
 
 pub use self::world::{Bounds, World};
-use self::world::{GROUPS, HOSTS, Phase, hosts};
+use self::world::{GROUPS, HOSTS, Phase};
 
 pub const NOTHING_LOST: &str = "a crew that serves holds all that was shown";
 pub const NO_FORMER_CREW: &str = "the first crew does not serve without what the second has shown";
-pub const ONLY_THE_RESIDUAL: &str =
-    "a loss takes two bad or silent disks and a station that has yet to catch up";
-pub const ONLY_BY_FORGETTING: &str =
-    "a loss takes a station that forgets after it has let a crew do without some voters";
+pub const ONLY_THE_RESIDUAL: &str = "a loss takes two bad disks and a station that has yet to catch up";
 pub const LAST_COPY: &str = "only a fault deletes the last copy";
 pub const NO_OPERATOR: &str = "power cuts, former crews and one bad disk need no operator";
 
@@ -50,14 +47,10 @@ pub enum Flaw {
     JoinAnyCrew,
     /// A station grants its last generation again, to whichever crew asks.
     GrantTwice,
-    /// A station's record counts as unbroken after any note, even one that was made before it started.
-    TrustLateNotes,
-    /// A crew that lacks some voters needs only the first station's record to be unbroken.
-    TrustOneUnbrokenStation,
-    /// A record stays unbroken when the other station is revoked.
-    IgnoreRevocations,
-    /// A crew that lacks some voters copies its log to the other disks before the stations have granted it.
-    CopyBeforeAsking,
+    /// One log is enough if every station has taken a note since it last started.
+    TrustStationsThatHaveHeard,
+    /// The same, but only a note that was made after that start counts.
+    TrustStationsThatHaveHeardAfresh,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,8 +64,6 @@ pub struct GroundModel {
     pub syncs_marks: bool,
     /// Somebody vouches for a log that no station has a mark for: an operator, or without stations a client.
     pub is_vouched_for: bool,
-    /// An operator says that any two hosts are gone for good, whatever they hold and whether or not that is true.
-    pub gives_up_hosts: bool,
     /// Two crews may draw the same generation.
     pub repeats_generations: bool,
     /// The properties to check.
@@ -110,11 +101,7 @@ pub enum Step {
     Reform {
         host: usize,
         generation: u8,
-        /// A voter that does not answer.
-        silent: Option<usize>,
     },
-    /// A crew that lacks some voters has every grant, and re-forms.
-    ReformWithGrants(usize),
     AcceptLoss(usize),
     Grant {
         group: usize,
@@ -128,7 +115,6 @@ pub enum Step {
     /// Every disk is copied, the stations' too.
     BackUp,
     PutBack(usize),
-    LoseDisk(usize),
     /// A disk goes back to when its log had this length. With none, it is empty.
     Shorten {
         host: usize,
@@ -140,7 +126,6 @@ pub enum Step {
     EmptyStation(usize),
     /// Recoveries no longer ask the first station. A source that has not heard of that goes on noting there.
     RevokeStation,
-    HearOfRevocation,
 }
 
 impl Model for GroundModel {
@@ -154,24 +139,19 @@ impl Model for GroundModel {
     /// Offers more steps than are enabled. Each step checks its own conditions.
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         let stations = 0..=usize::from(self.has_second_station);
-        steps.extend([Step::DeliverLateNote, Step::BackUp, Step::RevokeStation, Step::HearOfRevocation]);
+        steps.extend([Step::DeliverLateNote, Step::BackUp, Step::RevokeStation]);
         for station in stations.clone() {
             let kinds = [Step::SyncStation, Step::CutStationPower, Step::PutStationBack, Step::EmptyStation];
             steps.extend(kinds.map(|step| step(station)));
         }
         for host in (0..HOSTS).filter(|host| world.crews[host / 3].phase == Phase::Stopped) {
-            steps.extend([Step::PutBack(host), Step::LoseDisk(host)]);
+            steps.push(Step::PutBack(host));
             steps.extend((0..world.disks[host].log.len()).map(|length| Step::Shorten { host, length }));
-            let others = hosts(host / 3).filter(|&other| other != host && world.left.silent_voters > 0);
-            for silent in others.map(Some).chain([None]) {
-                let generations = 1..=self.bounds.recoveries;
-                steps.extend(generations.map(|generation| Step::Reform { host, generation, silent }));
-            }
+            steps.extend((1..=self.bounds.recoveries).map(|generation| Step::Reform { host, generation }));
         }
         for group in (0..GROUPS).filter(|&group| world.crews[group].phase != Phase::Stopped) {
             steps.extend(
-                [Step::Stop, Step::ShowUnnoted, Step::AddStation, Step::AcceptLoss, Step::ReformWithGrants]
-                    .map(|it| it(group)),
+                [Step::Stop, Step::ShowUnnoted, Step::AddStation, Step::AcceptLoss].map(|it| it(group)),
             );
             steps.extend([false, true].map(|leaves_a_log| Step::Move { group, leaves_a_log }));
             for reach in 1..=3 {
@@ -204,9 +184,6 @@ impl Model for GroundModel {
             Property::<Self>::always(ONLY_THE_RESIDUAL, |model, world| {
                 model.is_residual(world) || !(model.has_lost(world) || world.deleted_last_copy)
             }),
-            Property::<Self>::always(ONLY_BY_FORGETTING, |model, world| {
-                world.has_forgotten_since || !model.has_lost(world)
-            }),
             Property::<Self>::always(LAST_COPY, |_, world| !world.deleted_last_copy),
             Property::<Self>::always(NO_OPERATOR, |model, world| {
                 let stations = |it: Bounds| it.old_stations + it.empty_stations + it.revocations;
@@ -219,13 +196,6 @@ impl Model for GroundModel {
             let is_recovered = world.crews.iter().any(|it| it.phase == Phase::Serving && it.generation > 0);
             is_recovered && !world.shown.is_empty()
         }));
-        if self.bounds.lost_disks >= 2 || self.bounds.silent_voters > 0 || self.gives_up_hosts {
-            properties.push(Property::<Self>::sometimes("one serves without some voters", |_, world| {
-                let is_recovered =
-                    world.crews.iter().any(|it| it.phase == Phase::Serving && it.generation > 0);
-                world.has_done_without_voters && is_recovered
-            }));
-        }
         properties
     }
 }
@@ -239,8 +209,7 @@ impl GroundModel {
         let has_forgotten = world.was_misled
             || world.is_first_revoked
             || world.stations.iter().any(|it| it.record != it.ideal);
-        let missing = |it: Bounds| it.bad_disks + it.lost_disks + it.silent_voters;
-        has_forgotten && missing(self.bounds) - missing(world.left) >= 2
+        has_forgotten && self.bounds.bad_disks - world.left.bad_disks >= 2
     }
 
     fn has_lost(&self, world: &World) -> bool {
@@ -262,7 +231,7 @@ impl GroundModel {
         world.left.recoveries += 1;
         let station = usize::from(world.is_first_revoked);
         let mut take = |step| self.take(&mut world, step).is_some();
-        if !take(Step::Reform { host, generation: self.bounds.recoveries + 1, silent: None }) {
+        if !take(Step::Reform { host, generation: self.bounds.recoveries + 1 }) {
             return false;
         }
         (0..2).for_each(|station| _ = take(Step::Grant { group, station }));

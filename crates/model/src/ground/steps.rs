@@ -1,9 +1,15 @@
 //! What each step of the ground model does. One that is not enabled yields `None`.
 
+use std::ops::Range;
+
 use super::log::{Entry, Log};
-use super::world::{Crew, Disk, Phase, Record, World, hosts};
+use super::world::{Crew, Disk, Phase, Record, World};
 use super::{Flaw, GroundModel, Step};
 use crate::{require, spend};
+
+fn hosts(group: usize) -> Range<usize> {
+    3 * group..3 * group + 3
+}
 
 impl GroundModel {
     pub(super) fn take(&self, world: &mut World, step: Step) -> Option<()> {
@@ -20,7 +26,7 @@ impl GroundModel {
             Step::Note { group, station, is_late } => self.send_note(world, group, station, is_late),
             Step::DeliverLateNote => {
                 let (station, log) = world.late.take()?;
-                world.stations[station].is_unbroken |= self.has(Flaw::TrustLateNotes);
+                world.stations[station].has_heard |= self.has(Flaw::TrustStationsThatHaveHeard);
                 self.note(world, station, log)
             }
             Step::ShowUnnoted(group) => {
@@ -29,14 +35,7 @@ impl GroundModel {
             }
             Step::AddStation(group) => self.add_station(world, group),
             Step::Stop(group) => require(std::mem::take(&mut world.crews[group]).phase != Phase::Stopped),
-            Step::Reform { host, generation, silent } => self.reform(world, host, generation, silent),
-            Step::ReformWithGrants(group) => {
-                require(world.crews[group].phase == Phase::Asking)?;
-                world.crews[group].grants[0] |= world.is_first_revoked;
-                require(self.has_grants(&world.crews[group]) || self.has(Flaw::CopyBeforeAsking))?;
-                begin_generation(world, group);
-                Some(())
-            }
+            Step::Reform { host, generation } => self.reform(world, host, generation),
             Step::AcceptLoss(group) => {
                 require(world.crews[group].phase == Phase::Unconfirmed)?;
                 world.crews[group].accepts_loss = true;
@@ -51,16 +50,8 @@ impl GroundModel {
                 }
                 spend(&mut world.left.backups)
             }
-            Step::PutBack(host) => {
-                spend(&mut world.left.bad_disks)?;
-                spoil(world, host, world.backups[host])
-            }
-            Step::LoseDisk(host) => {
-                spend(&mut world.left.lost_disks)?;
-                spoil(world, host, Disk::default())
-            }
+            Step::PutBack(host) => spoil(world, host, world.backups[host]),
             Step::Shorten { host, length } => {
-                spend(&mut world.left.bad_disks)?;
                 spoil(world, host, Disk { log: world.disks[host].log.prefix(length), is_tombstone: false })
             }
             Step::SyncStation(station) => {
@@ -81,13 +72,7 @@ impl GroundModel {
             }
             Step::RevokeStation => {
                 world.is_first_revoked = true;
-                world.has_forgotten_since |= world.has_done_without_voters;
-                world.stations[1].is_unbroken &= self.has(Flaw::IgnoreRevocations);
                 spend(&mut world.left.revocations)
-            }
-            Step::HearOfRevocation => {
-                world.has_heard_of_revocation = true;
-                require(world.is_first_revoked && self.may_lack_voters())
             }
         }
     }
@@ -96,10 +81,8 @@ impl GroundModel {
         self.flaw == Some(flaw)
     }
 
-    /// Otherwise no rule reads whether a record is unbroken, and keeping track would only add states.
-    fn may_lack_voters(&self) -> bool {
-        let bounds = self.bounds;
-        bounds.bad_disks + bounds.lost_disks >= 2 || bounds.silent_voters > 0 || self.gives_up_hosts
+    fn trusts_stations(&self) -> bool {
+        self.has(Flaw::TrustStationsThatHaveHeard) || self.has(Flaw::TrustStationsThatHaveHeardAfresh)
     }
 
     pub(super) fn admits(&self, record: &Record, generation: u8) -> bool {
@@ -126,14 +109,12 @@ impl GroundModel {
     fn send_note(&self, world: &mut World, group: usize, station: usize, is_late: bool) -> Option<()> {
         let crew = &world.crews[group];
         require(!self.has(Flaw::NoStation) && (station == 0 || crew.knows_second_station))?;
-        require(station == 1 || !world.has_heard_of_revocation)?;
         let log = self.releasable(crew)?;
         if is_late {
             require(world.late.replace((station, log)).is_none())?;
             return spend(&mut world.left.late_notes);
         }
-        world.stations[station].is_unbroken |=
-            self.may_lack_voters() && world.is_first_revoked == world.has_heard_of_revocation;
+        world.stations[station].has_heard |= self.trusts_stations();
         self.note(world, station, log)
     }
 
@@ -165,8 +146,7 @@ impl GroundModel {
     fn move_on(&self, world: &mut World, group: usize, leaves_a_log: bool) -> Option<()> {
         spend(&mut world.left.moves)?;
         let (crew, next) = (std::mem::take(&mut world.crews[group]), 1 - group);
-        require(matches!(crew.phase, Phase::Unconfirmed | Phase::Serving))?;
-        require(world.crews[next].phase == Phase::Stopped)?;
+        require(crew.phase != Phase::Stopped && world.crews[next].phase == Phase::Stopped)?;
         let joins = |host: usize| world.disks[host].log.rank() <= crew.log.rank();
         require(hosts(next).all(joins) || self.has(Flaw::JoinAnyCrew))?;
         world.crews[next] = crew;
@@ -177,28 +157,30 @@ impl GroundModel {
         Some(())
     }
 
-    /// The best log of those that answer is used. Unless all three answer and two have logs, the stations are asked first.
-    fn reform(&self, world: &mut World, host: usize, generation: u8, silent: Option<usize>) -> Option<()> {
+    /// Every host of the crew answers, two must have logs, and the best of those is used.
+    fn reform(&self, world: &mut World, host: usize, generation: u8) -> Option<()> {
         let (group, Disk { log, is_tombstone }) = (host / 3, world.disks[host]);
         spend(&mut world.left.recoveries)?;
         require(
             (world.drawn >> generation & 1 == 0 || self.repeats_generations) && generation > log.end().0,
         )?;
         require(!log.is_empty() && !is_tombstone && log.group() == group)?;
-        let disks = || hosts(group).filter(|&it| Some(it) != silent).map(|it| world.disks[it]);
-        let is_best = disks().all(|disk| (disk.log.rank(), disk.log.end()) <= (log.rank(), log.end()));
-        let has_two =
-            is_best && disks().filter(|disk| !disk.log.is_empty() && !disk.is_tombstone).count() >= 2;
-        let takes_any = self.gives_up_hosts || self.has(Flaw::TrustTheMarkAlone);
-        require(has_two || (silent.is_none() && (is_best || takes_any)))?;
-        silent.map_or(Some(()), |_| spend(&mut world.left.silent_voters))?;
+        let disks = &world.disks[hosts(group)];
+        let rests_on_one_log = disks.iter().filter(|disk| !disk.log.is_empty() && !disk.is_tombstone).count()
+            < 2
+            || disks.iter().any(|disk| (disk.log.rank(), disk.log.end()) > (log.rank(), log.end()));
+        require(!rests_on_one_log || self.has(Flaw::TrustTheMarkAlone) || self.trusts_stations())?;
         world.drawn |= 1 << generation;
         let knows_second_station = self.lists_second_station();
-        world.crews[group] =
-            Crew { phase: Phase::Asking, generation, log, knows_second_station, ..Crew::default() };
-        if has_two && silent.is_none() {
-            begin_generation(world, group);
-        }
+        world.crews[group] = Crew {
+            phase: Phase::Unconfirmed,
+            generation,
+            log,
+            knows_second_station,
+            rests_on_one_log,
+            ..Crew::default()
+        };
+        append(world, group, Entry::Recovery(generation), 3);
         Some(())
     }
 
@@ -212,13 +194,9 @@ impl GroundModel {
     fn grant(&self, world: &mut World, group: usize, station: usize) -> Option<()> {
         let (mut crew, before) = (world.crews[group], world.stations[station]);
         require(!self.has(Flaw::NoStation) && (station == 0 || crew.knows_second_station))?;
-        require(matches!(crew.phase, Phase::Asking | Phase::Unconfirmed) && !crew.grants[station])?;
+        require(crew.phase == Phase::Unconfirmed && !crew.grants[station])?;
         require(self.may_grant(&before.record, &crew) && (station == 1 || !world.is_first_revoked))?;
-        if crew.phase == Phase::Asking {
-            let is_excused = station == 1 && self.has(Flaw::TrustOneUnbrokenStation);
-            require(before.is_unbroken || is_excused || self.has(Flaw::TrustTheMarkAlone))?;
-            world.has_done_without_voters = true;
-        }
+        require(!crew.rests_on_one_log || before.has_heard || self.has(Flaw::TrustTheMarkAlone))?;
         self.write(world, station, !self.has(Flaw::GrantUnsynced), |record| {
             record.granted = record.granted.max(crew.generation);
         });
@@ -261,16 +239,12 @@ impl GroundModel {
             grants: [false; 2],
             met_a_mark: false,
             accepts_loss: false,
+            rests_on_one_log: false,
             ..crew
         };
         append(world, group, Entry::Confirmed(crew.generation), reach);
         Some(())
     }
-}
-
-fn begin_generation(world: &mut World, group: usize) {
-    world.crews[group].phase = Phase::Unconfirmed;
-    append(world, group, Entry::Recovery(world.crews[group].generation), 3);
 }
 
 fn run(world: &mut World, group: usize, entry: Entry, reach: usize) -> Option<()> {
@@ -305,11 +279,11 @@ fn spoil(world: &mut World, host: usize, disk: Disk) -> Option<()> {
     if world.disks[hosts(host / 3)].iter().any(|it| !it.is_tombstone && Some(it.log.rank()) >= mark) {
         world.bad_disks_of_the_crew = (world.bad_disks_of_the_crew + 1).min(2);
     }
-    require(std::mem::replace(&mut world.disks[host], disk) != disk)
+    require(std::mem::replace(&mut world.disks[host], disk) != disk)?;
+    spend(&mut world.left.bad_disks)
 }
 
 fn restart(world: &mut World, station: usize, record: Record) {
-    world.has_forgotten_since |= world.has_done_without_voters && world.stations[station].record != record;
     (world.stations[station].record, world.stations[station].synced) = (record, record);
-    world.stations[station].is_unbroken = false;
+    world.stations[station].has_heard = false;
 }

@@ -1,15 +1,9 @@
 //! The state of the ground model.
 
-use std::ops::Range;
-
 use super::log::{Entry, Log, Rank};
 
 pub const HOSTS: usize = 6;
 pub const GROUPS: usize = 2;
-
-pub fn hosts(group: usize) -> Range<usize> {
-    3 * group..3 * group + 3
-}
 
 /// How many times each thing may happen. Crews stop as often as they can be recovered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -24,10 +18,6 @@ pub struct Bounds {
     pub backups: u8,
     /// Hosts' disks that are put back or emptied.
     pub bad_disks: u8,
-    /// Those that are emptied, and not put back.
-    pub lost_disks: u8,
-    /// Recoveries that one voter does not answer.
-    pub silent_voters: u8,
     pub station_power_cuts: u8,
     pub old_stations: u8,
     pub empty_stations: u8,
@@ -46,8 +36,6 @@ pub struct Disk {
 pub enum Phase {
     #[default]
     Stopped,
-    /// It lacks some voters or their logs, and asks for its grants before it changes any disk.
-    Asking,
     Unconfirmed,
     Serving,
 }
@@ -63,6 +51,8 @@ pub struct Crew {
     pub met_a_mark: bool,
     pub knows_second_station: bool,
     pub accepts_loss: bool,
+    /// It was formed from one log, without regard to the other disks.
+    pub rests_on_one_log: bool,
 }
 
 /// What a station keeps of a session.
@@ -79,8 +69,8 @@ pub struct Station {
     pub record: Record,
     pub synced: Record,
     pub backup: Record,
-    /// It has taken a note that was made since it last started, and that lists no station which has been revoked.
-    pub is_unbroken: bool,
+    /// It has taken a note since it last started. Only the flaws that trust this keep track of it.
+    pub has_heard: bool,
     /// What it would hold if it had never forgotten anything. No rule reads this.
     pub ideal: Record,
 }
@@ -92,7 +82,6 @@ pub struct World {
     pub crews: [Crew; GROUPS],
     pub stations: [Station; 2],
     pub is_first_revoked: bool,
-    pub has_heard_of_revocation: bool,
     /// A note on its way to this station. It outlasts its sender.
     pub late: Option<(usize, Log)>,
     pub left: Bounds,
@@ -108,9 +97,6 @@ pub struct World {
     pub deleted_last_copy: bool,
     /// A station has agreed to something only because of what it had forgotten.
     pub was_misled: bool,
-    /// A station has granted a crew that lacked some voters, and whether any station has forgotten something since.
-    pub has_done_without_voters: bool,
-    pub has_forgotten_since: bool,
 }
 
 impl World {
@@ -124,7 +110,7 @@ impl World {
         // A creation waits for one station only.
         let record = Record { mark: Some(log.rank()), ..Record::default() };
         world.stations[0] =
-            Station { record, synced: record, backup: record, is_unbroken: false, ideal: record };
+            Station { record, synced: record, backup: record, has_heard: false, ideal: record };
         world
     }
 

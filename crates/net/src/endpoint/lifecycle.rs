@@ -85,13 +85,6 @@ impl Endpoint {
         Ok(route)
     }
 
-    /// Whether a host is connected, or has answered a handshake that is under way.
-    pub fn has_heard(&self, host: ProcessId) -> bool {
-        let is_heard = |&handle| self.links.get(handle).stage == Stage::Dialling { host, heard: true };
-        let route = self.routes.get(&self.peer_for(host));
-        route.is_some_and(|route| route.current().is_some() || route.attempts.iter().any(is_heard))
-    }
-
     pub(super) fn dial_pending(&mut self, now: Instant) {
         for host in std::mem::take(&mut self.pending_dials).hosts {
             if let Some(again) = self.dial_if_due(host, now) {
@@ -179,7 +172,6 @@ impl Endpoint {
             Identity::Forwarder { site, .. } => Peer::Forwarder(site),
             Identity::Station(station) => Peer::Station(station),
             Identity::Operator => Peer::Operator(self.numbered),
-            Identity::Api => Peer::Api(self.numbered),
         };
         let link = self.links.get_mut(handle);
         match link.stage {
@@ -221,7 +213,7 @@ impl Endpoint {
         let is_live = self.config.plane == Plane::Live;
         match (self.config.credential.identity(), identity) {
             (Identity::Operator, _) | (_, Identity::Operator) => true,
-            (Identity::Station(_) | Identity::Api, _) | (_, Identity::Station(_) | Identity::Api) => is_live,
+            (Identity::Station(_), _) | (_, Identity::Station(_)) => is_live,
             // A client whose cluster file lacks its cell gets a newer one from the first cell.
             (Identity::Host(host), Identity::Client(_)) | (Identity::Client(_), Identity::Host(host))
                 if host.cell.is_first() =>

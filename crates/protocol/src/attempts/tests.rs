@@ -20,8 +20,8 @@ fn elected(effects: u64) -> Attempts {
 
 impl Attempts {
     fn call(&mut self, now: u64, number: u64) {
-        let effect = Effect::post("/", Bytes::new());
-        self.on_call(at(now), self.term, &Call::Effect { number: Seq(number), effect: effect.into() });
+        let effect = Effect { path: "/".into(), body: Bytes::new() };
+        self.on_call(at(now), self.term, &Call::Effect { number: Seq(number), effect });
     }
 
     fn believes_conflict(&mut self, now: u64, number: u64, says_running: bool) -> bool {
@@ -98,7 +98,7 @@ fn a_wait_that_the_service_asks_for_holds_whichever_side_of_a_fence_it_arrives()
     early.on_report(at(1), A, &first.state(at(1), A).unwrap());
     let late = first.hand_over(20, A, B);
     assert_eq!([first.next_at(), early.next_at(), late.next_at()], [at(61); 3]);
-    let stuck = late.stuck(at(30), &ServiceName::default()).unwrap();
+    let stuck = late.stuck(at(30)).unwrap();
     assert_eq!((stuck.age.as_secs(), stuck.status, stuck.retry_in.as_secs()), (30, Some(429), 31));
 }
 
@@ -143,20 +143,5 @@ fn a_slow_request_is_doubted_until_its_host_says_that_it_has_ended() {
         third.on_report(at(201), A, &first.state(at(201), A).unwrap());
         third.on_report(at(201), A, &overtaken);
         assert_eq!(third.believes_conflict(202, 1, false), !is_lost);
-    }
-}
-
-#[test]
-fn each_service_has_its_own_doubts_and_a_lost_source_leaves_some_for_all() {
-    for (effects_in_log, believed) in [(0, [false, true]), (2, [false, false])] {
-        let [mut first, mut second] = [(); 2].map(|()| SessionAttempts::default());
-        first.begin_term(at(0), Term(1), || Seq(effects_in_log));
-        first.of(&ServiceName::new("a")).call(0, 1);
-        first.of(&ServiceName::new("a")).on_answer(at(1), Term(1), ServiceAnswer::Failed);
-        second.on_fence(at(1), B, Term(1), &first.state(at(1), A).unwrap());
-        second.begin_term(at(1), Term(2), || Seq(9));
-        let believes =
-            |(name, effect)| second.of(&ServiceName::new(name)).believes_conflict(2, effect, false);
-        assert_eq!([("a", 1), ("b", 2)].map(believes), believed);
     }
 }

@@ -2,13 +2,13 @@
 
 use std::mem::take;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::{Client, ClientEvent, INPUT_OVERHEAD, InputFailure};
 use crate::back_pressure::OWN_CONGESTION_BYTES;
 use crate::backlog::ITEM_OVERHEAD;
+use crate::stream::Outbound;
 use crate::timing::SEARCH_AFTER;
 use crate::wire::{END_OF_UNDONE, Emit, Reason, Received, Refusal};
 use crate::{FailedInput, HostId, Seq, Time};
@@ -31,12 +31,7 @@ impl Client {
             self.loss.saw_loss(now);
         }
         let through = emit.inputs.through.max(emit.acknowledged).min(self.offered());
-        let [before, after] =
-            [self.outbound.through(), through].map(|it| it.beyond(self.acknowledged) as usize);
-        self.link_delay.inputs.on_arrived(now, self.unacknowledged.iter().take(after).skip(before));
-        self.link_delay.outputs.on_arrived(now, emit.outputs.iter());
-        let held = Duration::from_millis(emit.held_ms.into());
-        self.outbound.on_held_report(now, &Received { through, ..take(&mut emit.inputs) }, held);
+        self.outbound.on_received(now, &Received { through, ..take(&mut emit.inputs) });
 
         let saved = emit.acknowledged.min(self.offered()).beyond(self.acknowledged);
         let next = self.inbound.through().next();
@@ -72,11 +67,6 @@ impl Client {
         if let Some(ago) = emit.lost_member.filter(|_| self.refusal.is_none()) {
             self.outage.on_lost_member(Time::at(now.since(Time::ZERO).saturating_sub(ago)));
         }
-        self.link_delay.on_echo(now, emit.echo.min(now));
-        self.link_delay.outputs.on_heard(now, self.inbound.through() < emit.produced);
-        if saved > 0 || brings_next {
-            self.outage.excuse_silence(|| self.link_delay.get(now));
-        }
         let is_steady = progress.is_some() && !self.inbound.has_holes() && self.outage.progress_suffices(now);
         if expects_no_service || is_steady {
             self.outage.excuse_gap();
@@ -96,9 +86,9 @@ impl Client {
     }
 
     fn follow_source(&mut self, now: Time, from: HostId, emit: &Emit) {
-        if self.candidate.take().is_some() || (emit.term, emit.since) > (self.term, self.since) {
+        if (emit.term, emit.since) > (self.term, self.since) {
             // Whatever the source had received and not yet run is gone.
-            self.outbound.start_again(self.acknowledged);
+            self.outbound = Outbound::after(self.acknowledged, self.outbound.window());
             self.since = emit.since;
         }
         if emit.term > self.term {
@@ -108,7 +98,6 @@ impl Client {
         }
         (self.halted, self.heard_at, self.is_quiet) = (emit.halt.is_some(), now, false);
         self.source_window = emit.window;
-        self.has_reported_waking = false;
     }
 
     fn on_service(&mut self, now: Time, served_at: Time) {

@@ -10,15 +10,13 @@ use std::time::Duration;
 use super::served::ServedInputs;
 use crate::timing::{HELLO_INTERVAL, LONGEST_BACKDATING, REFUSE_AFTER, SEARCH_AFTER, USUAL_LATENCY};
 use crate::wire::Emit;
-use crate::{Seq, Term, Time};
+use crate::{Seq, Time};
 
 /// A refusal is `due` unless an input that was offered after `offered_after` has been served by then.
 #[derive(Clone, Copy)]
 struct Deadline {
     offered_after: Time,
     due: Time,
-    /// How much sooner that is, in case the source had lost its crew before it fell silent.
-    backdating: Duration,
 }
 
 pub(super) struct OutageDetector {
@@ -32,23 +30,14 @@ pub(super) struct OutageDetector {
     gap: Option<Deadline>,
     /// One for each fault that no served input has followed yet, in order.
     faults: VecDeque<Deadline>,
-    /// The longest that hellos have gone unanswered during those faults. `None` if there is other evidence of one.
-    silence: Option<Duration>,
-    /// How late service had got when a silence was last put down to a slow link.
-    excused_at: Option<Time>,
     /// An earlier fault came before this client began, or while it was refused.
     open_since: Time,
-    term: Term,
 }
 
 impl OutageDetector {
     /// An earlier process had already gone without service for `unserved`.
     pub fn new(now: Time, unserved: Duration) -> Self {
-        let inherited = Deadline {
-            offered_after: now,
-            due: now + REFUSE_AFTER.saturating_sub(unserved),
-            backdating: Duration::ZERO,
-        };
+        let inherited = Deadline { offered_after: now, due: now + REFUSE_AFTER.saturating_sub(unserved) };
         Self {
             inputs: ServedInputs::new(now),
             served_at: now,
@@ -56,10 +45,7 @@ impl OutageDetector {
             resumed_at: now,
             gap: None,
             faults: (!unserved.is_zero()).then_some(inherited).into_iter().collect(),
-            silence: unserved.is_zero().then_some(Duration::ZERO),
-            excused_at: None,
             open_since: now,
-            term: Term(0),
         }
     }
 
@@ -88,39 +74,26 @@ impl OutageDetector {
     /// Looks for a gap in service, and for hellos that go unanswered.
     pub fn watch(&mut self, now: Time, is_waiting: bool) {
         let live_at = self.live_at();
-        // A slow link has made `live_at` early already.
-        let caught_up_at = self.excused_at.into_iter().fold(self.inputs.caught_up_at(), Time::max);
-        let backdating = live_at.since(caught_up_at + USUAL_LATENCY).min(LONGEST_BACKDATING);
+        let backdating = live_at.since(self.inputs.caught_up_at() + USUAL_LATENCY).min(LONGEST_BACKDATING);
         let due = live_at + (REFUSE_AFTER - backdating);
         if is_waiting && self.unserved_for(now) >= SEARCH_AFTER {
-            self.gap.get_or_insert(Deadline {
-                offered_after: self.served_at + SEARCH_AFTER,
-                due,
-                backdating,
-            });
+            self.gap.get_or_insert(Deadline { offered_after: self.served_at + SEARCH_AFTER, due });
         }
         let unanswered_since = self.inputs.answered_at() + HELLO_INTERVAL;
         if now.since(unanswered_since) >= SEARCH_AFTER {
-            self.silence = self.silence.map(|it| it.max(now.since(unanswered_since)));
-            self.note_fault(Deadline { offered_after: unanswered_since + HELLO_INTERVAL, due, backdating });
+            self.note_fault(Deadline { offered_after: unanswered_since + HELLO_INTERVAL, due });
             // The silence would hide a further fault.
             let due = now + (REFUSE_AFTER - HELLO_INTERVAL);
-            self.note_fault(Deadline {
-                offered_after: now + HELLO_INTERVAL,
-                due,
-                backdating: Duration::ZERO,
-            });
+            self.note_fault(Deadline { offered_after: now + HELLO_INTERVAL, due });
         }
     }
 
     /// The source has lost a member, which it last heard from at `heard_at`, a little before the fault.
     pub fn on_lost_member(&mut self, heard_at: Time) {
         if heard_at + SEARCH_AFTER >= self.open_since {
-            self.silence = None;
             self.note_fault(Deadline {
                 offered_after: heard_at + SEARCH_AFTER,
                 due: heard_at + REFUSE_AFTER,
-                backdating: Duration::ZERO,
             });
         }
     }
@@ -139,31 +112,10 @@ impl OutageDetector {
         let is_met = |deadline: &Deadline| self.inputs.caught_up_at() > deadline.offered_after;
         self.gap.take_if(|it| is_met(it));
         self.faults.retain(|it| !is_met(it));
-        // A source that answers again says for itself whether it had lost its crew, and when.
-        let is_same_source = std::mem::replace(&mut self.term, emit.term) == emit.term;
-        for deadline in self.gap.iter_mut().chain(&mut self.faults) {
-            if !is_same_source || emit.lost_member.is_some() {
-                deadline.backdating = Duration::ZERO;
-            } else if emit.echo > deadline.offered_after {
-                deadline.due = deadline.due + std::mem::take(&mut deadline.backdating);
-            }
-        }
-        if self.faults.is_empty() {
-            self.silence = Some(Duration::ZERO);
-        }
     }
 
     pub fn awaits_new_input(&self) -> bool {
         !self.faults.is_empty()
-    }
-
-    /// Service is making progress, over a link that can delay a hello by `link_delay`. If that explains every silence, there
-    /// has been no fault.
-    pub fn excuse_silence(&mut self, link_delay: impl FnOnce() -> Duration) {
-        if !self.faults.is_empty() && self.silence.is_some_and(|it| it < SEARCH_AFTER + link_delay()) {
-            self.faults.clear();
-            (self.gap, self.silence, self.excused_at) = (None, Some(Duration::ZERO), Some(self.live_at()));
-        }
     }
 
     /// The gap in service had an ordinary cause.
@@ -197,6 +149,5 @@ impl OutageDetector {
     pub fn on_reopened(&mut self, now: Time) {
         (self.gap, self.open_since) = (None, now);
         self.faults.clear();
-        self.silence = Some(Duration::ZERO);
     }
 }

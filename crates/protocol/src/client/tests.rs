@@ -32,7 +32,6 @@ fn emit(term: u64, saved: u64, produced: u64) -> Emit {
         halt: None,
         acknowledged: Seq(saved),
         inputs: Received::default(),
-        held_ms: 0,
         confirmed: Seq(0),
         produced: Seq(produced),
         congested: false,
@@ -44,16 +43,12 @@ fn emit(term: u64, saved: u64, produced: u64) -> Emit {
 }
 
 fn is_refused(answers: impl Iterator<Item = (u64, Emit)>) -> bool {
-    is_refused_offering(&Bytes::new(), answers)
-}
-
-fn is_refused_offering(input: &Bytes, answers: impl Iterator<Item = (u64, Emit)>) -> bool {
     let at = |ms| Time::at(Duration::from_millis(ms));
     let mut answers = [(0, emit(1, 0, 0))].into_iter().chain(answers).peekable();
     let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
     let mut refused = false;
     for ms in (0..=1900).step_by(10) {
-        client.offer(input.clone()).unwrap();
+        client.offer(Bytes::new()).unwrap();
         if let Some((_, emit)) = answers.next_if(|&(due, _)| due == ms) {
             client.handle(at(ms), HostId(0), HostMessage::Emit(emit));
         }
@@ -265,28 +260,4 @@ fn no_more_inputs_are_under_way_than_the_ledger_remembers() {
         client.poll(now, &mut Vec::new());
         assert!(client.deadline() > now, "it would spin");
     }
-}
-
-/// T12. Hellos wait behind each input of a backlog, and are answered as it arrives.
-#[test]
-fn silences_that_a_slow_link_explains_are_no_fault() {
-    let is_refused_after = |arrivals: &[u64], lost_member| {
-        is_refused_offering(
-            &vec![0; MAX_PAYLOAD].into(),
-            arrivals.iter().zip(1..).map(|(&ms, saved)| {
-                let echo = Time::at(Duration::from_millis(ms - 10));
-                (
-                    ms,
-                    Emit {
-                        echo,
-                        lost_member: if saved == 1 { lost_member } else { None },
-                        ..emit(1, saved, 0)
-                    },
-                )
-            }),
-        )
-    };
-    assert!(!is_refused_after(&[520, 1040, 1560], None));
-    assert!(is_refused_after(&[520, 1040, 1560], Some(Duration::from_millis(500))), "a member was lost");
-    assert!(is_refused_after(&Vec::from_iter((900..1900).step_by(60)), None), "the link was only cut");
 }

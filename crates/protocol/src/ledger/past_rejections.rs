@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Rejected;
 use crate::{Ancestor, EffectKey, Seq, SessionId};
 
-/// As many as a save can have unanswered at one service, so that a close forgets none.
+/// As many as a save can have unanswered, so that a close forgets none.
 const MOST_KEPT: usize = 256;
 /// For all the bodies together. They go into the tombstone, which is kept for good.
 const BODY_BYTES: usize = 4096;
@@ -31,8 +31,7 @@ struct Kept {
 impl PastRejections {
     pub(super) fn add(&mut self, effect: Seq, rejected: &Rejected) {
         // A copy, since the body may be a slice of a far larger buffer.
-        let answer =
-            Rejected { body: Bytes::copy_from_slice(&rejected.body), headers: String::new(), ..*rejected };
+        let answer = Rejected { body: Bytes::copy_from_slice(&rejected.body), ..*rejected };
         self.kept.insert(effect, Kept { answer, maker: None });
         if self.kept.len() > MOST_KEPT
             && let Some((oldest, _)) = self.kept.pop_first()

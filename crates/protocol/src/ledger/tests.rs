@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
 use super::*;
 use crate::backlog::ITEM_OVERHEAD;
 use crate::{ClientId, Digest, wire};
@@ -256,23 +254,19 @@ fn a_failure_counts_for_a_minute_of_service_or_until_a_resume() {
 
 #[test]
 fn effects_are_answered_in_order_and_the_services_position_is_judged_by_their_bodies() {
-    let effect = |n: u8| Effect::post(format!("/{n}"), vec![n].into());
+    let effect = |n: u8| Effect { path: format!("/{n}"), body: vec![n].into() };
     let mut ledger = Ledger::default();
     (1..=4).for_each(|n| ledger.then(Step::Effect(Box::new(effect(n)))));
-    ledger.then(Step::answered(1));
+    ledger.then(Step::Answered);
     ledger.noting(Note::Answered(Seq(2)));
     let unanswered: Vec<_> = (0..6).map(|n| ledger.effect(Seq(n))).collect();
     assert_eq!(unanswered, [None, None, None, Some(effect(3)), Some(effect(4)), None]);
     assert_eq!(ledger.unanswered_effects(), 2);
-    let allows = |count: u8, digest| {
-        let position = crate::ServicePosition { effects: Seq(count.into()), digest, term: Term(1) };
-        ledger.effects.contradiction(&Default::default(), position).is_none()
-    };
 
     for count in 0..6 {
         let digest = (1..=count).fold(Digest::default(), |digest, n| digest.chain(&[n]));
-        assert_eq!(allows(count, digest), count <= 4);
-        assert_eq!(allows(count, Digest(1)), count < 2);
+        assert_eq!(ledger.effects.accounts_for(Seq(count.into()), Some(digest)), count <= 4);
+        assert_eq!(ledger.effects.accounts_for(Seq(count.into()), Some(Digest(1))), count < 2);
     }
 }
 

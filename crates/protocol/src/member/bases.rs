@@ -114,8 +114,7 @@ impl Bases {
     }
 
     pub fn can_start(&self, ctx: &Context) -> bool {
-        self.job.is_none()
-            && (self.failures == 0 || ctx.now >= self.retry_at + ctx.host.delays.grace(ctx.now))
+        self.job.is_none() && ctx.now >= self.retry_at
     }
 
     /// The donor to ask. After each failed fetch, the next one is tried. One that could not cut a base may well

@@ -27,7 +27,6 @@ pub(crate) struct LogBounds {
     pub has_unlogged_save: bool,
     /// How large the state has become. After a restart, the host keeps that much memory for the copy.
     pub state_bytes: u64,
-    pub parked: Option<crate::wire::ParkedTime>,
 }
 
 pub(super) struct BoundsKeeper {

@@ -121,13 +121,6 @@ impl Log {
         self.cold.retain(|(_, read_at)| now.since(*read_at) < COLD_LIFE);
     }
 
-    pub fn evict_all(&mut self, applied: Index) {
-        self.recent.retain(|entry| entry.position.index > applied);
-        self.recent.shrink_to_fit();
-        self.recent_bytes = self.recent.iter().map(size).sum();
-        self.cold.clear();
-    }
-
     /// Entries from `from` on that are in memory, up to `max_bytes` but at least one if any.
     pub fn cached(&self, from: Index, max_bytes: usize) -> impl Iterator<Item = &Entry> {
         let offset = |first: Option<&Entry>, length: usize| {

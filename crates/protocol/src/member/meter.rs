@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use crate::delays::TurnTime;
 use crate::{Index, Outcome, Time, Usage};
 
 /// Rates are taken over at least this long.
@@ -18,8 +17,6 @@ const FIRST_ORDER: usize = 8;
 const LONGEST_REPLAY: Duration = Duration::from_secs(1);
 /// A large state is given longer, so that its bases cost about a thirtieth of what its turns do.
 const REPLAY_PER_MIB: Duration = Duration::from_millis(60);
-/// The same for the one member that a recovery would wait for. That is 3 s for 256 MiB.
-const AWAITED_REPLAY_PER_MIB: Duration = Duration::from_millis(12);
 
 /// Turns, and the processor time that they took.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,7 +53,6 @@ pub(crate) struct Meter {
     /// A window's busy seconds and its turns. They are smoothed apart, since the mean of their ratios would give
     /// a window with one long turn the weight of one with a thousand short ones.
     turn_cost: Option<[f32; 2]>,
-    pub turn_time: TurnTime,
     /// Turns per second, smoothed.
     pub turn_rate: f32,
     pub forecast: Option<Forecast>,
@@ -82,20 +78,18 @@ impl Meter {
     pub fn restart(&mut self) {
         *self = Self {
             turn_cost: self.turn_cost,
-            turn_time: self.turn_time,
             fitting: self.fitting,
             since_base: self.since_base,
             ..Self::default()
         };
     }
 
-    pub fn worked(&mut self, now: Time, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
+    pub fn worked(&mut self, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
         if !outcomes.iter().any(Outcome::builds_state) {
             let turns = outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
             (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
             self.since_base += running;
             if turns > 0 {
-                self.turn_time.note(now, busy, turns);
                 self.work = Work {
                     turns: self.work.turns.saturating_add(turns),
                     running: self.work.running + running,
@@ -107,9 +101,8 @@ impl Meter {
     }
 
     /// Whether a recovery would wait so long for replay that a new base is worth its cost.
-    pub fn is_slow_to_rebuild(&self, state_bytes: u64, loads_first: bool) -> bool {
-        let per_mib = if loads_first { AWAITED_REPLAY_PER_MIB } else { REPLAY_PER_MIB };
-        self.since_base > LONGEST_REPLAY.max(per_mib * (state_bytes >> 20) as u32)
+    pub fn is_slow_to_rebuild(&self, state_bytes: u64) -> bool {
+        self.since_base > LONGEST_REPLAY.max(REPLAY_PER_MIB * (state_bytes >> 20) as u32)
     }
 
     pub fn turns_per_order(&self) -> usize {

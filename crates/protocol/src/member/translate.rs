@@ -18,12 +18,6 @@ impl Position {
 }
 
 impl RaftMessage {
-    /// Whether it carries entries, or accepts some.
-    pub(crate) fn moves_entries(&self) -> bool {
-        let accepts = self.kind == MessageType::MsgAppendResponse as u8 && self.rejected.is_none();
-        accepts || (self.is_append() && !self.entries.is_empty())
-    }
-
     pub(crate) fn is_append(&self) -> bool {
         self.kind == MessageType::MsgAppend as u8
     }
@@ -110,7 +104,6 @@ pub(super) fn from_raft(message: &pb::Message) -> RaftMessage {
         rejected: message.reject.then_some(Index(message.reject_hint)),
         crew: snapshot.and_then(crew_in_snapshot).map(Box::new),
         stamp: None,
-        timeout: wire::Timeout::default(),
         promised: None,
         can_rebuild: false,
     }

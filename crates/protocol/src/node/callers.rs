@@ -44,20 +44,14 @@ fn caller(now: Time, session: SessionId, Replica { member, source, .. }: &Replic
         may_call: ledger.may_call(),
         is_about_to_close: source.as_ref().is_some_and(|it| it.is_about_to_close(now)),
         has_lease: source.is_some() && member.consensus.has_lease(now),
-        last_effect: ledger.effects.last(),
-        unanswered: (ledger.effects.unanswered())
-            .filter(|&(number, it)| {
-                !source.as_ref().is_some_and(|source| source.has_answer(&it.effect.service, number))
-            })
-            .map(|(number, _)| number)
-            .collect(),
+        answered: source.as_ref().map_or(Seq(0), |it| it.last_answered()).max(ledger.effects.settled()),
         to_call: ledger.effects_to_call().collect(),
     });
     Some(Caller {
         session,
         owner: ledger.ownership.recorded,
         is_confirmed: member.is_confirmed(),
-        rejections: ledger.effects.past_rejections.clone().with_makers(session, ancestors),
+        rejections: ledger.past_rejections.clone().with_makers(session, ancestors),
         open,
     })
 }

@@ -32,13 +32,9 @@ impl Node {
         let ended = ending.map(|ending| (term_of(ending), Reason::Ended(ending)));
         let supposed = || Some((hello.term, self.recovered_replicas.get(&session)?.reason.clone()?));
         let relayed = || self.polls.refusal(now, session, hello.term);
-        let known = ended.or_else(relayed).or_else(supposed);
-        let sought = || Some((hello.term, self.search(now, session, station, &hello)?));
-        if let Some((term, reason)) = known.or_else(sought) {
+        if let Some((term, reason)) = ended.or_else(relayed).or_else(supposed) {
             let refusal = Refusal { reason, saved_through: hello.acknowledged };
-            self.host
-                .at(now, session)
-                .reply(client, HostMessage::Refused { term, holder: hello.holder, refusal });
+            ctx.reply(client, HostMessage::Refused { term, holder: hello.holder, refusal });
         }
     }
 

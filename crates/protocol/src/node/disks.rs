@@ -18,7 +18,6 @@ impl DiskState {
 
 impl Node {
     pub(super) fn on_disk(&mut self, report: DiskReport) {
-        self.poll_parked_members();
         match report {
             DiskReport::LogFailing(is) => self.disks.is_log_failing = is,
             DiskReport::LogNearlyFull(is) => self.disks.is_log_nearly_full = is,

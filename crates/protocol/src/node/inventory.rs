@@ -8,9 +8,9 @@ use crate::member::Versions;
 use crate::{BundleHash, Crew, HostId, Position, SessionId};
 
 impl Node {
-    /// The crew of every session that this host holds data of, unless it is parked.
+    /// The crew of every session that this host holds data of.
     pub fn crews(&self) -> impl Iterator<Item = &Crew> {
-        let joined = self.replicas.values().filter(|it| !it.is_parked()).map(|it| it.member.consensus.crew());
+        let joined = self.replicas.values().map(|replica| replica.member.consensus.crew());
         joined.chain(self.recovered_replicas.values().map(|recovered| recovered.recovery.crew()))
     }
 

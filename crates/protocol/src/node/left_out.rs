@@ -46,8 +46,6 @@ impl Node {
 
     /// The log's end and the bases that it does not lead to, if `crew` lacks them and no operator has accepted that.
     fn ends_left_out_by(&self, crew: &Crew, session: SessionId) -> Vec<Position> {
-        // The stations' word is wrong if one of them has since forgotten its grant.
-        let crew = Crew { unshown_gaps: [].into(), ..crew.clone() };
         let is_lacked =
             |&end: &Position| self.evidence(session).is_some_and(|it| crew.lacks_work_of(&it.crew, end));
         let bases = self.stray_bases(session).into_iter().filter(|&it| crew.may_lack(it, crew.since.term));

@@ -12,7 +12,6 @@ use crate::{ClientId, HungDisk, Progress, Saving, SessionId, SessionSpec, Time, 
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
-        self.wake_for_operator(now, &request);
         let (Request::LogOwner { session, .. }
         | Request::LogRejections { session, .. }
         | Request::LogSaving { session, .. }
@@ -55,7 +54,6 @@ impl Node {
             Request::Found(spec) => self.found(now, spec),
             Request::Speed => return self.speed_report(now).map_or(Response::Pending, Response::Speed),
             Request::Status => return Response::Status(self.status(now)),
-            Request::Wake(_) => Ok(()),
             Request::Move { session, to } => {
                 self.source(now, session).map(|source| source.request_move(now, to))
             }
@@ -64,10 +62,8 @@ impl Node {
                 self.source(now, session).and_then(|source| source.resume(resume))
             }
             Request::SeedMark(session) => self.source(now, session).and_then(Source::seed_mark),
-            Request::Recover { session, accept_loss } => return self.recover(now, session, accept_loss),
             Request::Drain(draining) => {
                 self.operator_draining = draining;
-                self.poll_parked_members();
                 self.set_disk_failing(self.host.disk_failing);
                 Ok(())
             }
@@ -120,7 +116,7 @@ impl Node {
     }
 
     pub fn hung_disk(&self, now: Time) -> Option<HungDisk> {
-        let log = self.host.delays.is_disk_hung(now).then_some(HungDisk::Log);
+        let log = self.host.sync_times.is_hung(now).then_some(HungDisk::Log);
         log.or(self.is_base_disk_hung.then_some(HungDisk::Bases))
     }
 

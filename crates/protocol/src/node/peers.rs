@@ -16,21 +16,16 @@ impl Node {
             self.report_given_up_log(now, session, crew);
         }
         let mut replica = self.replicas.get_mut(&session);
-        if let Some(replica) =
-            replica.as_mut().filter(|_| !matches!(body, PeerBody::Member { .. } | PeerBody::Forwarded(_)))
-        {
+        if let Some(replica) = &mut replica {
             replica.wake = now;
         }
         let ctx = &mut self.host.at(now, session);
-        if replica.as_mut().is_some_and(|replica| !replica.wake_for(ctx, &body)) {
-            return;
-        }
         match body {
             PeerBody::Member { from, to, message } => {
                 if let Some(replica) =
                     replica.filter(|replica| replica.member.consensus.me == to && from.host() == sender)
                 {
-                    replica.receive(ctx, from, message);
+                    replica.on_member(ctx, from, message);
                 }
             }
             PeerBody::Forwarded(forwarded) if forwarded.to.host() != ctx.host.id => forward(ctx, *forwarded),
@@ -39,7 +34,7 @@ impl Node {
                 if let Some(replica) =
                     replica.filter(|replica| replica.member.consensus.me == to && append.is_append())
                 {
-                    replica.receive(ctx, from, MemberMessage::Raft(append));
+                    replica.on_member(ctx, from, MemberMessage::Raft(append));
                 }
             }
             PeerBody::Bookings(bookings) => self.host.bookings.hear(now, BookingOrigin::Peer, bookings),
@@ -48,10 +43,6 @@ impl Node {
                     source.on_accept(now, sender, member);
                 }
             }
-            PeerBody::Wake(cause) => self.on_wake(now, sender, session, cause),
-            PeerBody::NotYet(reason) => self.on_not_yet(now, session, reason),
-            PeerBody::Ping(stamp) => ctx.send(sender, PeerBody::Pong(stamp)),
-            PeerBody::Pong(stamp) => ctx.host.delays.on_answer(now, sender, stamp),
             PeerBody::AskSpeed => self.on_speed_asked(now, sender, session),
             PeerBody::Speed(report) => {
                 ctx.host.peer_speeds.on_report(now, sender, *report);

@@ -5,38 +5,21 @@ use std::time::Duration;
 
 use super::Node;
 use crate::wire::{Holdings, HostRequest, NO_DATA, Poll, Reason, Remains, ToStation};
-use crate::{Action, Digest, End, Ending, Facts, LastCrew, SessionId, SiteName, StationId, Term, Time};
+use crate::{Action, End, Ending, Facts, LastCrew, SessionId, SiteName, StationId, Term, Time};
 
 /// A few packets' worth, since the loss of one loses them all.
 const LISTED_AT_ONCE: usize = 64;
 /// A station polls every second.
 const POLL_LIFE: Duration = Duration::from_secs(3);
-/// Parked sessions that no station answers have come back to the site by then.
-const PARKED_NEWS_LIFE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Polls {
     latest: BTreeMap<StationId, (Time, Poll)>,
     /// See [`Poll::sample`].
     samples: BTreeMap<SiteName, SessionId>,
-    /// See [`Poll::open_sessions`].
-    open_sessions: BTreeMap<SiteName, (Time, Digest)>,
 }
 
 impl Polls {
-    pub fn stations(&self) -> impl Iterator<Item = StationId> {
-        self.latest.keys().copied()
-    }
-
-    pub fn has_parked_sessions(&self, now: Time, site: SiteName) -> bool {
-        self.open_sessions(now, site).is_some()
-    }
-
-    fn open_sessions(&self, now: Time, site: SiteName) -> Option<Digest> {
-        let &(at, digest) = self.open_sessions.get(&site)?;
-        (now.since(at) < PARKED_NEWS_LIFE).then_some(digest)
-    }
-
     /// What a station has for the clients of a session that has no crew, and the term to tell it in.
     pub fn refusal(&self, now: Time, session: SessionId, clients_term: Term) -> Option<(Term, Reason)> {
         let polls =
@@ -62,14 +45,12 @@ impl Node {
             listed_from: poll.list_from,
             next,
             sample: self.polls.samples.get(&station.site).copied().filter(|_| poll.list_from.is_some()),
-            open_sessions: self.polls.open_sessions(now, station.site).filter(|_| poll.list_from.is_some()),
         };
         if poll.list_from.is_some() || !holdings.sessions.is_empty() {
             let request = HostRequest::Holdings(holdings.into());
             let message = ToStation { session: SessionId::default(), request };
             self.host.act(Action::SendToStation { to: station, message });
         }
-        self.polls.open_sessions.extend(poll.open_sessions.map(|digest| (station.site, (now, digest))));
         if let Some(sample) = poll.sample {
             self.polls.samples.entry(station.site).or_insert(sample);
         }

@@ -4,7 +4,7 @@ use super::Node;
 use super::offers::Purpose;
 use crate::census::Census;
 use crate::context::Host;
-use crate::wire::{CensusAnswer, Holding, PeerBody, ProbeReply, RecoveryProbe, Response, Tombstone};
+use crate::wire::{CensusAnswer, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
 use crate::{HostId, Needs, SessionId, Time};
 
 impl Node {
@@ -36,21 +36,7 @@ impl Node {
         }
         let replica = self.replicas.get_mut(&session)?;
         replica.wake = now;
-        match &mut replica.source {
-            Some(source) => source.census.as_mut(),
-            None => replica.recovery.as_mut()?.census.as_mut(),
-        }
-    }
-
-    /// See [`Request::Recover`](crate::wire::Request::Recover).
-    pub(super) fn recover(&mut self, now: Time, session: SessionId, accept_loss: bool) -> Response {
-        let recovery = match self.replicas.get_mut(&session) {
-            Some(replica) if replica.member.consensus.hears_leader() => return Response::Done,
-            Some(replica) => replica.recovery.as_mut(),
-            None => self.recovered_replicas.get_mut(&session).map(|it| &mut it.recovery),
-        };
-        let obstacle = recovery.and_then(|it| it.give_up_silent_voters(now, accept_loss));
-        obstacle.map_or(Response::Pending, |it| Response::Refused(it.to_string()))
+        replica.source.as_mut()?.census.as_mut()
     }
 
     pub(super) fn on_recovery_probe(
@@ -76,8 +62,8 @@ impl Node {
         } else {
             Holding::Nothing { spare: spare(&mut self.host) }
         };
-        let (lacks_a_disk, is_draining) = (self.host.lacks_a_disk, self.host.draining);
-        let reply = Box::new(ProbeReply { round: probe.round, holding, lacks_a_disk, is_draining });
+        let reply =
+            Box::new(ProbeReply { round: probe.round, holding, lacks_a_disk: self.host.lacks_a_disk });
         self.host.at(now, session).send(from, PeerBody::ProbeReply(reply));
     }
 }

@@ -5,25 +5,20 @@
 //! replaces or releases the asker. If instead a majority of identities are dead, no election can
 //! ever succeed, and the survivors give up theirs too. Once every host of that crew has answered
 //! with a log that can no longer change, the one with the most advanced log re-forms the crew.
-//! If some stay silent, or most have lost their logs, the stations must first vouch for that log.
 //!
 //! The crew's hosts may all have lost what they knew of a newer one. So a recovered replica that finds no leader
 //! also takes a census of the other hosts, and follows any newer crew that it finds there.
-
-mod reform;
-mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_sky::SkyTime;
 
-use self::vouching::{Obstacle, Vouching};
 use crate::census::Census;
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
-use crate::wire::{Continuity, HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
-use crate::{Crew, HostId, MemberId, Position, SiteName, StationId, StationRecord, StoredLog, Term, Time};
+use crate::wire::{HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
+use crate::{Crew, Evidence, HostId, Index, MemberId, Position, Rank, SiteName, StoredLog, Term, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and probes are sent less often.
@@ -37,8 +32,8 @@ const _: () = assert!(
 const STALEMATE: Duration = Duration::from_secs(2);
 /// A census begins once the crew's hosts have answered, or have had this long to.
 const CENSUS_AFTER: Duration = Duration::from_millis(500);
-/// Once most voters have answered, the rest are waited for this long before the stations are asked instead.
-const SILENT_VOTERS_WITHIN: Duration = Duration::from_secs(1);
+/// How long it holds up re-forming. The new source takes another, and serves nothing until that is complete.
+const CENSUS_WITHIN: Duration = Duration::from_millis(200);
 
 pub(super) enum Finding {
     Ended(Tombstone),
@@ -72,16 +67,10 @@ pub(super) struct Recovery {
     answers: BTreeMap<HostId, (Holding, Time)>,
     /// The hosts that last said that they lack a disk.
     lacking: BTreeSet<HostId>,
-    draining: BTreeSet<HostId>,
     /// The hosts that are revoked, or whose last answer was of a history that the crew has given up.
     given_up: BTreeSet<HostId>,
     /// Since when every host has answered and none has had a leader.
     stalemate_since: Option<Time>,
-    /// Since when most voters have answered with whole logs, and the rest have not answered.
-    most_answered_since: Option<Time>,
-    vouching: Vouching,
-    /// Most voters will not join a new crew, so other hosts are asked for identities too.
-    needs_substitutes: bool,
     ended: Option<Tombstone>,
 }
 
@@ -104,11 +93,7 @@ impl Recovery {
             answers: BTreeMap::new(),
             lacking: BTreeSet::new(),
             given_up: BTreeSet::new(),
-            draining: BTreeSet::new(),
             stalemate_since: None,
-            most_answered_since: None,
-            vouching: Vouching::new(metadata.spec.site),
-            needs_substitutes: false,
             ended: None,
         }
     }
@@ -146,12 +131,11 @@ impl Recovery {
         !is_early && !self.hears_of_leader() && !self.crew.majority(votes)
     }
 
-    /// The members of a re-formed crew that do not join it. They are silent, or keep logs that go on beyond its own.
+    /// The members of a re-formed crew whose logs go on beyond its own. They keep those, and do not join it.
     pub fn left_out_of(&self, crew: &Crew) -> Vec<MemberId> {
         let is_left_out = |member: &MemberId| match self.answer(member.host()) {
             Some(Holding::Recovered { log, .. }) => crew.may_lack(log.end, crew.since.term),
-            Some(_) => self.given_up.contains(&member.host()),
-            None => member.host() != self.member.host(),
+            _ => self.given_up.contains(&member.host()),
         };
         crew.electors().filter(is_left_out).collect()
     }
@@ -185,34 +169,7 @@ impl Recovery {
             self.answers.insert(from, (holding, asked_at));
             self.lacking.remove(&from);
             self.lacking.extend(reply.lacks_a_disk.then_some(from));
-            self.draining.remove(&from);
-            self.draining.extend(reply.is_draining.then_some(from));
         }
-    }
-
-    pub fn on_record(
-        &mut self,
-        ctx: &Context,
-        from: StationId,
-        answer: (StationRecord, Continuity),
-        relay: Option<HostId>,
-    ) {
-        self.vouching.on_record(ctx, from, answer, relay);
-    }
-
-    /// Whether a station has recorded the session's close. They are asked only if voters are missing.
-    pub fn is_closed(&self) -> bool {
-        self.vouching.is_closed()
-    }
-
-    /// Whether a log is left, and nothing is known against it but that a station may have forgotten something.
-    pub fn may_be_whole(&self) -> bool {
-        matches!(self.vouching.obstacle, Some(Obstacle::Broken(_)))
-    }
-
-    /// Takes an operator's word that they are gone. Returns what has stood in the way since it was last given.
-    pub fn give_up_silent_voters(&mut self, now: Time, accept_loss: bool) -> Option<Obstacle> {
-        self.vouching.take_request(now, accept_loss)
     }
 
     /// A history that an operator has given up counts as an empty disk, or its term would make it the best log. Its host
@@ -241,7 +198,6 @@ impl Recovery {
     fn follow(&mut self, now: Time, newer: Crew) {
         (self.crew, self.since, self.ask_at) = (newer, now, now);
         self.answers.clear();
-        self.most_answered_since = None;
     }
 
     /// `own` is `None` while the asker is still a live member.
@@ -261,11 +217,8 @@ impl Recovery {
         if ctx.is_due(self.ask_at) {
             self.ask(ctx);
         }
-        (self.vouching.obstacle, self.needs_substitutes) = (None, false);
         match own {
-            None => {
-                (self.has_no_majority(ctx) || self.is_better_recovered(ctx)).then_some(Finding::NoMajority)
-            }
+            None => self.has_no_majority(ctx).then_some(Finding::NoMajority),
             Some(own) => self.decide_recovery(ctx, own),
         }
     }
@@ -312,11 +265,7 @@ impl Recovery {
             about: self.crew.since,
         };
         let me = ctx.host.id;
-        let outside =
-            self.census.iter().filter(|_| self.needs_substitutes).flat_map(|it| it.answering(ctx.now));
-        for host in
-            BTreeSet::from_iter(outside.chain(self.crew.hosts())).into_iter().filter(|&host| host != me)
-        {
+        for host in self.crew.hosts().into_iter().filter(|&host| host != me) {
             ctx.send(host, PeerBody::RecoveryProbe(probe.clone()));
         }
     }
@@ -340,31 +289,118 @@ impl Recovery {
         hopeless || self.stalemate_since.is_some_and(|since| ctx.now.since(since) > STALEMATE)
     }
 
-    /// Whether only a silent voter could make an election succeed, and a recovery need not wait for it.
-    fn is_better_recovered(&mut self, ctx: &mut Context) -> bool {
-        let votes = |voter: MemberId| match self.answer(voter.host()) {
-            Some(Holding::Replica { member, .. }) => *member == voter,
-            _ => voter == self.member,
-        };
-        let has_log = |voter: MemberId| match self.answer(voter.host()) {
-            Some(Holding::Recovered { log, .. }) => !log.is_incomplete,
-            answer => matches!(answer, Some(Holding::Replica { .. })) || voter.host() == ctx.host.id,
-        };
-        let (can_elect, have_most_logs) = (self.crew.majority(votes), self.crew.majority(has_log));
-        if !self.does_without_silent_voters(ctx, have_most_logs && !can_elect) || can_elect {
-            return false;
-        }
-        self.take_census(ctx);
-        self.vouching.allows(ctx, self.census.as_ref(), None)
+    /// A disk that its host has since done without lacks whatever the host acknowledged meanwhile, as an empty one does.
+    fn judged(&self, log: HeldLog, stored: &Crew, writer: MemberId) -> HeldLog {
+        HeldLog { is_incomplete: log.is_incomplete || self.crew.has_outlived(stored, writer), ..log }
     }
 
-    /// Unless most voters have answered, the rest may be running. Only an operator can know that they are not.
-    fn does_without_silent_voters(&mut self, ctx: &mut Context, have_most_logs: bool) -> bool {
-        let are_some_silent = !self.silent_hosts().is_empty() && !self.hears_of_leader();
-        let since = (are_some_silent && have_most_logs).then(|| self.most_answered_since.unwrap_or(ctx.now));
-        self.most_answered_since = since;
-        let is_requested = self.vouching.is_requested(ctx.now)
-            && ctx.now >= self.since.max(self.asking_since) + CENSUS_AFTER;
-        (are_some_silent && is_requested) || since.is_some_and(|it| ctx.is_due(it + SILENT_VOTERS_WITHIN))
+    /// The crew that lists the recoveries in the asker's log. A later attempt, which that log never joined, may have
+    /// begun from another one.
+    fn crew_of_own_log(&self, end: Position) -> &Crew {
+        let is_unlisted = |term| term <= end.term && self.crew.recoveries().all(|(_, it)| it != term);
+        let is_rival =
+            self.crew.since.term > end.term && self.own.0.recoveries().any(|(_, term)| is_unlisted(term));
+        if is_rival { &self.own.0 } else { &self.crew }
     }
+
+    fn decide_recovery(&self, ctx: &mut Context, own: HeldLog) -> Option<Finding> {
+        let me = ctx.host.id;
+        self.crew.electors().find(|member| member.host() == me)?;
+
+        // Every host must answer, not just a majority. Any one disk may be old, and only another host's log can
+        // reveal that.
+        let mut logs = BTreeMap::from([(me, self.judged(own, &self.own.0, self.member))]);
+        let mut ranks = BTreeMap::from([(me, self.own.0.rank_at(own.end))]);
+        let mut fresh = BTreeMap::new();
+        for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {
+            let (log, spare) = match self.answer(host)? {
+                Holding::Recovered { log, spare, stored, .. } => {
+                    ranks.insert(host, stored.0.rank_at(log.end));
+                    (Some(self.judged(*log, &stored.0, stored.1)), *spare)
+                }
+                Holding::Nothing { spare } => (None, *spare),
+                Holding::Replica { .. } | Holding::Retired(_) => return None,
+            };
+            logs.extend(log.map(|log| (host, log)));
+            fresh.insert(host, Some(spare).filter(|spare| spare.host() == host)?);
+        }
+        let latest_term = logs.values().map(|log| log.end.term).fold(self.crew.since.term, Term::max);
+        logs.retain(|host, log| !is_failed_attempt(&self.crew, &ranks, *host, log));
+        let census = self.census.as_ref()?;
+        let have_all_answered = census.silent(ctx, &self.crew).is_some_and(|silent| silent.is_empty());
+
+        let has_every_commit = |best: &HostId| logs.values().all(|log| log.committed <= logs[best].end);
+        let Some(best) = best_log(&self.crew, &logs).filter(has_every_commit) else {
+            // Clients give up for good on hearing this, so no host may be left that could know better.
+            let knows_better = |(_, it): (_, &Evidence)| it.is_running || it.crew.since > self.crew.since;
+            let are_all_disks_there = have_all_answered && self.hosts_lacking_a_disk(ctx).is_empty();
+            return (are_all_disks_there && !census.evidence().any(knows_better)).then_some(Finding::Lost);
+        };
+        if best != me || own.awaits_disk || !(have_all_answered || census.has_lasted(ctx, CENSUS_WITHIN)) {
+            return None;
+        }
+
+        fresh.insert(me, MemberId::new(me, ctx.host.random()));
+        let rename = |half: &[MemberId]| half.iter().map(|member| fresh[&member.host()]).collect();
+        let end = own.end;
+        let first = ctx
+            .host
+            .stations
+            .at(self.site)
+            .next()
+            .map_or(Term(0), |_| Term::least_generation_at(ctx.host.sky_time));
+        let term = latest_term.max(self.shut_out_by).max(first).jump(ctx.host.random());
+        let crew = Crew {
+            since: Position { term, index: Index(end.index.0 + 1) },
+            voters: rename(&self.crew.voters),
+            outgoing: rename(&self.crew.outgoing),
+            learners: Vec::new(),
+            reformed: term,
+            stopped_at: self.stopped_at,
+            gaps: self.crew_of_own_log(end).gaps_after_recovery(end, term),
+            ..self.crew.clone()
+        };
+        crew.is_well_formed().then_some(Finding::Reform(crew))
+    }
+}
+
+type Logs = BTreeMap<HostId, HeldLog>;
+
+/// Whether the log is that of an unconfirmed recovery which no majority would join, since their logs have a higher rank.
+/// That happens when newer disks are mounted again. It counts as an empty disk, or its term would make it the best.
+fn is_failed_attempt(crew: &Crew, ranks: &BTreeMap<HostId, Rank>, host: HostId, log: &HeldLog) -> bool {
+    let rank = ranks[&host];
+    rank.end < log.end && !crew.majority(|voter| ranks.get(&voter.host()).is_none_or(|&it| it <= rank))
+}
+
+/// The host whose log the crew carries on from, unless too little is left to be sure of any.
+///
+/// Every committed entry is on two disks. So if the most advanced log cannot be read to its end, and all of the others
+/// can, the best of those holds all that was committed.
+fn best_log(crew: &Crew, logs: &Logs) -> Option<HostId> {
+    let most_advanced = |logs: &Logs| {
+        let (&host, _) =
+            logs.iter().max_by_key(|&(&host, log)| (log.end, !log.awaits_disk, log.has_base, host))?;
+        Some(host).filter(|_| crew.majority(|member| is_whole(logs, member)))
+    };
+    let first = most_advanced(logs)?;
+    if can_carry_on(crew, logs, &logs[&first]) {
+        return Some(first);
+    }
+    let mut others = logs.clone();
+    others.remove(&first).filter(|log| log.is_damaged)?;
+    let are_all_whole = crew.electors().all(|member| member.host() == first || is_whole(&others, member));
+    most_advanced(&others).filter(|second| are_all_whole && can_carry_on(crew, &others, &others[second]))
+}
+
+/// A disk that is empty or has lost its end does not count towards a majority: it may have held a newer log.
+fn is_whole(logs: &Logs, member: MemberId) -> bool {
+    logs.get(&member.host()).is_some_and(|log| !log.is_incomplete)
+}
+
+/// Whether some base leads to the end of this log, and a majority can be sent what they lack of it.
+fn can_carry_on(crew: &Crew, logs: &Logs, best: &HeldLog) -> bool {
+    let joins_on = |log: &HeldLog| log.end.index >= best.readable_after;
+    logs.values().any(|log| log.has_base && joins_on(log))
+        && (!best.is_damaged || crew.majority(|member| logs.get(&member.host()).is_some_and(joins_on)))
 }

@@ -13,9 +13,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
     if source.is_some_and(|it| it.is_lost(ctx.now)) {
         return Some(State::Lost);
     }
-    let is_waking = source.is_some_and(|it| it.is_waking(ctx.now, member));
-    let Some(ledger) = member.ledger() else { return is_waking.then_some(State::Waking) };
-    let unconfirmed = !member.is_confirmed();
+    let (ledger, unconfirmed) = (member.ledger()?, !member.is_confirmed());
     Some(match (ledger.closure, &ledger.suspension) {
         (Closure::Closed, _) => State::Closed,
         _ if source.is_some_and(Source::is_closed_since) => State::ClosedSince,
@@ -50,13 +48,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         (Closure::Open, None) if ledger.ownership.tenure == Tenure::Past => {
             State::Disputed(Dispute::default())
         }
-        (Closure::Open, None) if member.copy().is_none() => State::Parked,
-        (Closure::Open, None) if is_waking => State::Waking,
-        (Closure::Open, None)
-            if source.is_some_and(|it| it.is_out_of_range(ctx)) && !member.parking.is_settling =>
-        {
-            State::OutOfRange
-        }
+        (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
         (Closure::Open, None) if source.is_some() && member.is_paused => State::Overloaded,
         (Closure::Open, None) if source.is_some_and(|it| it.is_stalled(ctx.now)) => State::Stalled,
         (Closure::Open, None) => {

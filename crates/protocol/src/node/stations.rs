@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
-use super::recovered_replica::RecoveredReplica;
 use super::replica::Replica;
-use crate::wire::{Continuity, FromStation, PeerBody, ToStation};
+use crate::wire::{FromStation, PeerBody, ToStation};
 use crate::{Action, HostId, SessionId, StationId, StationList, StationRecord, Time};
 
 /// How long a host is passed a station's answers after it last asked.
@@ -31,22 +30,19 @@ impl Node {
     }
 
     pub(super) fn on_station(&mut self, now: Time, from: StationId, message: FromStation) {
-        let (session, answer) = match message {
-            FromStation::Record { session, record, continuity } => (session, (*record, continuity)),
+        let (session, record) = match message {
+            FromStation::Record { session, record } => (session, *record),
             FromStation::Poll(poll) => return self.on_poll(now, from, *poll),
-            FromStation::Crew { session, hosts, is_parked } => {
-                return self.on_located(now, session, hosts, is_parked);
-            }
         };
         let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
         for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
-            self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(answer.clone())));
+            self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(record.clone())));
         }
         if let Some(successor) = self.replicas.get(&session).and_then(|it| it.successor_awaiting_answers(now))
         {
-            self.host.at(now, session).send(successor, PeerBody::FromStation(from, Box::new(answer.clone())));
+            self.host.at(now, session).send(successor, PeerBody::FromStation(from, Box::new(record.clone())));
         }
-        self.on_record(now, session, from, answer, None);
+        self.on_record(now, session, from, record, None);
     }
 
     /// Takes a station's answer, which has come directly or through `relay`.
@@ -55,21 +51,12 @@ impl Node {
         now: Time,
         session: SessionId,
         from: StationId,
-        answer: (StationRecord, Continuity),
+        record: StationRecord,
         relay: Option<HostId>,
     ) {
-        let ctx = &self.host.at(now, session);
-        match (self.replicas.get_mut(&session), self.recovered_replicas.get_mut(&session)) {
-            (Some(Replica { source: Some(source), wake, .. }), _) => {
-                *wake = now;
-                source.on_record(ctx, from, answer, relay);
-            }
-            (Some(Replica { recovery: Some(recovery), wake, .. }), _)
-            | (_, Some(RecoveredReplica { recovery, wake, .. })) => {
-                *wake = now;
-                recovery.on_record(ctx, from, answer, relay);
-            }
-            _ => {}
+        if let Some(Replica { source: Some(source), wake, .. }) = self.replicas.get_mut(&session) {
+            *wake = now;
+            source.on_record(&self.host.at(now, session), from, record, relay);
         }
     }
 }

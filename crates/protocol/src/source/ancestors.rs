@@ -2,7 +2,6 @@
 //! service rejects them, and need not say how far. A guess that was too high would shut the ancestor out for good, so
 //! the source asks the hosts over its site.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::context::Context;
@@ -28,16 +27,7 @@ impl AncestorInquiry {
             Some((awaited, ask_at)) if awaited == effect && ctx.now < ask_at => return,
             Some((awaited, _)) if awaited == effect => {
                 let me = ctx.host.id;
-                // Another service's first effect may be a later ancestor's.
-                let (effects, spec) = (&ledger.effects, &member.consensus.spec);
-                let firsts =
-                    effects.used_services().filter_map(|service| effects.next_after(service, Seq(0)));
-                let makers =
-                    firsts.map(|(first, _)| EffectKey::of(first, ctx.session, &spec.ancestors).session);
-                let makers = BTreeSet::from_iter(makers.filter(|&maker| maker != ctx.session));
-                for host in hosts.filter(|&host| host != me) {
-                    makers.iter().for_each(|&maker| ctx.send(host, PeerBody::AskTerm(maker)));
-                }
+                hosts.filter(|&host| host != me).for_each(|host| ctx.send(host, PeerBody::AskTerm(ancestor)));
             }
             _ => {}
         }
@@ -62,8 +52,9 @@ mod tests {
         let spec = SessionSpec { ancestors, ..spec() };
         steps.map(|(now, answered)| {
             let mut ledger = Ledger::default();
-            (0..3).for_each(|_| ledger.then(Step::Effect(Effect::post("/", "".into()).into())));
-            (1..=answered).for_each(|effect| ledger.then(Step::answered(effect as u64)));
+            (0..3)
+                .for_each(|_| ledger.then(Step::Effect(Effect { path: "/".into(), body: "".into() }.into())));
+            (0..answered).for_each(|_| ledger.then(Step::Answered));
             let ctx = &mut host.at(ms(now), spec.id());
             let member = member_with(ctx, spec.clone(), crew(at(1, 1), &[0, 1, 2]), ledger);
             inquiry.poll(ctx, &member, [0, 5].map(HostId).into_iter());

@@ -1,7 +1,6 @@
-//! How long commits take, and whether a source can still commit at all, as far as it may emit. Followers whose disks
-//! fail, or that lack a base, go on answering it, so its lease does not tell.
+//! Whether a source can still commit, as far as it may emit. Followers whose disks fail, or that lack a base, go on
+//! answering it, so its lease does not tell.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::follower_tracker::{FollowerTracker, SAFE_BASES};
@@ -12,40 +11,26 @@ use crate::{Index, MemberId, Time};
 /// Longer than an election or a change of crew holds commits up, and shorter than clients wait before they refuse.
 const STALLED_AFTER: Duration = Duration::from_millis(1500);
 
-/// More would only tell one long wait from another.
-const MOST_ENDS: usize = 16;
-
 pub(super) struct CommitWatch {
     committed: Index,
     /// When the source last held its lease, and committed something or had nothing to commit and could have.
     well_at: Time,
-    /// Where the log ended at each tick, as far as that is not committed yet.
-    ends: VecDeque<(Index, Time)>,
 }
 
 impl CommitWatch {
     pub fn new(now: Time) -> Self {
-        Self { committed: Index(0), well_at: now, ends: VecDeque::new() }
+        Self { committed: Index(0), well_at: now }
     }
 
     pub fn observe(&mut self, ctx: &Context, member: &Member, tracker: &FollowerTracker) {
         let (now, consensus) = (ctx.now, &member.consensus);
         let before = std::mem::replace(&mut self.committed, consensus.rebuildable());
         let is_idle = self.committed >= consensus.end().index;
-        self.ends.retain(|&(end, _)| end > self.committed);
-        if !is_idle && self.ends.len() < MOST_ENDS {
-            self.ends.push_back((consensus.end().index, now));
-        }
         if consensus.has_lease(now)
             && (self.committed > before || (is_idle && could_commit(ctx, member, tracker)))
         {
             self.well_at = now;
         }
-    }
-
-    /// The oldest entry that is not committed has waited for at least this long.
-    pub fn wait(&self, now: Time) -> Duration {
-        self.ends.front().map_or(Duration::ZERO, |&(_, since)| now.since(since))
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -57,7 +42,7 @@ impl CommitWatch {
 fn could_commit(ctx: &Context, member: &Member, tracker: &FollowerTracker) -> bool {
     let can_write = |&voter: &MemberId| match tracker.get(voter) {
         Some(follower) => follower.current(ctx.now).is_some_and(|report| !report.is_disk_stalled),
-        None => !ctx.host.delays.is_disk_stalled(ctx.now),
+        None => !ctx.host.sync_times.is_stalled(ctx.now),
     };
     tracker.base_holders(member).into_iter().filter(can_write).count() >= SAFE_BASES
 }

@@ -227,10 +227,11 @@ impl Confirmation {
                 self.dispute.has_seal |= seals.proves(client, hello);
             }
         }
-        if let Some((applied, held)) = effects.objection(&ledger.effects)
-            && (applied > held || self.dispute.service.is_none_or(|(applied, held)| applied <= held))
+        if let Some(seen) = effects.position.flatten()
+            && self.dispute.service != Some((seen.effects, ledger.effects.last()))
+            && !ledger.accounts_for(seen)
         {
-            self.dispute.service = Some((applied, held));
+            self.dispute.service = Some((seen.effects, ledger.effects.last()));
         }
         (self.dispute != before).then(|| Note::Disputed(Box::new(self.dispute.clone())))
     }
@@ -454,7 +455,7 @@ mod tests {
                 complaint: None,
             };
             let mut confirmation = unopposed();
-            confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::default(), seals);
+            confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
             (confirmation.is_disputed(), confirmation.is_in_doubt())
         };
         let joins = Step::Joined(client);
@@ -472,9 +473,8 @@ mod tests {
 
     #[test]
     fn a_service_that_is_ahead_of_the_log_is_noted_once() {
-        let (mut confirmation, mut effects) = (unopposed(), Effects::default());
-        let position = ServicePosition { effects: Seq(1), digest: Digest(1), term: Term(1) };
-        effects.on_answer(ms(0), Default::default(), crate::ServiceAnswer::Position(Some(position)));
+        let (mut confirmation, mut effects) = (unopposed(), Effects::after(Seq(0)));
+        effects.position = Some(Some(ServicePosition { effects: Seq(1), digest: Digest(1), term: Term(1) }));
         let is_noted = [(); 2].map(|()| {
             let (ledger, clients) = Default::default();
             confirmation.hear_objections(&ledger, &clients, &effects, SealKey::default()).is_some()

@@ -20,12 +20,6 @@ pub(super) struct FactsExchange {
     reported_at: Time,
 }
 
-impl FactsExchange {
-    pub fn reported(&self) -> &Facts {
-        &self.reported
-    }
-}
-
 impl Source {
     /// Call it before anything is emitted or confirmed. Returns the session's tombstone if an operator has closed it by
     /// force at a station.

@@ -26,7 +26,6 @@ impl Source {
     /// holds more than this crew is for its own host to judge. Until this source has a copy, no base of the crew's may
     /// have been read since a restart, and all of them may be rotten.
     pub fn on_recovery_probe(&mut self, ctx: &mut Context, member: &Member, probe: &RecoveryProbe) {
-        self.put_off_parking(ctx.now);
         let crew = member.consensus.crew();
         // It may have a sound base, and be invited back.
         if probe.committed.term < crew.reformed {

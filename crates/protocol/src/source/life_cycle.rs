@@ -29,7 +29,6 @@ pub(super) struct LifeCycle {
     retry_at: Option<Time>,
     closure: Closure,
     is_final: bool,
-    is_parked: bool,
     ownership: Ownership,
     upgrades: u64,
     saving: Saving,
@@ -66,7 +65,6 @@ impl LifeCycle {
             retry_at: None,
             closure: ledger.closure,
             is_final: ledger.is_final,
-            is_parked: ledger.parked.is_some(),
             ownership: ledger.ownership,
             upgrades: ledger.upgrades.attempts,
             saving: ledger.saving,
@@ -298,26 +296,7 @@ impl LifeCycle {
     }
 
     pub fn is_open_for_turns(&self) -> bool {
-        self.is_in_service() && !self.is_parked
-    }
-
-    /// Whether it runs turns, or would if it were not parked.
-    pub fn is_in_service(&self) -> bool {
         !self.suspended && self.is_otherwise_open()
-    }
-
-    pub fn is_parked(&self) -> bool {
-        self.is_parked && self.closure != Closure::Closed
-    }
-
-    pub fn park(&mut self) {
-        self.is_parked = true;
-        self.notes.push(Note::Parked);
-    }
-
-    pub fn wake(&mut self, parked_for: Duration) {
-        self.is_parked = false;
-        self.notes.push(Note::Woke { millis: parked_for.as_millis() as u64 });
     }
 
     fn is_otherwise_open(&self) -> bool {

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::member::Member;
 use crate::timing::OFFER_USED_WITHIN;
 use crate::wire::{PeerBody, Welcome};
-use crate::{Crew, Exclusion, HOT, HostId, Index, MemberId, Position, Time};
+use crate::{Crew, Exclusion, HOT, HostId, Index, MemberId, Time};
 
 const MAX_LEARNERS: usize = 3;
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,8 +44,6 @@ pub(super) struct MembershipManager {
     resend_at: Time,
     settled_at: Time,
     hot_voter_due: Option<Time>,
-    /// Every voter reported that it had applied this crew, before the session was parked.
-    pub parked_crew: Option<Position>,
 }
 
 impl MembershipManager {
@@ -56,7 +54,6 @@ impl MembershipManager {
             resend_at: now,
             settled_at: now + SETTLE,
             hot_voter_due: None,
-            parked_crew: None,
         }
     }
 
@@ -90,11 +87,6 @@ impl MembershipManager {
             return Some(Crew { outgoing: Vec::new(), ..crew });
         }
 
-        if member.parking.is_settling {
-            self.invitations.clear();
-            let (_, others) = crew.learners.split_first()?;
-            return Some(Crew { learners: others.to_vec(), ..crew.clone() });
-        }
         let settling = now < self.settled_at
             && !placement.is_losing_majority(ctx, &crew, tracker)
             && placement.early_cause(ctx).is_none()
@@ -154,11 +146,7 @@ impl MembershipManager {
         let missing: Vec<_> =
             wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {
-            let limit = if invitation.accepted.is_some() {
-                OFFER_USED_WITHIN
-            } else {
-                ANSWER_WITHIN + ctx.host.delays.grace(now)
-            };
+            let limit = if invitation.accepted.is_some() { OFFER_USED_WITHIN } else { ANSWER_WITHIN };
             let expired = now.since(invitation.since) > limit;
             if expired && invitation.accepted.is_none() {
                 placement.exclude(ctx, host, Exclusion::Silent);
@@ -178,16 +166,15 @@ impl MembershipManager {
         let crew = member.consensus.crew();
         let voters =
             tracker.iter().filter(|(voter, follower)| crew.voters.contains(voter) && !follower.is_lost(now));
-        if self.parked_crew != Some(crew.since)
-            && !voters
-                .into_iter()
-                .all(|(_, follower)| follower.report.as_ref().is_some_and(|r| r.crew >= crew.since))
+        if !voters
+            .into_iter()
+            .all(|(_, follower)| follower.report.as_ref().is_some_and(|r| r.crew >= crew.since))
         {
             self.resend_at = now;
             return;
         }
         // A lost member is replaced without waiting to hear how fast its replacement is.
-        let can_wait = !placement.is_waking && !tracker.iter().any(|(_, follower)| follower.is_lost(now));
+        let can_wait = !tracker.iter().any(|(_, follower)| follower.is_lost(now));
         for &host in missing.iter().filter(|&&host| !placement.is_excluded(host)) {
             if can_wait && placement.is_unmeasured(host) {
                 self.resend_at = now + RESEND_INTERVAL / 10;
@@ -215,8 +202,7 @@ impl MembershipManager {
         let start = holders.map(|(_, follower)| follower.matched).fold(consensus.applied(), Index::min);
         // No base can be cut during a turn, or without a copy. Any newcomer may have to replace a lost voter, and must
         // then be able to use one that is on a disk already.
-        let is_held_up =
-            member.has_long_turns(ctx.now) || member.lacks_memory || member.parked_at().is_some();
+        let is_held_up = member.has_long_turns(ctx.now) || member.lacks_memory;
         let stored = tracker.bases(member).into_iter().map(|(_, base)| base).filter(|_| is_held_up);
         let start = stored.fold(start, Index::min);
         let start = outline.position(start).unwrap_or(outline.start);
@@ -319,12 +305,6 @@ fn swap(
     let ends_the_wait = |it: MemberId, follower: &Follower| {
         clients_wait && can_serve(it, follower) && !placement.is_excluded(it.host())
     };
-    // A silent voter may only be behind a full link, and hold the one base that will not fly out of reach.
-    let may_have_last_base = |voter: MemberId, follower: &Follower| {
-        !follower.is_dead()
-            && !placement.is_leaving(voter.host())
-            && holders.iter().all(|&it| it == voter || placement.is_leaving(it.host()))
-    };
     let learners = tracker.iter().filter(|&(it, follower)| {
         crew.learners.contains(&it)
             && (wanted(it) || ends_the_wait(it, follower))
@@ -342,7 +322,6 @@ fn swap(
         let priority = |(voter, follower): (MemberId, &Follower)| match () {
             () if voter.host() == learner.host() => Some((0, voter)),
             () if bases_without(voter) < SAFE_BASES || !others_answer(voter) => None,
-            () if !seeded.has_base() && may_have_last_base(voter, follower) => None,
             () if follower.is_lost(now) => Some((1, voter)),
             () if saves_majority && placement.is_leaving(voter.host()) => Some((2, voter)),
             () if wanted(voter) && ends_the_wait(learner, seeded) => {

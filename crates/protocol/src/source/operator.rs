@@ -5,11 +5,11 @@ use std::time::Duration;
 use super::Source;
 use super::confirmation::Confirmation;
 use super::life_cycle::LifeCycle;
+use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Hello, Request, Resume, Role, State};
 use crate::{
-    ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, ServiceName, SessionId, StationId, Time,
-    Upgrade,
+    ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
 };
 
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
@@ -129,8 +129,8 @@ impl Source {
         open.is_some_and(|(pipeline, committed)| pipeline.log_rejections(rejections, committed))
     }
 
-    pub fn has_answer(&self, service: &ServiceName, effect: Seq) -> bool {
-        self.pipeline.as_ref().is_some_and(|pipeline| pipeline.has_answer(service, effect))
+    pub fn last_answered(&self) -> Seq {
+        self.pipeline.as_ref().map_or(Seq(0), Pipeline::last_answered)
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {

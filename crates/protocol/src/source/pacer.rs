@@ -1,4 +1,4 @@
-//! How fast the backlog of a client that was refused may be run, and a long answer logged.
+//! How fast the backlog of a client that was refused may be run.
 //!
 //! Run at full speed, a backlog takes many times its session's share of every link to a follower, and so gets other
 //! sessions refused in turn. It should use only spare capacity. The sign that nothing is left is a standing queue:
@@ -13,8 +13,6 @@ use crate::{MemberId, Time};
 /// Bytes of input a second. The least is enough for steady progress, which keeps the client from refusing again.
 const FIRST_RATE: f64 = (2 << 20) as f64;
 const LEAST_RATE: f64 = (64 << 10) as f64;
-/// A long answer is one session's own doing. Backlogs begin more slowly, since a fault releases many at once.
-const FIRST_ANSWER_RATE: f64 = (16 << 20) as f64;
 /// The rate is changed once in this long, which is time for a report from each follower.
 const ROUND: Duration = Duration::from_millis(50);
 /// The most that a round multiplies the rate by, which is also the initial growth, and the factor after a queue is
@@ -40,19 +38,14 @@ const BASELINE_LIFE: Duration = Duration::from_secs(5);
 const OVERDUE: Duration = Duration::from_millis(60);
 /// A follower that has not reported for this long is lost, and says nothing about any link.
 const STALE: Duration = Duration::from_secs(1);
-/// A batch holds as many bytes as the present rate allows in this time. One that is late, because its host is busy, also
-/// makes up for that time, up to a limit.
+/// A batch holds as many bytes as the present rate allows in this time.
 const BURST: Duration = Duration::from_millis(5);
-const MOST_MADE_UP: Duration = Duration::from_millis(50);
-/// A batch costs far more than an input, so a low rate is kept by fewer batches and not by smaller ones.
-const LEAST_BATCH_BYTES: usize = 3 << 10;
 
 #[derive(Default)]
 pub(super) struct Pacer {
     paths: BTreeMap<MemberId, Path>,
-    /// `None` while no client has such a backlog, and no answer has parts left.
+    /// `None` while no client has such a backlog.
     limit: Option<Limit>,
-    has_backlog: bool,
 }
 
 struct Limit {
@@ -61,8 +54,6 @@ struct Limit {
     /// Delay that is tolerated beyond the usual.
     allowance: Duration,
     next_batch: Time,
-    /// How late that batch is, as far as it may make up for it.
-    late: Duration,
     round_ends: Time,
     /// Bytes run in this round.
     used: usize,
@@ -95,26 +86,21 @@ impl Pacer {
         (path.latest[0], path.least[0], path.heard_at) = (sample, sample.min(path.least[0]), now);
     }
 
-    /// Answers do not count. An app may fetch one after another, and a slow follower would then be excused for ever.
     pub fn is_pacing(&self) -> bool {
-        self.has_backlog
+        self.limit.is_some()
     }
 
-    /// When the next batch of a backlog may be run, or the next part of an answer.
-    pub fn poll(&mut self, now: Time, has_backlog: bool, has_parts: bool) -> Time {
-        if !std::mem::replace(&mut self.has_backlog, has_backlog) && has_backlog {
-            self.limit = None;
-        }
-        if !has_backlog && !has_parts {
+    /// When the next batch of a backlog may be run.
+    pub fn poll(&mut self, now: Time, has_backlog: bool) -> Time {
+        if !has_backlog {
             self.limit = None;
             return now;
         }
         let first = Limit {
-            rate: if has_backlog { FIRST_RATE } else { FIRST_ANSWER_RATE },
+            rate: FIRST_RATE,
             growth: MOST_GROWTH,
             allowance: Duration::ZERO,
             next_batch: now,
-            late: Duration::ZERO,
             round_ends: now + ROUND,
             used: 0,
         };
@@ -124,20 +110,16 @@ impl Pacer {
             let signal = heard.map(|path| path.signal(now, limit.allowance)).max();
             limit.end_round(now, signal.unwrap_or(Signal::Unsure));
         }
-        limit.late = now.since(limit.next_batch).min(MOST_MADE_UP);
         limit.next_batch
     }
 
     pub fn batch_bytes(&self) -> usize {
-        let allowed = |limit: &Limit| (limit.rate * (BURST + limit.late).as_secs_f64()) as usize;
-        self.limit.as_ref().map_or(usize::MAX, allowed).max(LEAST_BATCH_BYTES)
+        self.limit.as_ref().map_or(usize::MAX, |limit| (limit.rate * BURST.as_secs_f64()) as usize)
     }
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
         if let Some(limit) = &mut self.limit {
-            let lasts = Duration::from_secs_f64(bytes as f64 / limit.rate)
-                .saturating_sub(limit.late)
-                .min(LONGEST_PACING_GAP);
+            let lasts = Duration::from_secs_f64(bytes as f64 / limit.rate).min(LONGEST_PACING_GAP);
             (limit.next_batch, limit.used) = (limit.next_batch.max(now) + lasts, limit.used + bytes);
         }
     }
@@ -194,24 +176,11 @@ mod tests {
                 let delay = if now % 4500 == 0 { 0 } else { least + random % jitter };
                 pacer.on_round_trip(ms(now), member(follower), Duration::from_millis(7 + delay));
             }
-            if pacer.poll(ms(now), true, false) <= ms(now) {
+            if pacer.poll(ms(now), true) <= ms(now) {
                 pacer.charge(ms(now), pacer.batch_bytes().min(1 << 20));
             }
         }
         pacer.limit.unwrap().rate
-    }
-
-    #[test]
-    fn a_host_that_is_slow_to_run_each_batch_still_serves_at_the_least_rate() {
-        let (mut pacer, mut served) = (Pacer::default(), 0);
-        for now in (0..6_000).step_by(40) {
-            pacer.on_round_trip(ms(now), member(1), Duration::from_millis(if now == 0 { 7 } else { 300 }));
-            if pacer.poll(ms(now), true, false) <= ms(now) {
-                served += if now >= 5_000 { pacer.batch_bytes() } else { 0 };
-                pacer.charge(ms(now), pacer.batch_bytes());
-            }
-        }
-        assert!((0.9..1.1).contains(&(served as f64 / LEAST_RATE)), "{served} bytes in a second");
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::follower_tracker::FollowerTracker;
 use super::placement::Placement;
 use crate::member::Member;
-use crate::{Index, MemberId, Time};
+use crate::{MemberId, Time};
 
 /// Time for every voter that is alive to have said what it holds.
 const REPORTS_WITHIN: Duration = Duration::from_millis(200);
@@ -38,7 +38,7 @@ pub(super) fn waiting(
         return crew.members().collect();
     }
     let window = |holder: MemberId| placement.window(holder.host(), now);
-    bases.sort_by_key(|&(holder, base)| Reverse(merit(now, holder, base, placement)));
+    bases.sort_by_key(|&(holder, base)| Reverse((window(holder).min(LONG_ENOUGH), base)));
     let holders = || bases.iter().map(|&(holder, _)| (holder, state(now, holder, member, tracker)));
 
     let in_range =
@@ -59,21 +59,6 @@ pub(super) fn waiting(
     let none_is_hot_yet =
         in_range(CopyState::Hot) == 0 && in_range(CopyState::Cold) + in_range(CopyState::Unloaded) > 0;
     voters.chain(crew.learners.iter().copied().filter(|_| none_is_hot_yet)).collect()
-}
-
-/// The member that would load first, if the power were cut now. Only its base need be recent.
-pub(super) fn first(
-    now: Time,
-    member: &Member,
-    tracker: &FollowerTracker,
-    placement: &Placement,
-) -> Option<MemberId> {
-    let bases = tracker.bases(member).into_iter();
-    bases.max_by_key(|&(holder, base)| merit(now, holder, base, placement)).map(|(holder, _)| holder)
-}
-
-fn merit(now: Time, holder: MemberId, base: Index, placement: &Placement) -> (Duration, Index) {
-    (placement.window(holder.host(), now).min(LONG_ENOUGH), base)
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -3,19 +3,16 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::wire::{Continuity, HostRequest, PeerBody, ToStation};
+use crate::wire::{HostRequest, PeerBody, ToStation};
 use crate::{Action, HostId, Rank, StationId, StationRecord, Time};
 
 /// After this long without an answer, the next host in range is tried as a relay.
 const RELAY_AFTER: Duration = Duration::from_millis(50);
-/// A recovery does not know which hosts are in range. It tries all that are near the site within this many rounds.
-const MOST_TRIES: usize = 12;
 
 pub(super) struct StationLink {
     pub id: StationId,
     /// As of its last answer.
     pub record: Option<StationRecord>,
-    pub continuity: Continuity,
     /// The highest mark in any answer. The last may be from another process with its credential, which knows less.
     pub highest_mark: Option<Rank>,
     /// When it was last sent anything.
@@ -33,7 +30,6 @@ impl StationLink {
         Self {
             id,
             record: None,
-            continuity: Continuity::default(),
             highest_mark: None,
             asked_at: None,
             unanswered_since: None,
@@ -47,8 +43,7 @@ impl StationLink {
         let mut relays = Vec::from_iter(self.relay);
         if !in_range.is_empty() && ctx.now >= waits_since.max(self.tried.1) + RELAY_AFTER {
             self.tried = (self.tried.0 + 1, ctx.now);
-            let first = self.tried.0 % in_range.len().min(MOST_TRIES);
-            relays.extend(in_range[first..].iter().step_by(MOST_TRIES));
+            relays.push(in_range[self.tried.0 % in_range.len()]);
             relays.dedup();
         }
         for relay in relays {
@@ -58,8 +53,7 @@ impl StationLink {
         self.asked_at = Some(ctx.now);
     }
 
-    pub fn on_answer(&mut self, record: StationRecord, continuity: Continuity, relay: Option<HostId>) {
-        self.continuity = continuity;
+    pub fn on_answer(&mut self, record: StationRecord, relay: Option<HostId>) {
         self.highest_mark = self.highest_mark.max(record.mark);
         (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
     }

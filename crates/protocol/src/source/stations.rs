@@ -1,14 +1,12 @@
 //! What a source asks of its site's stations: to note its commits, or to grant its recovery.
 
-mod parked;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::station_link::StationLink;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
-use crate::wire::{Continuity, HostRequest};
+use crate::wire::HostRequest;
 use crate::{HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
 
 /// Every station is sent a note this often, whether or not anything waits for it.
@@ -19,7 +17,7 @@ const REPEAT_AFTER: Duration = Duration::from_millis(50);
 /// and a handover would not help them.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
-pub(crate) struct Stations {
+pub(super) struct Stations {
     site: SiteName,
     /// By number: those that the configuration or any record lists, unless they are revoked.
     links: BTreeMap<u32, StationLink>,
@@ -60,7 +58,7 @@ impl<T: Ord + Copy> Noting<T> {
 
 /// What the stations say of a recovered log.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) enum Marks {
+pub(super) enum Marks {
     /// The site has no station.
     #[default]
     Unlisted,
@@ -79,19 +77,12 @@ impl Stations {
         let site = consensus.spec.site;
         // No host can hold the session with a configuration from before it was founded.
         let founding = ctx.host.stations.at(site).filter(|_| consensus.is_first_term());
-        let mut stations = Self { inherited: consensus.end().index - 1, ..Self::of(ctx, site) };
-        stations.relied_on.extend(founding);
-        stations
-    }
-
-    /// For a host that has nothing to have noted.
-    pub fn of(ctx: &Context, site: SiteName) -> Self {
         let mut stations = Self {
             site,
             links: BTreeMap::new(),
-            relied_on: BTreeSet::new(),
+            relied_on: founding.collect(),
             in_range: Vec::new(),
-            inherited: Index(0),
+            inherited: consensus.end().index - 1,
             committed: None,
             committed_effects: Seq(0),
             ranks: Noting::default(),
@@ -128,11 +119,11 @@ impl Stations {
         &mut self,
         ctx: &Context,
         from: StationId,
-        (record, continuity): (StationRecord, Continuity),
+        record: StationRecord,
         relay: Option<HostId>,
     ) {
         let Some(link) = self.links.get_mut(&from.number).filter(|link| link.id == from) else { return };
-        link.on_answer(record.clone(), continuity, relay);
+        link.on_answer(record.clone(), relay);
         if record.is_relied_on {
             self.relied_on.extend(record.stations.iter().chain([&from.number]));
         }
@@ -206,9 +197,7 @@ impl Stations {
 
     /// Sends the notes that are due. A crew that is not confirmed only reads the records.
     pub fn send_notes(&mut self, ctx: &mut Context, consensus: &Consensus) {
-        // An earlier source that still has its lease must be able to say that nothing later has been noted.
-        let may_note = self.committed.is_some() && consensus.are_earlier_leases_over(ctx.now);
-        if !may_note && consensus.crew().is_confirmed() {
+        if self.committed.is_none() && consensus.crew().is_confirmed() {
             return;
         }
         let is_awaited = self.ranks.is_awaited() || self.effects.is_awaited();
@@ -216,10 +205,7 @@ impl Stations {
         let is_unanswered = self.links.values().all(|link| !link.unanswered_for(ctx.now).is_zero());
         let mut due = Vec::new();
         for (&number, link) in &self.links {
-            let is_untold = |it: &StationRecord| {
-                (self.relied_on.contains(&number) && !it.is_relied_on)
-                    || link.continuity.unbroken_among.is_empty()
-            };
+            let is_untold = |it: &StationRecord| self.relied_on.contains(&number) && !it.is_relied_on;
             let is_urgent = match (&link.record, self.committed) {
                 (None, _) if self.ranks.noted.is_none() => true,
                 (_, None) => false,
@@ -236,14 +222,11 @@ impl Stations {
             }
         }
         for number in due {
-            let link = &self.links[&number];
             let request = self.committed.map_or(HostRequest::Read, |rank| HostRequest::Note {
                 rank,
                 last_effect: self.committed_effects,
                 stations: self.links.keys().copied().collect(),
                 is_relied_on: self.relied_on.contains(&number),
-                start: (link.record.is_some() && consensus.has_lease(ctx.now))
-                    .then_some(link.continuity.start),
             });
             self.prompted.remove(&number);
             self.send(ctx, number, request);
@@ -257,28 +240,6 @@ impl Stations {
         if let Some(link) = self.links.get_mut(&number) {
             link.send(ctx, request, &self.in_range);
         }
-    }
-
-    /// Reads every record, and then each again once a second.
-    pub fn read(&mut self, ctx: &mut Context) {
-        self.follow_list(ctx);
-        for link in self.links.values_mut() {
-            let interval = if link.record.is_some() { NOTE_EVERY } else { REPEAT_AFTER };
-            if link.asked_at.is_none_or(|at| ctx.is_due(at + interval)) {
-                link.send(ctx, HostRequest::Read, &self.in_range);
-            }
-        }
-    }
-
-    /// A station that may have noted more than any record now shows: it has restarted or been revoked since a source was
-    /// last heard.
-    pub fn broken(&self) -> Option<StationId> {
-        let answered = self.links.values().filter(|link| link.record.is_some());
-        let restarted = answered.filter(|link| link.continuity.unbroken_among.is_empty());
-        let listed = self.links.values().flat_map(|link| &link.continuity.unbroken_among);
-        let mut revoked = listed.filter(|number| !self.links.contains_key(number));
-        let revoked = revoked.next().map(|&number| StationId { site: self.site, number });
-        revoked.into_iter().chain(restarted.map(|link| link.id)).next()
     }
 
     /// What they say of a recovered log of this rank.

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 
 use super::connections::Connections;
+use super::effects::Effects;
 use crate::back_pressure::HOLD_CLIENT_BYTES;
 use crate::context::Host;
 use crate::fixtures::ms;
@@ -61,6 +62,12 @@ impl Harness {
         this.commit();
         assert_eq!(this.serve().len(), 1);
         this
+    }
+
+    fn actions(&mut self) -> Vec<Action> {
+        let mut actions = Vec::new();
+        self.host.drain(&mut actions);
+        actions
     }
 
     fn serve(&mut self) -> Vec<Emit> {
@@ -438,6 +445,47 @@ fn inputs_that_were_not_run_are_handed_on_under_their_own_numbers() {
         (inputs.holder, inputs.first, &inputs.payloads[..]),
         (HOLDER, Seq(2), &["b", "c"].map(Bytes::from)[..])
     );
+}
+
+/// A call that an earlier pipeline of this term made can be answered at any time.
+#[test]
+fn only_the_answer_that_is_awaited_is_logged() {
+    let mut effects = Effects::after(Seq(4));
+    let answer = |number| ServiceAnswer::Effect { number: Seq(number), status: 200, body: Bytes::new() };
+    let logged = [4, 6, 5, 5, 6].map(|number| effects.on_answer(ms(0), answer(number)).is_some());
+    assert_eq!(logged, [false, false, true, false, true]);
+}
+
+/// Attempts to connect run out after 2, 4, 8 and 16 s. The next has 32, and must not be cut short by a handover. If it
+/// connects, its lease has ended and it fails all the same, so nor must the call after it.
+#[test]
+fn calls_have_been_failing_only_from_the_first_failure_to_the_last() {
+    let mut effects = Effects::after(Seq(0));
+    for at in [2000, 6000, 14_000, 30_000, 48_000] {
+        effects.on_answer(ms(at), ServiceAnswer::Failed);
+    }
+    assert_eq!(effects.failing_for().as_secs(), 28);
+    effects.on_answer(ms(48_200), ServiceAnswer::Effect { number: Seq(1), status: 200, body: Bytes::new() });
+    assert!(effects.failing_for().is_zero());
+}
+
+#[test]
+fn the_service_is_asked_its_position_one_call_at_a_time_until_it_answers() {
+    let (mut it, mut effects) = (Harness::new(), Effects::after(Seq(0)));
+    let asks = |it: &mut Harness, effects: &mut Effects, now| {
+        effects.ask_position(&mut it.host.at(ms(now), SessionId::default()), Term(1), Time::NEVER);
+        !it.actions().is_empty()
+    };
+    let answer = |it: &mut Harness, effects: &mut Effects, now, answer| {
+        let answer = it.host.at(ms(now), SessionId::default()).attempts().on_answer(ms(now), Term(1), answer);
+        effects.on_answer(ms(now), answer);
+    };
+    let (it, effects) = (&mut it, &mut effects);
+    assert!(asks(it, effects, 0) && !asks(it, effects, 1000));
+    answer(it, effects, 1000, ServiceAnswer::Failed);
+    assert!(!asks(it, effects, 1099) && asks(it, effects, 1100));
+    answer(it, effects, 1100, ServiceAnswer::Position(None));
+    assert!(!asks(it, effects, 2000));
 }
 
 #[test]

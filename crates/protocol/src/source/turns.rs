@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::member::Member;
 use crate::timing::FIRST_TURN_RETRY;
 use crate::wire::Inputs;
-use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, ServiceAnswer, ServiceName, Time, Usage};
+use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, ServiceAnswer, Time, Usage};
 
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
@@ -23,7 +23,7 @@ impl Source {
         if self.pipeline.is_none()
             && let Some(copy) = member.copy().filter(|copy| copy.is_at(member.consensus.end()))
         {
-            self.pipeline = Some(Pipeline::open(now, copy, &member.consensus));
+            self.pipeline = Some(Pipeline::open(now, copy, &member.consensus, self.has_stray_call));
             member.reopen_hellos();
         }
         self.pipeline.is_some()
@@ -42,20 +42,11 @@ impl Source {
         None
     }
 
-    pub fn on_answer(&mut self, now: Time, service: ServiceName, answer: ServiceAnswer) {
+    pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {
+        self.has_stray_call = false;
         if let Some(pipeline) = &mut self.pipeline {
-            pipeline.on_answer(now, service, answer);
+            pipeline.on_answer(now, answer);
         }
-    }
-
-    /// Whether it is serving, and has nothing that waits for its copy or its log.
-    pub fn is_steady(&self) -> bool {
-        !self.needs_review && self.pipeline.as_ref().is_some_and(Pipeline::is_steady)
-    }
-
-    /// When a steady source next runs a batch, if no event comes.
-    pub fn next_batch(&self, member: &Member) -> Option<Time> {
-        Some(self.pipeline.as_ref()?.next_batch(member.copy()?.released()))
     }
 
     /// Logs the turns that the copy has run.
@@ -107,7 +98,8 @@ impl Source {
         self.pipeline.map_or_else(Vec::new, Pipeline::into_unrun_inputs)
     }
 
-    pub(super) fn drop_pipeline(&mut self, member: &Member) {
+    fn drop_pipeline(&mut self, member: &Member) {
+        self.has_stray_call |= self.pipeline.as_ref().is_some_and(Pipeline::is_calling);
         (self.pipeline, self.inherited) = (None, member.consensus.end().index);
     }
 }

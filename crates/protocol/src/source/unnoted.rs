@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::connections::Connections;
 use super::stations::Stations;
 use super::{Handover, Source};
 use crate::context::Context;
@@ -44,17 +43,15 @@ impl Unnoted {
         ctx: &mut Context,
         stations: &mut Stations,
         clients: &LocalClients,
-        mut connections: Option<&mut Connections>,
         lease: Option<Time>,
     ) {
         let (now, shown) = (ctx.now, std::mem::take(&mut ctx.shown));
         let Some(lease) = lease else { return self.messages.clear() };
         ctx.lease = lease;
         while self.messages.pop_front_if(|(held, ..)| now.since(held.since) > MESSAGE_LIFE).is_some() {}
-        while let Some((held, client, mut message)) =
+        while let Some((_, client, message)) =
             self.messages.pop_front_if(|(held, ..)| stations.is_noted(held.rank))
         {
-            connections.iter_mut().for_each(|it| it.on_held(now, held.since, client, &mut message));
             ctx.reply(client, message.into());
         }
         // Only a log that was closed serves without a confirmation. No other history can follow it.
@@ -99,7 +96,7 @@ impl Unnoted {
         let recent = self.messages.drain(..).take_while(|(held, ..)| now.since(held.since) < PASS_ON_WITHIN);
         let emit = |(held, client, message): (Held, _, _)| match message {
             Shown::Emit(emit) => Some((held.rank, client, emit)),
-            _ => None,
+            Shown::Refused { .. } => None,
         };
         recent.filter_map(emit).collect()
     }

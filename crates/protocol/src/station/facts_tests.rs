@@ -39,13 +39,12 @@ fn nothing() -> Holdings {
         listed_from: Some(SessionId::default()),
         next: None,
         sample: None,
-        open_sessions: None,
     }
 }
 
 #[test]
 fn a_name_is_synced_before_the_answer_and_the_second_to_announce_it_sees_the_first() {
-    let mut station = Station::new([], 0);
+    let mut station = Station::new([]);
     for (session, namesakes) in [(SESSION, 1), (OTHER, 2)] {
         let request = StationRequest::Announce(session, Facts::of_spec(&spec()).into());
         assert_eq!(answers(&mut station, StationInput::Operator { from: (), request }), None);
@@ -65,7 +64,7 @@ fn a_station_vouches_only_for_the_hosts_that_have_refilled_it_once_there_is_any_
         (None, Holdings { sample: Some(SESSION), ..nothing() }),
         (None, Holdings { sessions: vec![(SESSION, Remains::Log(facts, None))], ..nothing() }),
     ] {
-        let mut station = Station::new(disk, 0);
+        let mut station = Station::new(disk);
         assert_eq!(coverage(&mut station), Coverage::Of([].into()));
         list(&mut station, Holdings { next: Some(OTHER), ..holdings });
         assert_eq!(coverage(&mut station), Coverage::Of([].into()));
@@ -102,7 +101,7 @@ fn record(session: SessionId, facts: Facts) -> StationInput<()> {
 
 #[test]
 fn an_operators_answer_waits_for_the_last_write_that_it_shows() {
-    let mut station = Station::new([], 0);
+    let mut station = Station::new([]);
     let tickets = [SESSION, OTHER].map(|session| {
         let ticket = station.ticket;
         assert_eq!(answers(&mut station, record(session, Facts::of_spec(&spec()))), None);
@@ -114,7 +113,7 @@ fn an_operators_answer_waits_for_the_last_write_that_it_shows() {
 
 #[test]
 fn a_site_is_new_only_once_every_host_in_reach_has_listed_its_sessions_from_the_start() {
-    let (mut station, second) = (Station::new([], 0), ProcessId { host: HostId(1), ..HOST });
+    let (mut station, second) = (Station::new([]), ProcessId { host: HostId(1), ..HOST });
     station.handle(ms(0), StationInput::InReach(vec![(HOST, ()), (second, ())]));
     list(&mut station, nothing());
     // It answers a poll from before the station restarted.
@@ -135,7 +134,7 @@ fn poll_of(station: &mut Station<()>, now: u64, host: ProcessId) -> Poll {
 #[test]
 fn a_session_is_called_missing_only_after_four_seconds_and_once_every_known_voter_lacks_it() {
     let is_missing = |facts, lacking: u32, now| {
-        let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })], 0);
+        let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })]);
         poll_of(&mut station, 0, HOST);
         for from in (0..lacking).map(|host| ProcessId { host: HostId(host), ..HOST }) {
             list(&mut station, Holdings { from, sessions: vec![(SESSION, Remains::Nothing)], ..nothing() });
@@ -150,7 +149,7 @@ fn a_session_is_called_missing_only_after_four_seconds_and_once_every_known_vote
 
 #[test]
 fn hosts_hear_of_a_forced_close_only_once_it_is_synced() {
-    let mut station = Station::new([], 0);
+    let mut station = Station::new([]);
     station.handle(ms(0), record(SESSION, Facts { end: End::Discarded, ..Facts::of_spec(&spec()) }));
     assert_eq!(poll_of(&mut station, 0, HOST).discarded, []);
     station.handle(ms(0), StationInput::Synced(Ticket(1)));
@@ -161,7 +160,7 @@ fn hosts_hear_of_a_forced_close_only_once_it_is_synced() {
 fn the_tombstone_of_an_earlier_generation_does_not_end_a_session() {
     for (generation, end) in [(4, End::Open), (5, End::Closed)] {
         let mark = Some(Rank { generation: Term(5), end: at(5, 9) });
-        let mut station = Station::new([(SESSION, StationRecord { mark, ..StationRecord::default() })], 0);
+        let mut station = Station::new([(SESSION, StationRecord { mark, ..StationRecord::default() })]);
         let crew = LastCrew { generation: Term(generation), since: at(generation, 3), voters: Vec::new() };
         let facts = Facts { end: End::Closed, ..Facts::default() };
         let sessions = vec![(SESSION, Remains::Closed { facts, crew, is_committed: true })];
@@ -174,40 +173,9 @@ fn the_tombstone_of_an_earlier_generation_does_not_end_a_session() {
 #[test]
 fn only_a_sessions_own_cell_is_asked_about_it() {
     let facts = Facts::of_new(&spec(), CellId::FIRST);
-    let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })], 0);
+    let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })]);
     poll_of(&mut station, 0, HOST);
     let asked =
         CellId::all(2).map(|cell| poll_of(&mut station, 2000, ProcessId { cell, ..HOST }).unheard.len());
     assert_eq!(Vec::from_iter(asked), [1, 0]);
-}
-
-#[test]
-fn the_api_names_and_withdraws_a_new_session_and_changes_nothing_else() {
-    let new = Facts::of_new(&spec(), CellId::FIRST);
-    let has_effect = |record: &StationRecord, facts: &Facts| {
-        let announce = StationRequest::Announce(SESSION, facts.clone().into());
-        [announce, StationRequest::Record(vec![(SESSION, facts.clone())])].map(|request| {
-            let mut station = Station::new([(SESSION, record.clone())], 0);
-            station.handle(ms(0), StationInput::Api { from: (), request });
-            station.records()[&SESSION] != *record
-        })
-    };
-    let unstarted = StationRecord { facts: new.clone(), ..StationRecord::default() };
-    let withdrawal = Facts { end: End::Closed, ..Facts::default() };
-    assert_eq!(
-        [has_effect(&StationRecord::default(), &new), has_effect(&unstarted, &withdrawal)],
-        [[true; 2]; 2]
-    );
-
-    let running = StationRecord { mark: Some(Rank::default()), ..unstarted.clone() };
-    let restored = StationRecord { facts: Facts { origin: Some(OTHER), ..new.clone() }, ..unstarted.clone() };
-    assert_eq!([running, restored].map(|it| has_effect(&it, &withdrawal)), [[false; 2]; 2]);
-    for facts in [
-        Facts { end: End::Discarded, ..new.clone() },
-        Facts { logged_epoch: 9, ..new.clone() },
-        Facts { origin: Some(OTHER), ..new.clone() },
-        Facts { crew: Some(LastCrew { generation: Term(9), since: at(9, 9), voters: Vec::new() }), ..new },
-    ] {
-        assert_eq!(has_effect(&unstarted, &facts), [false; 2]);
-    }
 }

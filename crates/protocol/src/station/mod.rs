@@ -4,31 +4,24 @@
 //! sessions has got before anyone is shown that, and every recovery needs its grant. [`record`] has the rules. This file
 //! makes sure that nothing is answered before the disk has what the answer promises.
 
-mod api;
 #[cfg(test)]
 mod facts_tests;
-mod index;
 mod list;
 mod operator;
-mod parked;
 mod record;
 mod refill;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use statite_sky::ProcessId;
 
-use self::index::RecordIndex;
 pub use self::list::StationList;
-use self::parked::ParkedSessions;
 pub use self::record::StationRecord;
 use self::refill::Refill;
-use crate::wire::{
-    Continuity, FromStation, HostMessage, HostRequest, StationAnswer, StationRequest, ToStation,
-};
+use crate::wire::{FromStation, HostMessage, HostRequest, StationAnswer, StationRequest, ToStation};
 use crate::{Rank, SessionId, Ticket, Time};
 
 /// A mark is written before anyone sees what it covers, and synced within this time. A sync for each would be a pause.
@@ -44,11 +37,6 @@ pub enum StationInput<P> {
         message: ToStation,
     },
     Operator {
-        from: P,
-        request: StationRequest,
-    },
-    /// From a server of the HTTP API, which may change less than an operator.
-    Api {
         from: P,
         request: StationRequest,
     },
@@ -90,11 +78,9 @@ enum Change {
 /// It has no timers: call [`poll`](Self::poll) after any other call, and at no other time.
 pub struct Station<P> {
     records: BTreeMap<SessionId, StationRecord>,
-    index: RecordIndex,
     /// The sessions that the next write is for, and its ticket.
     changed: BTreeMap<SessionId, Change>,
     ticket: Ticket,
-    parked: ParkedSessions,
     /// The writes that are not synced, with when each was made.
     unsynced: VecDeque<(Ticket, Time)>,
     /// For each session with a change that no answer may overtake, the write that has it.
@@ -104,38 +90,25 @@ pub struct Station<P> {
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
     refill: Refill<P>,
-    /// The parts of each session's [`Continuity`].
-    start: u64,
-    unbroken_among: BTreeMap<SessionId, BTreeSet<u32>>,
 }
 
 impl<P: Clone> Station<P> {
     /// `records` are those on its disk, which must have been synced. A later one replaces an earlier of its session.
-    /// `start` must be fresh randomness.
-    pub fn new(records: impl IntoIterator<Item = (SessionId, StationRecord)>, start: u64) -> Self {
+    pub fn new(records: impl IntoIterator<Item = (SessionId, StationRecord)>) -> Self {
         let records = BTreeMap::from_iter(records);
-        let mut index = RecordIndex::default();
-        records.iter().for_each(|(&session, record)| index.add(session, &record.facts));
         Self {
             refill: Refill::new(&records),
-            index,
             records,
             changed: BTreeMap::new(),
             ticket: Ticket(1),
-            parked: ParkedSessions::default(),
             unsynced: VecDeque::new(),
             awaited: BTreeMap::new(),
             promised: BTreeMap::new(),
             answers: Vec::new(),
-            start,
-            unbroken_among: BTreeMap::new(),
         }
     }
 
     pub fn handle(&mut self, now: Time, input: StationInput<P>) {
-        if let StationInput::Host { message, .. } = &input {
-            self.parked.on_request(now, message.session, &message.request);
-        }
         match input {
             StationInput::Synced(ticket) => {
                 self.unsynced.retain(|&(written, _)| written > ticket);
@@ -144,44 +117,23 @@ impl<P: Clone> Station<P> {
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
             _ if self.is_disk_stalled(now) => {}
-            StationInput::Host { from, message: ToStation { session, request: HostRequest::Locate } } => {
-                self.locate(now, from, session)
-            }
             StationInput::Host {
                 message: ToStation { request: HostRequest::Holdings(holdings), .. },
                 ..
             } => {
                 self.on_holdings(now, *holdings);
             }
-            StationInput::Host { from, message } => self.on_request(now, from, message),
-            StationInput::Operator { from, request } => self.operate(now, from, request),
-            StationInput::Api { from, request } => {
-                self.operate(now, from, self.within_rights_of_api(request))
+            StationInput::Host { from, message: ToStation { session, request } } => {
+                let record = self.update(session, |record| record.apply(session, request)).into();
+                self.refill.hear_of(now, session);
+                self.answer(
+                    session,
+                    StationAction::Send { to: from, message: FromStation::Record { session, record } },
+                );
             }
+            StationInput::Operator { from, request } => self.operate(now, from, request),
             StationInput::InReach(hosts) => self.on_in_reach(now, hosts),
         }
-    }
-
-    fn on_request(&mut self, now: Time, from: P, ToStation { session, request }: ToStation) {
-        let refill = match &request {
-            HostRequest::Note { rank, stations, start, .. }
-                if *start == Some(self.start) && self.unbroken_among.get(&session) != Some(stations) =>
-            {
-                Some((rank.generation, stations.clone()))
-            }
-            _ => None,
-        };
-        let record = Box::new(self.update(session, |record| record.apply(session, request)));
-        if let Some((generation, stations)) = refill
-            && record.accepts(session, generation)
-        {
-            self.unbroken_among.insert(session, stations);
-        }
-        self.refill.hear_of(now, session);
-        let unbroken_among = self.unbroken_among.get(&session).cloned().unwrap_or_default();
-        let continuity = Continuity { start: self.start, unbroken_among };
-        let message = FromStation::Record { session, record, continuity };
-        self.answer(session, StationAction::Send { to: from, message });
     }
 
     /// Takes every message that a host sends to a client at this station, and returns what that client may be given.
@@ -246,7 +198,6 @@ impl<P: Clone> Station<P> {
             if record.has_new_promise(&earlier) || record.has_new_facts(&earlier) {
                 self.awaited.insert(session, self.ticket);
                 self.refill.track(session, &record);
-                self.index.add(session, &record.facts);
             }
             self.records.insert(session, record.clone());
         }

@@ -4,12 +4,11 @@
 use std::collections::BTreeSet;
 
 use super::{Station, StationAction, StationRecord};
-use crate::wire::{Coverage, StationAnswer, StationRequest, Wanted};
+use crate::wire::{StationAnswer, StationRequest, Wanted};
 use crate::{SessionId, Time};
 
 impl<P: Clone> Station<P> {
     pub(super) fn operate(&mut self, now: Time, from: P, request: StationRequest) {
-        let awaits_parked = self.awaits_parked_sessions(now);
         let wanted = match request {
             StationRequest::Announce(session, facts) => {
                 let name = facts.label.as_ref().map(|it| it.name.clone()).unwrap_or_default();
@@ -28,17 +27,11 @@ impl<P: Clone> Station<P> {
             }
             StationRequest::Read(wanted) => wanted,
         };
-        let coverage = if awaits_parked { Coverage::AwaitsParked } else { self.refill.coverage() };
-        let answer = StationAnswer { records: self.find(&wanted), coverage };
+        let answer = StationAnswer { records: self.find(&wanted), coverage: self.refill.coverage() };
         self.answers.push((self.awaited.values().max().copied(), StationAction::Answer { to: from, answer }));
     }
 
-    /// The sessions that hold a name, with those names.
-    pub fn open_sessions(&self) -> impl Iterator<Item = (SessionId, &str)> {
-        self.refill.watched().filter_map(|it| Some((*it, self.records.get(it)?.facts.name_held()?)))
-    }
-
-    /// Closed sessions' records are kept for good, and clients wait meanwhile. So no question reads them all.
+    /// Closed sessions' records are kept for good, and clients wait meanwhile. So the usual questions do not read those.
     fn find(&self, wanted: &Wanted) -> Vec<(SessionId, StationRecord)> {
         let lookup = |session| self.records.get_key_value(session);
         let candidates: Box<dyn Iterator<Item = _>> = match wanted {
@@ -46,11 +39,7 @@ impl<P: Clone> Station<P> {
             Wanted::Sessions(sessions) => {
                 Box::new(BTreeSet::from_iter(sessions).into_iter().filter_map(lookup))
             }
-            Wanted::Named(name) => Box::new(self.index.named(name).filter_map(lookup)),
-            Wanted::Copies(origin) => {
-                let all = BTreeSet::from_iter(self.index.restored_from(*origin).chain([origin]));
-                Box::new(all.into_iter().filter_map(lookup))
-            }
+            Wanted::Named(_) | Wanted::Copies(_) => Box::new(self.records.iter()),
         };
         let found = candidates.filter(|&(&session, record)| is_wanted(wanted, session, record));
         found.map(|(&session, record)| (session, record.clone())).collect()

@@ -33,8 +33,8 @@ impl StationRecord {
 
     pub(super) fn apply(&mut self, session: SessionId, request: HostRequest) {
         match request {
-            HostRequest::Read | HostRequest::Holdings(_) | HostRequest::Parked | HostRequest::Locate => {}
-            HostRequest::Note { rank, last_effect, mut stations, is_relied_on, .. } => {
+            HostRequest::Read | HostRequest::Holdings(_) => {}
+            HostRequest::Note { rank, last_effect, mut stations, is_relied_on } => {
                 if self.note(session, rank) {
                     self.last_effect = self.last_effect.max(last_effect);
                     self.stations.append(&mut stations);
@@ -56,13 +56,9 @@ impl StationRecord {
         }
     }
 
-    pub(super) fn accepts(&self, session: SessionId, generation: Term) -> bool {
-        generation >= self.generation && !self.facts.shut_out(session)
-    }
-
     /// Returns whether the note is accepted.
     pub(super) fn note(&mut self, session: SessionId, rank: Rank) -> bool {
-        let is_accepted = self.accepts(session, rank.generation);
+        let is_accepted = rank.generation >= self.generation && !self.facts.shut_out(session);
         if is_accepted {
             self.raise_mark(rank);
         }

@@ -96,7 +96,6 @@ impl<P> Refill<P> {
 impl<P: Clone> Station<P> {
     pub(super) fn on_in_reach(&mut self, now: Time, hosts: Vec<(ProcessId, P)>) {
         self.refill.in_reach = hosts;
-        self.parked.forget_silent(now);
         self.poll_hosts(now);
     }
 
@@ -113,8 +112,7 @@ impl<P: Clone> Station<P> {
         };
         let (unheard, missing, discarded) = Default::default();
         let (list_from, sample) = (self.refill.list_from(to), self.refill.sample);
-        let open_sessions = self.open_sessions_if_any_is_parked();
-        let mut poll = Box::new(Poll { to, list_from, unheard, missing, discarded, sample, open_sessions });
+        let mut poll = Box::new(Poll { to, list_from, unheard, missing, discarded, sample });
         for (&session, silence) in self.refill.watched.iter().filter(|(it, _)| !self.awaited.contains_key(it))
         {
             let facts = &self.records[&session].facts;
@@ -123,7 +121,7 @@ impl<P: Clone> Station<P> {
             if facts.cell.is_some_and(|cell| cell != to.cell) {
                 continue;
             }
-            if silent_for >= UNHEARD_AFTER && voters.contains(&to.host) && !self.is_parked(now, session) {
+            if silent_for >= UNHEARD_AFTER && voters.contains(&to.host) {
                 poll.unheard.push(session);
             }
             let have_nothing = !voters.is_empty() && voters.iter().all(|it| silence.lacking.contains(it));
@@ -140,7 +138,7 @@ impl<P: Clone> Station<P> {
     pub(super) fn on_holdings(
         &mut self,
         now: Time,
-        Holdings { from, sessions, listed_from, next, sample, open_sessions }: Holdings,
+        Holdings { from, sessions, listed_from, next, sample }: Holdings,
     ) {
         sample.into_iter().for_each(|session| self.refill.note_sign_of(session));
         for (session, remains) in sessions {
@@ -166,7 +164,6 @@ impl<P: Clone> Station<P> {
             };
             self.update(session, |record| record.facts.merge(Facts { cell: Some(from.cell), ..facts }));
         }
-        self.compare_open_sessions(now, open_sessions);
         if listed_from.is_some() && listed_from == self.refill.list_from(from) {
             self.refill.lists.insert(from, next);
             if next.is_some() {

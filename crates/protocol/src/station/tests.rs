@@ -10,7 +10,7 @@ fn rank(generation: Term, index: u64) -> Rank {
 }
 
 fn note(rank: Rank) -> HostRequest {
-    HostRequest::Note { rank, last_effect: Seq(0), stations: [1].into(), is_relied_on: true, start: None }
+    HostRequest::Note { rank, last_effect: Seq(0), stations: [1].into(), is_relied_on: true }
 }
 
 fn send(station: &mut Station<()>, now: Time, request: HostRequest) -> Vec<StationAction<()>> {
@@ -30,7 +30,7 @@ fn sync(station: &mut Station<()>) -> Vec<StationAction<()>> {
 }
 
 fn marked_at(index: u64) -> Station<()> {
-    let mut station = Station::new([], 0);
+    let mut station = Station::new([]);
     send(&mut station, ms(0), note(rank(Term(0), index)));
     sync(&mut station);
     station
@@ -44,7 +44,7 @@ fn passes(station: &mut Station<()>, now: Time, rank: Rank) -> bool {
 
 #[test]
 fn a_first_mark_and_a_grant_are_synced_before_the_answer_and_a_later_mark_is_only_written() {
-    let (mut station, first) = (Station::new([], 0), rank(Term(0), 5));
+    let (mut station, first) = (Station::new([]), rank(Term(0), 5));
     let grant = HostRequest::Grant { generation: Term::FIRST_GENERATION, rank: first, accepts_loss: false };
     for request in [note(first), grant] {
         let actions = send(&mut station, ms(0), request);
@@ -88,19 +88,13 @@ fn what_is_passed_is_written_first_and_a_late_message_lowers_no_mark() {
 
 #[test]
 fn a_station_passes_nothing_until_it_is_relied_on() {
-    let (mut station, rank) = (Station::new([], 0), rank(Term(0), 5));
+    let (mut station, rank) = (Station::new([]), rank(Term(0), 5));
     assert!(!passes(&mut station, ms(0), rank));
     for is_relied_on in [false, true] {
         send(
             &mut station,
             ms(0),
-            HostRequest::Note {
-                rank,
-                last_effect: Seq(0),
-                stations: [1, 2].into(),
-                is_relied_on,
-                start: None,
-            },
+            HostRequest::Note { rank, last_effect: Seq(0), stations: [1, 2].into(), is_relied_on },
         );
         sync(&mut station);
         assert_eq!(passes(&mut station, ms(0), rank), is_relied_on);
@@ -121,7 +115,7 @@ fn a_station_whose_sync_is_a_second_late_is_silent_until_it_comes() {
 fn a_late_note_or_grant_lowers_nothing() {
     let noting = |index, effect| {
         let (rank, last_effect) = (rank(Term(0), index), Seq(effect));
-        HostRequest::Note { rank, last_effect, stations: [1].into(), is_relied_on: true, start: None }
+        HostRequest::Note { rank, last_effect, stations: [1].into(), is_relied_on: true }
     };
     let (first, mut record) = (Term::FIRST_GENERATION, StationRecord::default());
     for request in [noting(9, 4), noting(7, 3), grant(first.next()), grant(first)] {
@@ -147,15 +141,9 @@ fn nothing_of_an_earlier_generation_is_passed_after_a_grant_even_below_the_mark(
 
 #[test]
 fn a_longer_list_of_stations_and_being_relied_on_are_each_synced_before_the_answer() {
-    let (mut station, rank, last_effect) = (Station::new([], 0), rank(Term(0), 5), Seq(0));
+    let (mut station, rank, last_effect) = (Station::new([]), rank(Term(0), 5), Seq(0));
     for (count, is_relied_on) in [(1, false), (2, false), (2, true)] {
-        let note = HostRequest::Note {
-            rank,
-            last_effect,
-            stations: (1..=count).collect(),
-            is_relied_on,
-            start: None,
-        };
+        let note = HostRequest::Note { rank, last_effect, stations: (1..=count).collect(), is_relied_on };
         assert!(matches!(send(&mut station, ms(0), note)[..], [StationAction::Write { .. }]));
         assert!(matches!(sync(&mut station)[..], [StationAction::Send { .. }]));
     }

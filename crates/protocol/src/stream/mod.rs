@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use self::path::PathDelay;
-use self::window::{InFlight, LARGE_BYTES, MOST_BYTES, SendWindow};
+use self::path::{PathDelay, Restraint};
+use self::window::{InFlight, MOST_BYTES, SendWindow};
 use crate::wire::Received;
 use crate::{Seq, Time};
 
@@ -67,8 +67,7 @@ impl Inbound {
     /// Takes items numbered from `first`, and delivers those that are now in order.
     pub fn accept(&mut self, now: Time, first: Seq, items: Vec<Bytes>, mut deliver: impl FnMut(Seq, Bytes)) {
         let horizon = self.through + 2 * WINDOW_ITEMS;
-        // A window holds only a few large items, so their sender is waiting for the report.
-        if self.skips_to(first) || items.iter().any(|item| item.len() >= LARGE_BYTES) {
+        if self.skips_to(first) {
             self.report_by = now;
         } else if !items.is_empty() {
             self.report_by = self.report_by.min(now + REPORT_DELAY);
@@ -134,11 +133,7 @@ struct Flight {
     sent: Time,
     bytes: usize,
     in_flight: InFlight,
-    /// For how long it was [held](Outbound::on_held) after it counted as sent.
-    held_ms: u16,
     repeated: bool,
-    /// An earlier stream may have sent it too, so its report can come sooner than any round trip.
-    is_untimed: bool,
     /// It has arrived, after one that is still missing.
     is_early: bool,
     /// If it has been repeated: the probe number that went with it.
@@ -172,12 +167,6 @@ pub(crate) struct Outbound {
     round_trip: Duration,
     /// When items last arrived, or the timer last ran out.
     timer_from: Time,
-    /// An earlier stream of this sender's has sent the items up to here.
-    sent_before: Seq,
-    /// If the stream carries on from another sender's: when it first sent. That burst stands for what the other had sent.
-    first_burst: Option<Time>,
-    /// The timer has repeated items, and no report has shown that they have left the link's queue.
-    awaits_repeats: bool,
     probe: u32,
 }
 
@@ -197,17 +186,8 @@ impl Outbound {
             spared: through,
             round_trip: FIRST_ROUND_TRIP,
             timer_from: Time::ZERO,
-            awaits_repeats: false,
-            sent_before: through,
-            first_burst: (through > Seq(0) && window > 0).then_some(Time::NEVER),
             probe: 0,
         }
-    }
-
-    /// For a receiver that may lack everything after `through`, and may be on another path.
-    pub fn start_again(&mut self, through: Seq) {
-        let sent_before = self.sent_before.max(self.next_unsent() - 1);
-        *self = Self { sent_before, first_burst: None, ..Self::after(through, self.window()) };
     }
 
     pub fn window(&self) -> u8 {
@@ -229,45 +209,26 @@ impl Outbound {
 
     pub fn has_room(&self) -> bool {
         let is_draining = self.path.awaits_probe() && !self.flights.is_empty();
-        !self.is_full()
-            && self.window.paused_until().is_none()
-            && (self.flights.len() as u64) < WINDOW_ITEMS
-            && !is_draining
+        self.restraint() == Restraint::None && (self.flights.len() as u64) < WINDOW_ITEMS && !is_draining
     }
 
-    fn is_full(&self) -> bool {
-        self.window.is_full(self.bytes, self.bytes - self.early_bytes)
-    }
-
-    /// The run of these `numbers`, which was returned `since` then, has waited for a station's note and leaves only now.
-    pub fn on_held(&mut self, now: Time, since: Time, numbers: Range<Seq>) {
-        self.path.on_held(now, since);
-        let [start, end] = [numbers.start, numbers.end].map(|it| it.beyond(self.through.next()) as usize);
-        for flight in self.flights.iter_mut().take(end).skip(start).filter(|it| it.sent == since) {
-            flight.held_ms = now.since(since).as_millis() as u16;
-        }
+    fn restraint(&self) -> Restraint {
+        self.window.restraint(self.bytes, self.bytes - self.early_bytes)
     }
 
     /// The receiver may be ahead of anything sent from here, having had items by another way.
     pub fn on_received(&mut self, now: Time, received: &Received) {
-        self.on_held_report(now, received, Duration::ZERO);
-    }
-
-    /// The same for a report that waited so long for a station's note before it left.
-    pub fn on_held_report(&mut self, now: Time, received: &Received, held: Duration) {
-        if let Some((before, after)) = self.path.on_report(now, held, received.probe, self.probe) {
+        if let Some((before, after)) = self.path.on_report(now, received.probe, self.probe) {
             self.window.on_longer_path(before, after);
         }
-        self.awaits_repeats &= received.probe != self.probe;
-        let count = received.through.beyond(self.through).min(self.flights.len() as u64) as usize;
-        self.on_arrived(now, held, count);
+        self.on_arrived(now, received.through.beyond(self.through).min(self.flights.len() as u64) as usize);
         self.through = self.through.max(received.through);
         while self.lost.first().is_some_and(|&number| number <= self.through) {
             self.lost.pop_first();
         }
 
         let holes = &received.holes[..received.holes.len().min(HOLES_REPORTED)];
-        self.on_arrived_early(now, held, holes);
+        self.on_arrived_early(now, holes);
         for hole in holes {
             for number in (hole.start.max(self.through.next()).0..hole.end.min(self.next_unsent()).0).map(Seq)
             {
@@ -282,8 +243,11 @@ impl Outbound {
         }
     }
 
-    fn on_arrived(&mut self, now: Time, held: Duration, count: usize) {
-        let (mut newest, mut has_repair, is_full) = (None, false, self.is_full());
+    fn on_arrived(&mut self, now: Time, count: usize) {
+        let (mut newest, mut has_repair, restraint) = (None, false, self.restraint());
+        // One report covers what arrived within its delay, counted from the end of the first item.
+        let together = self.flights.range(..count).skip(1).filter(|it| !it.is_early && !it.repeated);
+        self.path.on_carried(together.map(|flight| flight.bytes).sum(), REPORT_DELAY);
         for flight in self.flights.drain(..count) {
             (self.bytes, self.timer_from) = (self.bytes - flight.bytes, now);
             has_repair |= flight.repeated;
@@ -296,12 +260,12 @@ impl Outbound {
                 newest = Some(flight);
             }
         }
-        newest.into_iter().for_each(|flight| self.on_round_trip(now, held, flight, is_full, has_repair));
+        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, has_repair));
     }
 
     /// Whatever comes before the end of the last hole, and is in none, has arrived.
-    fn on_arrived_early(&mut self, now: Time, held: Duration, holes: &[Range<Seq>]) {
-        let (mut newest, is_full) = (None, self.is_full());
+    fn on_arrived_early(&mut self, now: Time, holes: &[Range<Seq>]) {
+        let (mut newest, restraint) = (None, self.restraint());
         let end = holes.last().map_or(Seq(0), |hole| hole.end).min(self.next_unsent());
         self.reported = self.reported.max(self.through);
         while self.reported.next() < end {
@@ -314,25 +278,16 @@ impl Outbound {
         }
         // With more holes than a report names, an item may have arrived long before.
         let is_cut_short = holes.last().is_some_and(|hole| !hole.is_empty());
-        newest.into_iter().for_each(|flight| self.on_round_trip(now, held, flight, is_full, is_cut_short));
+        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, is_cut_short));
     }
 
-    fn on_round_trip(
-        &mut self,
-        now: Time,
-        report_held: Duration,
-        flight: Flight,
-        is_full: bool,
-        followed_a_repair: bool,
-    ) {
-        if flight.is_untimed {
-            return;
-        }
+    fn on_round_trip(&mut self, now: Time, flight: Flight, restraint: Restraint, followed_a_repair: bool) {
         let took = now.since(flight.sent);
-        // The window must cover the waits for notes. But they come and go, so they are no part of the path.
-        let held = report_held + Duration::from_millis(flight.held_ms.into());
-        self.path.on_round_trip(now, took.saturating_sub(held), is_full);
-        self.window.on_round_trip(flight.in_flight, took, self.path.get() + held, followed_a_repair);
+        self.path.on_carried(flight.in_flight.bytes, took.max(flight.in_flight.span).max(REPORT_DELAY));
+        // On a very long path the timer repeats something in each round trip, so the window never shrinks to the least.
+        let is_stuck = followed_a_repair && restraint == Restraint::HeldBack;
+        self.path.on_round_trip(now, took, if is_stuck { Restraint::Starved } else { restraint });
+        self.window.on_round_trip(flight.in_flight, took, self.path.get(), followed_a_repair);
         if !followed_a_repair {
             self.round_trip = (self.round_trip * 7 + took.min(10 * FIRST_ROUND_TRIP)) / 8;
         }
@@ -353,34 +308,24 @@ impl Outbound {
         self.spared = self.next_unsent() - 1;
     }
 
-    /// When [`next_run`](Self::next_run) is next due, if nothing more is reported to have arrived.
+    /// When the timer runs out, if nothing more is reported to have arrived.
     pub fn deadline(&self) -> Time {
-        self.window.paused_until().into_iter().fold(self.times_out_at(), Time::min)
-    }
-
-    /// Brings [`has_room`](Self::has_room) up to date.
-    pub fn resume_if_due(&mut self, now: Time) {
-        self.window.resume_if_due(now);
-    }
-
-    fn times_out_at(&self) -> Time {
         let timeout = self.round_trip * 2 + 2 * REPORT_DELAY;
         self.flights.front().map_or(Time::NEVER, |oldest| oldest.sent.max(self.timer_from) + timeout)
     }
 
     /// Repeats the oldest item, and the last so that the receiver learns of every hole between them. Returns whether
-    /// a probe must ask instead, because either is too long or the last repeats may still be queued.
+    /// either is too long for that, so that a probe must ask.
     fn on_timeout(&mut self, now: Time) -> bool {
         self.timer_from = now;
         let mut must_ask = false;
         for offset in [0, self.flights.len() - 1] {
-            if self.flights[offset].is_one_packet() && !self.awaits_repeats {
+            if self.flights[offset].is_one_packet() {
                 self.lost.insert(self.through.next() + offset as u64);
             } else {
                 must_ask = true;
             }
         }
-        self.awaits_repeats = true;
         must_ask
     }
 
@@ -392,8 +337,7 @@ impl Outbound {
         fresh: bool,
         item: impl Fn(Seq) -> Option<&'a [u8]>,
     ) -> Option<(Seq, Vec<Bytes>)> {
-        self.resume_if_due(now);
-        if now >= self.times_out_at() && self.on_timeout(now) {
+        if now >= self.deadline() && self.on_timeout(now) {
             self.probe = self.probe.wrapping_add(1);
             return Some((self.next_unsent(), Vec::new()));
         }
@@ -418,16 +362,15 @@ impl Outbound {
                 let oldest = self.flights.get(self.reported.beyond(self.through) as usize);
                 let span = oldest.map_or(Duration::ZERO, |oldest| now.since(oldest.first_sent));
                 let (in_flight, probe) = (InFlight { bytes: self.bytes - self.early_bytes, span }, None);
-                self.window.on_sent(now, bytes);
-                self.first_burst = self.first_burst.map(|first| first.min(now));
+                if span <= REPORT_DELAY {
+                    self.path.on_sent_at_once(in_flight.bytes);
+                }
                 self.flights.push_back(Flight {
                     first_sent: now,
                     sent: now,
                     bytes,
                     in_flight,
-                    held_ms: 0,
                     repeated: false,
-                    is_untimed: number <= self.sent_before || self.first_burst == Some(now),
                     is_early: false,
                     probe,
                     spare: false,

@@ -29,16 +29,6 @@ fn a_spare_copy_repairs_a_loss_without_a_round_trip() {
 }
 
 #[test]
-fn only_a_large_item_is_reported_at_once() {
-    let report_by = |bytes| {
-        let mut receiver = Inbound::after(Seq(0));
-        receiver.accept(at(1), Seq(1), vec![vec![0; bytes].into()], |_, _| {});
-        receiver.report_by()
-    };
-    assert_eq!([1200, 64 << 10].map(report_by), [at(11), at(1)]);
-}
-
-#[test]
 fn fewer_large_items_are_sent_at_once_after_repeats_until_they_get_through_again() {
     let (mut sender, item) = (Outbound::after(Seq(0), u8::MAX), vec![0; 64 << 10]);
     let burst = |sender: &mut Outbound, ms| {
@@ -134,72 +124,4 @@ fn an_item_of_several_packets_is_repeated_once_for_each_loss() {
 fn a_fast_link_has_the_whole_window_after_two_round_trips() {
     let crossing = cross(1000, (12 + 64 + 256, 1022), 0);
     assert!(crossing.took_ms < 70, "{crossing:?}");
-}
-
-/// T15. The last source passes on what was on its way to it, so the next reports those items at once.
-#[test]
-fn a_move_on_a_long_path_leaves_the_window_as_it_was() {
-    let mut sender = Outbound::after(Seq(100), 99);
-    while sender.next_run(at(0), 1000, true, |n| (n.0 <= 144).then_some(&[0; 1000][..])).is_some() {}
-    for count in 1..=44 {
-        sender.on_received(at(5 * count), &Received { through: Seq(100 + count), ..Received::default() });
-    }
-    assert_eq!(sender.window(), 99);
-}
-
-/// The window has shrunk since the last source was sent these, so they do not all go in the first burst.
-#[test]
-fn so_does_one_with_more_on_the_way_than_the_window_holds() {
-    let mut sender = Outbound::after(Seq(0), 99);
-    let send = |sender: &mut Outbound, ms| {
-        while sender.next_run(at(ms), 1000, true, |n| (n.0 <= 100).then_some(&[0; 1000][..])).is_some() {}
-    };
-    send(&mut sender, 0);
-    sender.window = SendWindow::starting_at(49);
-    sender.start_again(Seq(0));
-    for (ms, through) in [(200, 50), (210, 100)] {
-        send(&mut sender, ms);
-        sender.on_received(at(ms + 10), &Received { through: Seq(through), ..Received::default() });
-    }
-    assert_eq!((sender.window(), sender.path.get()), (49, Duration::MAX));
-}
-
-/// Sends 200 kB a second for 5 s on a wide path, and returns how many items have not been reported. After the first few,
-/// each item or else each report waits for a note, which takes as long again as the path.
-fn behind_with_notes(path_ms: u64, holds_reports: bool) -> u64 {
-    let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
-    let (mut held, mut messages) = (VecDeque::new(), VecDeque::new());
-    let mut reports = VecDeque::<(u64, Received, u64)>::new();
-    for ms in 0..5000 {
-        let hold_ms = |is_report| if ms > path_ms && is_report == holds_reports { path_ms } else { 0 };
-        while let Some((_, report, held_ms)) = reports.pop_front_if(|(due, ..)| *due <= ms) {
-            sender.on_held_report(at(ms), &report, Duration::from_millis(held_ms));
-        }
-        let item = |n: Seq| (n.0 <= ms / 5).then_some(&[0; 1000][..]);
-        while let Some((first, run)) = sender.next_run(at(ms), 1400, true, item) {
-            held.push_back((ms + hold_ms(false), ms, first, run, sender.probe()));
-        }
-        while let Some((_, since, first, run, probe)) = held.pop_front_if(|(due, ..)| *due <= ms) {
-            sender.on_held(at(ms), at(since), first..first + run.len() as u64);
-            messages.push_back((ms + path_ms / 2, first, run, probe));
-        }
-        while let Some((_, first, run, probe)) = messages.pop_front_if(|(due, ..)| *due <= ms) {
-            receiver.accept(at(ms), first, run, |_, _| {});
-            receiver.on_probe(at(ms), probe);
-        }
-        if at(ms) >= receiver.report_by() {
-            reports.push_back((ms + hold_ms(true) + path_ms / 2, receiver.report(), hold_ms(true)));
-        }
-    }
-    1000 - sender.through().0
-}
-
-#[test]
-fn a_wait_for_a_note_is_not_taken_for_a_queue() {
-    for path_ms in [120, 180, 220] {
-        for holds_reports in [true, false] {
-            let behind_ms = 5 * behind_with_notes(path_ms, holds_reports);
-            assert!(behind_ms < 2 * path_ms + 40, "{behind_ms} ms behind on {path_ms} ms, {holds_reports}");
-        }
-    }
 }

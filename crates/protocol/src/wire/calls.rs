@@ -1,23 +1,14 @@
-//! What hosts tell each other, and operators, about a session's calls to its services.
+//! What hosts tell each other, and operators, about a session's calls to its service.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, Seq, ServiceName, Term};
+use crate::{HostId, Seq, Term};
 
-/// What a former source knows of its last calls.
+/// What a former source knows of its last call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CallState {
-    pub known: BTreeMap<ServiceName, QueueState>,
-    /// Holds for every other service.
-    pub others: QueueState,
-}
-
-/// The same for one service.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct QueueState {
     /// It accounts for every request up to the end of this term.
     pub term: Term,
     pub effect: Seq,
@@ -43,10 +34,9 @@ pub struct SlowRequests {
     pub open: Option<Duration>,
 }
 
-/// An effect that has long had no final answer. Its service's later effects wait behind it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// An effect that has long had no final answer. Later effects wait behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StuckCall {
-    pub service: ServiceName,
     pub effect: Seq,
     pub age: Duration,
     /// With which the service put off the last attempt, if it answered.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use statite_sky::ProcessId;
 
-use crate::{Digest, Facts, HostId, LastCrew, Rank, Seq, SessionId, StationRecord, Term};
+use crate::{Facts, LastCrew, Rank, Seq, SessionId, StationRecord, Term};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ToStation {
@@ -27,9 +27,6 @@ pub enum HostRequest {
         stations: BTreeSet<u32>,
         /// See [`StationRecord::is_relied_on`].
         is_relied_on: bool,
-        /// The last [`Continuity::start`] that the source has heard, if it holds its lease. Nothing beyond `rank` was then
-        /// noted before that start.
-        start: Option<u64>,
     },
     /// A crew has been recovered with a log of this rank, and asks to serve.
     Grant { generation: Term, rank: Rank, accepts_loss: bool },
@@ -37,10 +34,6 @@ pub enum HostRequest {
     Facts { generation: Term, facts: Box<Facts> },
     /// The answer to a [`Poll`]. It is about no one session, and is not answered.
     Holdings(Box<Holdings>),
-    /// As `Read`, from the source of a parked session.
-    Parked,
-    /// From a host that a client has asked for a session which it lacks. It is answered with [`FromStation::Crew`].
-    Locate,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,25 +42,8 @@ pub enum FromStation {
     Record {
         session: SessionId,
         record: Box<StationRecord>,
-        continuity: Continuity,
     },
     Poll(Box<Poll>),
-    /// The hosts that last held a session. This is only a hint.
-    Crew {
-        session: SessionId,
-        hosts: Vec<HostId>,
-        is_parked: bool,
-    },
-}
-
-/// Whether a station can be sure that it has forgotten nothing of a session. It keeps this in memory, since it cannot tell
-/// whether its disk is old.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Continuity {
-    /// Drawn when the station's process started.
-    pub start: u64,
-    /// The site's stations, as the last note that repeated `start` listed them. Empty if none has.
-    pub unbroken_among: BTreeSet<u32>,
 }
 
 /// What a station asks and tells each host in its reach, once a second.
@@ -84,9 +60,6 @@ pub struct Poll {
     pub discarded: Vec<SessionId>,
     /// Any one of the site's sessions. The host names it to later stations, which thus learn that the site has a past.
     pub sample: Option<SessionId>,
-    /// If any session is parked, a digest of all that are open. The host gives it to later stations, since no host in
-    /// their reach may hold the parked ones.
-    pub open_sessions: Option<Digest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,7 +71,6 @@ pub struct Holdings {
     /// Where the list goes on, if it does.
     pub next: Option<SessionId>,
     pub sample: Option<SessionId>,
-    pub open_sessions: Option<Digest>,
 }
 
 /// What a host has of a session.
@@ -150,6 +122,4 @@ pub enum Coverage {
     Whole,
     /// It knows the sessions of these processes, which have listed theirs since it started.
     Of(BTreeSet<ProcessId>),
-    /// It has just started, and lacks some sessions that may be parked far from the site. They report within seconds.
-    AwaitsParked,
 }

@@ -29,12 +29,7 @@ fn an_answer_to_a_call_of_an_earlier_term_is_not_logged() {
     (stage.payload, stage.sink_away) = ("effect", true);
     stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
     let answer = ServiceAnswer::Effect { number: Seq(1), status: 200, body: Bytes::new() };
-    stage.hosts[0].inbox.push_back(Input::Service {
-        service: Default::default(),
-        session: stage.spec.id(),
-        term: Term(0),
-        answer,
-    });
+    stage.hosts[0].inbox.push_back(Input::Service { session: stage.spec.id(), term: Term(0), answer });
     stage.run(500);
     assert_eq!(stage.applied.len(), 1);
 }

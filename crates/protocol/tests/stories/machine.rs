@@ -71,7 +71,7 @@ fn emitting(emission: Emission) -> Machine<Fixed> {
 fn a_copy_that_emits_anything_else_diverges_and_names_the_turn() {
     let output =
         |to: Option<u32>, payload| Emission::Output { to: to.map(ClientId), payload: Bytes::from(payload) };
-    let effect = |path: &str, body| Emission::Effect(Effect::post(path, Bytes::from(body)).into());
+    let effect = |path: &str, body| Emission::Effect(Effect { path: path.into(), body: Bytes::from(body) });
     let emissions = [
         output(None, "a"),
         output(Some(1), "a"),

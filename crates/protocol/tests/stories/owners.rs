@@ -250,7 +250,7 @@ fn an_answer_that_a_source_has_had_stands_before_it_is_committed() {
     let mut stage = owing_two_effects();
     stage.stall_followers(true);
     stage.sink_away = false;
-    stage.run_until("both are answered", |stage| own_caller(stage).unanswered.is_empty());
+    stage.run_until("both are answered", |stage| own_caller(stage).answered == Seq(2));
     assert_eq!(own_caller(&mut stage).to_call, [Seq(1), Seq(2)], "the answers are committed");
     assert_eq!([1, 2].map(|effect| log_rejection(&mut stage, effect)), [Response::Done, Response::Done]);
 }

@@ -470,15 +470,3 @@ fn accepting_a_loss_that_nothing_shows_does_not_make_a_recovery_wait_for_the_ser
     assert_eq!(stage.resume(accepting_loss()), Response::Done);
     expect_reopening(&mut stage);
 }
-
-/// R225. Host 3 is in range, and the sky advises only hosts that are dead.
-#[test]
-fn a_crew_that_no_host_in_range_joins_is_confirmed_from_afar() {
-    let mut stage = Stage::serving();
-    stage.out_of_range = vec![0, 1, 2];
-    [4, 5].into_iter().for_each(|host| stage.kill(host));
-    stage.wanted = vec![0, 4, 5];
-    stage.cut_power();
-    stage.run(5000);
-    assert!(stage.status(0).unwrap().crew.confirmed > Term(0));
-}

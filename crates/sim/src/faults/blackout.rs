@@ -112,9 +112,8 @@ impl World {
         let survey = self.survey(self.sessions[reopening.session].id);
         let session = &self.sessions[reopening.session];
         let client = &self.terminals[session.first_terminal];
-        let is_served = Some(client.acknowledged) > reopening.offered
-            || client.acknowledged == client.offered()
-            || self.may_be_waking(reopening.session);
+        let is_served =
+            Some(client.acknowledged) > reopening.offered || client.acknowledged == client.offered();
         // A client that the log knows can dispute it with a false record.
         let has_liar = self
             .terminals

@@ -54,7 +54,7 @@ impl World {
     }
 
     pub(super) fn run_job(&mut self, id: HostId, session: SessionId) -> Option<Worked> {
-        let turn_cost = self.plan.turn_cost.div_f64(self.hosts[id.0 as usize].speed_at(self.agenda.now()));
+        let turn_cost = self.plan.turn_cost.div_f64(self.host(id).speed);
         let state_bytes = self.plan.state_bytes;
         // Memory is copied at about 2 GB a second.
         let copying = us(state_bytes / 2_000);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use statite_protocol::wire::{self, HostMessage, PeerMessage, ToStation};
 use statite_protocol::{
     BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
-    Position, ServiceName, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
+    Position, SessionId, Speed, Term, Ticket, Time, Write,
 };
 use statite_simhost::{Step, Transfer, Worked, Workers, take_step};
 use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
@@ -74,8 +74,8 @@ impl statite_simhost::Host for Surroundings<'_> {
         self.world.reply(self.id, session, client, message)
     }
 
-    fn call(&mut self, session: SessionId, service: ServiceName, term: Term, call: Call) -> Checked {
-        self.world.call(self.id, session, service, term, call)
+    fn call(&mut self, session: SessionId, term: Term, call: Call) -> Checked {
+        self.world.call(self.id, session, term, call)
     }
 
     fn advise(&mut self, _: SessionId, situation: Situation) -> Advice {
@@ -99,13 +99,7 @@ impl statite_simhost::Host for Surroundings<'_> {
             && !(plan.seed / 3 + u64::from(self.id.0)).is_multiple_of(4)
             && self.world.agenda.now() < self.world.faults.over_at;
         let cores = if is_short { Cores { total: 0.0, idle: 0.0 } } else { Cores::UNLIMITED };
-        (
-            Speed {
-                slowness: 1.0 / self.world.hosts[self.id.0 as usize].speed_at(self.world.agenda.now()) as f32,
-                ..Speed::REFERENCE
-            },
-            cores,
-        )
+        (Speed { slowness: 1.0 / self.world.host(self.id).speed as f32, ..Speed::REFERENCE }, cores)
     }
 
     fn write(&mut self, ticket: Ticket, writes: Vec<(SessionId, Write)>, longest_delay: Duration) -> Checked {
@@ -169,14 +163,6 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn on_copy_dropped(&mut self, session: SessionId) {
         self.world.process(self.id).map(|process| process.swaps_reports.remove(&session));
-    }
-
-    fn order_worker(&mut self, order: WorkerOrder) -> Checked {
-        self.world.order_worker(self.id, order)
-    }
-
-    fn stop_workers(&mut self, session: SessionId) {
-        self.world.process(self.id).map(|process| process.job_workers.remove(&session));
     }
 
     fn schedule(&mut self, session: SessionId, step: Step<Base>) {

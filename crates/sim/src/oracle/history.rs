@@ -5,16 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, BundleHash, ClientId, Closure, Digest, EffectChange, Emission, Entry, EntryKind, Event, Failure,
-    HostId, Index, Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
+    App, BundleHash, ClientId, Closure, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Index,
+    Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
 };
 
-use super::answers::Answers;
-use super::jobs::JobHistory;
-use super::live::LiveHistory;
 use super::stream::Stream;
-use crate::app::{LIVE, SimulatedApp, input_number, is_broken};
+use crate::app::{SimulatedApp, input_number, is_broken};
 use crate::report::{Checked, Promise, ensure};
+use crate::sink::Sink;
 
 /// All that an operator has ever asked of the session.
 #[derive(Debug, Default)]
@@ -31,7 +29,6 @@ pub struct OperatorRequests {
 pub struct Streams {
     pub inputs: Stream<Taken>,
     pub outputs: Stream<Bytes>,
-    pub live: LiveHistory,
 }
 
 #[derive(Debug)]
@@ -42,13 +39,12 @@ pub struct Taken {
 
 #[derive(Default)]
 pub struct History {
-    pub app: SimulatedApp,
+    app: SimulatedApp,
     end: Position,
     pub clients: BTreeMap<ClientId, Streams>,
     pub effects: Stream<Bytes>,
-    pub jobs: JobHistory,
     started: bool,
-    pub answers: Answers,
+    answered: Seq,
     /// Turns that one host could not finish, and that no other has run since.
     attempts: Vec<(Event, HostId)>,
     /// Since the last suspension was lifted.
@@ -56,7 +52,6 @@ pub struct History {
     resumes: u64,
     upgrades: u64,
     pub is_suspended: bool,
-    is_parked: bool,
     pub closure: Closure,
 }
 
@@ -114,12 +109,6 @@ impl History {
             "{} runs a turn of a session that is suspended or closing",
             self.end
         );
-        ensure!(
-            recording.turns.is_empty() || !self.is_parked,
-            Contract,
-            "{} runs a turn of a parked session",
-            self.end
-        );
         let mut tape = &recording.tape[..];
         for (event, length) in &recording.turns {
             self.run(event, tape.split_off(..*length as usize).unwrap_or_default())?;
@@ -136,14 +125,7 @@ impl History {
         for emission in emitted {
             match emission {
                 Emission::Handling(_) => {}
-                Emission::Transient(output) => self.emit_transient(index, &output),
-                Emission::Job(job) => self.jobs.submit(job),
-                Emission::Effect(effect) => {
-                    self.effects.push(index, effect.body);
-                    self.answers.expect(self.effects.last(), effect.service);
-                }
-                Emission::EffectChange(EffectChange::GivenUp(effect)) => self.answers.give_up(effect),
-                Emission::EffectChange(_) => {}
+                Emission::Effect(effect) => self.effects.push(index, effect.body),
                 Emission::Output { to, payload } => {
                     let addressed = self.clients.iter_mut().filter(|(id, _)| to.is_none_or(|to| to == **id));
                     addressed.for_each(|(_, streams)| streams.outputs.push(index, payload.clone()));
@@ -166,7 +148,6 @@ impl History {
     }
 
     fn note(&mut self, note: &Note, requests: &OperatorRequests) -> Checked {
-        self.note_presence(note);
         let is_requested = match note {
             Note::Failed { failure, suspends } => return self.fail(failure, *suspends),
             Note::Attempted { failure, host } => {
@@ -181,7 +162,13 @@ impl History {
                 true
             }
             Note::Answered(effect) => {
-                self.answers.settle(*effect)?;
+                self.answered = self.answered.next();
+                ensure!(
+                    *effect == self.answered,
+                    EffectsOnce,
+                    "{} answers effect {effect} out of turn",
+                    self.end
+                );
                 self.closure != Closure::Open
             }
             Note::Resumed => {
@@ -195,11 +182,6 @@ impl History {
             Note::UpgradeFailed { bundle, .. } => {
                 ensure!(is_broken(**bundle), NoDivergence, "{} fails an upgrade that works", self.end);
                 return self.try_upgrade(**bundle, requests);
-            }
-            Note::Parked | Note::Woke { .. } => {
-                let was_parked = std::mem::replace(&mut self.is_parked, *note == Note::Parked);
-                ensure!(was_parked != self.is_parked, Contract, "{} repeats {note:?}", self.end);
-                true
             }
             Note::Barred(client) => requests.barred.contains(client),
             _ => true,
@@ -247,31 +229,28 @@ impl History {
                 let again = self.clients.insert(*client, Streams::default()).is_some();
                 ensure!(!again, NoDivergence, "{client:?} joins again in entry {index}");
             }
-            Event::Presence { client, change } => {
-                self.clients.entry(*client).or_default().live.on_presence(*change)?
-            }
             Event::Input { client, payload } => {
-                self.clients.get_mut(client).map_or(Ok(()), |streams| streams.live.on_input(payload))?;
                 let due = self.clients.get_mut(client).map(|streams| {
                     streams.inputs.push(index, Taken { digest: Digest::default().chain(payload), failed });
                     streams.inputs.last()
                 });
                 let number = input_number(payload);
                 ensure!(
-                    number == due || (due.is_some() && payload.last() == Some(&LIVE)),
+                    number == due,
                     AcknowledgedMeansKept,
                     "entry {index} runs input {number:?} of {client:?} where {due:?} is due"
                 );
             }
-            Event::Answer { .. } | Event::DetailedAnswer { .. } | Event::AnswerPart(_) => {
-                self.answers.take(event)?
+            Event::Answer { effect, body, .. } | Event::CutAnswer { effect, body, .. } => {
+                self.answered = self.answered.next();
+                ensure!(
+                    *effect == self.answered && *body == Sink::answer_to(*effect),
+                    EffectsOnce,
+                    "entry {index} does not hold the answer to effect {}",
+                    self.answered
+                );
             }
-            Event::JobDone(result) => self.jobs.answer(result)?,
-            Event::Upgrade { .. } => {
-                self.jobs.on_upgrade();
-                self.answers.forget_parts();
-            }
-            Event::Timer { .. } | Event::Overdue { .. } => {}
+            Event::Timer { .. } | Event::Upgrade { .. } => {}
         }
         Ok(())
     }

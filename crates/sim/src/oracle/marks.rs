@@ -13,8 +13,6 @@ pub(super) struct Marks {
     /// The furthest that any station has ever noted each generation.
     noted: BTreeMap<Term, Position>,
     stations: [Memory; STATIONS],
-    /// The logs that stations have vouched for since one last forgot anything, by the generations that they granted.
-    vouched_for: Vec<(Term, Position)>,
 }
 
 #[derive(Default)]
@@ -32,9 +30,6 @@ impl Oracle {
     pub fn station_holds(&mut self, station: usize, record: Option<&StationRecord>) -> Checked {
         let (memory, mark) =
             (&mut self.marks.stations[station], record.filter(|it| it.is_relied_on).and_then(|it| it.mark));
-        if record.map(|it| it.generation) < memory.generation {
-            self.marks.vouched_for.clear();
-        }
         memory.generation = record.map(|it| it.generation);
         memory.grants.extend(memory.generation.filter(|it| !memory.grants.contains(it)));
         let earlier = std::mem::replace(&mut memory.mark, mark);
@@ -54,27 +49,6 @@ impl Oracle {
         }
         let noted = self.marks.noted.entry(generation).or_default();
         *noted = end.max(*noted);
-        self.check_vouched_logs()
-    }
-
-    /// A crew has re-formed without some voters. Only a damaged disk among the rest excuses that it lacks a commit.
-    pub fn vouched_for(&mut self, generation: Term, log: Position, is_damaged: bool) -> Checked {
-        self.may_lose |= is_damaged && self.shared_with(log) < self.end();
-        self.marks.vouched_for.push((generation, log));
-        self.check_vouched_logs()
-    }
-
-    /// Each must hold all of history that any station has ever noted before its generation, whatever has been forgotten.
-    fn check_vouched_logs(&self) -> Checked {
-        for &(generation, log) in &self.marks.vouched_for {
-            for (_, &mark) in self.marks.noted.range(..generation) {
-                ensure!(
-                    self.shared_with(mark) <= self.shared_with(log),
-                    AcknowledgedMeansKept,
-                    "the stations have vouched for {log}, although one had noted {mark}"
-                );
-            }
-        }
         Ok(())
     }
 

@@ -4,22 +4,17 @@
 //! Whatever a host emits must follow from its own log, by entries that two disks have held. Those
 //! entries then become history, and every later emitter's log must contain it.
 
-mod answers;
 mod entries;
 mod history;
-mod jobs;
-mod live;
 mod marks;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::wire::{self, Emit, HostMessage};
 use statite_protocol::{
-    Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Policy, Position, Seq,
-    ServiceName, Term,
+    Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Policy, Position, Seq, Term,
 };
 
 use self::entries::Entries;
@@ -49,8 +44,6 @@ pub struct Oracle {
     /// The last entry that each client, and the sink, has seen a consequence of.
     seen: BTreeMap<ClientProcess, Index>,
     sink_seen: Index,
-    /// The last effect that each service has applied.
-    applied: BTreeMap<ServiceName, Seq>,
     /// Whether a recovery can find that out.
     pub sink_keeps_position: bool,
     /// Where sources' logs ended when they were told the sink's position.
@@ -88,7 +81,6 @@ impl Oracle {
             rebuildable: BTreeMap::new(),
             seen: BTreeMap::new(),
             sink_seen: Index(0),
-            applied: BTreeMap::new(),
             sink_keeps_position: true,
             sink_heard_at: Vec::new(),
             has_lost_effects: false,
@@ -106,10 +98,6 @@ impl Oracle {
         self.history.effects.last()
     }
 
-    pub fn jobs(&self) -> &jobs::JobHistory {
-        &self.history.jobs
-    }
-
     pub fn outputs(&self, client: ClientId) -> Seq {
         self.history.outputs(client)
     }
@@ -120,11 +108,6 @@ impl Oracle {
 
     pub fn end(&self) -> Position {
         self.history.end()
-    }
-
-    /// The app's last reading of its clock, and when its next timer is due.
-    pub fn clock_and_timer(&self) -> (Duration, Option<Duration>) {
-        self.history.app.state.clock_and_timer()
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -183,12 +166,10 @@ impl Oracle {
     ) -> Checked {
         match message {
             HostMessage::Emit(emit) => self.emitted(host, log, client, emit),
-            HostMessage::Transients(it) => self.sent_transients(host, log, client, it),
-            HostMessage::Standing(it) => self.sent_standing(host, log, client, it),
             HostMessage::Refused { refusal, .. } if !self.may_lose => {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }
-            HostMessage::Refused { .. } | HostMessage::Crew { .. } | HostMessage::Candidate { .. } => Ok(()),
+            HostMessage::Refused { .. } | HostMessage::Crew { .. } => Ok(()),
             HostMessage::ToNote { .. } => unreachable!("the simulator has no stations"),
         }
     }
@@ -220,48 +201,10 @@ impl Oracle {
         self.check_noted(term, self.history.effects.index_of(*number))?;
         let agrees = self.history.effects.get(*number).is_none_or(|body| *body == effect.body);
         ensure!(agrees, OneValuePerNumber, "host {} sent another effect {number} than history's", host.0);
-        if effect.service.name().is_some() {
-            // Any that it passes over must have been given up, in an entry that the history is then bound to.
-            let applied = self.applied_by(&effect.service);
-            self.justify(host, log, |history| {
-                !history
-                    .answers
-                    .awaited()
-                    .any(|(other, it)| *it == effect.service && (applied.next()..*number).contains(&other))
-            })?;
-        }
         Ok(())
     }
 
-    fn applied_by(&self, service: &ServiceName) -> Seq {
-        self.applied.get(service).copied().unwrap_or_default()
-    }
-
-    /// Every effect up to this one has been applied or given up.
-    pub fn effects_applied(&self) -> Seq {
-        let answers = &self.history.answers;
-        // A suspended app cannot take a long answer, and that service's later effects wait for it.
-        let is_held = |effect, service: &ServiceName| {
-            let is_long =
-                |other| crate::sink::Sink::answer_to(service, other).len() > statite_protocol::MAX_PAYLOAD;
-            let mut earlier = answers.awaited().filter(|&(other, it)| other < effect && it == service);
-            self.history.is_suspended
-                && self.history.closure == statite_protocol::Closure::Open
-                && earlier.any(|(other, _)| is_long(other))
-        };
-        let owed = answers
-            .awaited()
-            .find(|&(effect, service)| effect > self.applied_by(service) && !is_held(effect, service));
-        let unnamed = self.applied.get(&ServiceName::default()).copied();
-        unnamed.or(owed.map(|(effect, _)| effect - 1)).unwrap_or(self.effects())
-    }
-
-    pub fn answers(&self) -> &answers::Answers {
-        &self.history.answers
-    }
-
-    pub fn sink_applied(&mut self, service: &ServiceName, number: Seq) {
-        self.applied.insert(service.clone(), number);
+    pub fn sink_applied(&mut self, number: Seq) {
         self.sink_seen = self.sink_seen.max(self.history.effects.index_of(number));
     }
 

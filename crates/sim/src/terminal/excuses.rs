@@ -32,12 +32,7 @@ impl World {
             session.oracle.is_suspended() || session.suspended_at.is_some_and(|at| now < at + RESUMPTION);
         let holds_back_a_burst = session.has_burst && terminal.congested;
         let awaits_a_place = !terminal.has_place && self.present(terminal.session).count() > MOST_CONNECTED;
-        is_closing
-            || is_suspended
-            || holds_back_a_burst
-            || awaits_a_place
-            || now < session.excused_until
-            || self.may_be_waking(terminal.session)
+        is_closing || is_suspended || holds_back_a_burst || awaits_a_place || now < session.excused_until
     }
 
     fn present(&self, session: usize) -> impl Iterator<Item = &Terminal> {

@@ -3,7 +3,6 @@
 
 mod excuses;
 mod impostors;
-mod live;
 mod losses;
 mod refusals;
 #[cfg(test)]
@@ -81,7 +80,6 @@ pub struct Terminal {
     /// The inputs that it has been told the app failed on.
     failed: BTreeSet<Seq>,
     client: Client,
-    live: live::Live,
     pub restarts: u64,
     clock: Clock,
     alarm: Alarm,
@@ -138,7 +136,6 @@ impl Terminal {
             specials: VecDeque::new(),
             failed: BTreeSet::new(),
             client: Client::new(Start::Fresh, plan.client_settings.clone(), index as u64, clock.read(joins)),
-            live: live::Live::default(),
             restarts: 0,
             clock,
             alarm: Alarm::default(),
@@ -202,9 +199,6 @@ impl Terminal {
         (self.acknowledged, self.delivered, self.digest) =
             (self.saved.acknowledged, self.saved.delivered, self.saved.digest);
         self.saved.inputs.drain(..).rev().for_each(|input| self.unacknowledged.push_front(input));
-        if plan.has_live_data() && self.restarts.is_multiple_of(2) {
-            self.lose_record();
-        }
         self.reopen(plan, when);
     }
 
@@ -215,11 +209,8 @@ impl Terminal {
         self.failed.clear();
         self.served_offer = None;
         self.restarts += 1;
-        self.live.is_afresh = std::mem::take(&mut self.live).is_afresh;
-        let start = match self.live.is_afresh {
-            true => Start::Afresh,
-            false => Start::At { acknowledged, outputs: delivered, digest: Some(digest) },
-        };
+        let start =
+            Start::At { acknowledged: self.acknowledged, outputs: self.delivered, digest: Some(self.digest) };
         let settings = ClientSettings { buffer_bytes: usize::MAX, ..plan.client_settings.clone() };
         let nonce = self.restarts * NONCE_STEP + self.index as u64;
         self.client = Client::new(start, settings, nonce, self.clock.read(when));
@@ -297,12 +288,6 @@ impl World {
     }
 
     fn offer(&mut self, index: usize) {
-        let night_ends = self.sessions[self.terminals[index].session].night_ends;
-        if self.agenda.now() < night_ends {
-            return self
-                .agenda
-                .at(night_ends, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
-        }
         let terminal = &mut self.terminals[index];
         if self.rng.percent(20) {
             terminal.save();
@@ -317,7 +302,6 @@ impl World {
                 (terminal.specials.pop_front().unwrap_or(usual), self.rng.below(self.plan.longest_input));
             self.offer_one(index, length, kind);
         }
-        self.offer_live(index);
         let gap = self.rng.span(Duration::ZERO, pace * 2 * burst).min(self.plan.input_gap * 16);
         self.agenda.after(gap, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
     }
@@ -372,7 +356,6 @@ impl World {
             while let Some(event) = self.terminals[index].client.next_event() {
                 self.on_client_event(index, event)?;
             }
-            self.terminals[index].check_stale_inputs_are_reported(now)?;
             if !self.plan.client_settings.confirm_on_delivery {
                 self.terminals[index].note_withholding(now);
             }
@@ -413,13 +396,7 @@ impl World {
     }
 
     fn on_client_event(&mut self, index: usize, event: ClientEvent) -> Checked {
-        if !matches!(
-            event,
-            ClientEvent::Acknowledged(_)
-                | ClientEvent::Output { .. }
-                | ClientEvent::Transient(_)
-                | ClientEvent::LiveSent { .. }
-        ) {
+        if !matches!(event, ClientEvent::Acknowledged(_) | ClientEvent::Output { .. }) {
             trace!(self, Story, "client {index}: {event:?}");
         }
         let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
@@ -483,19 +460,11 @@ impl World {
             }
             ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
             ClientEvent::Failed(failed) => _ = terminal.failed.insert(failed.number),
-            ClientEvent::Pending(_) | ClientEvent::Settled(_) | ClientEvent::Waking => {}
+            ClientEvent::Pending(_) | ClientEvent::Settled(_) => {}
             ClientEvent::Reopened => {
                 (terminal.refusal, terminal.answered_at, terminal.has_place) = (None, now, true)
             }
             ClientEvent::Congested(congested) => terminal.congested = congested,
-            ClientEvent::Position { acknowledged, outputs, digest } => {
-                self.on_position(index, acknowledged, outputs, digest)?
-            }
-            ClientEvent::LiveSent { ticket, input, is_last } => {
-                self.on_live_sent(index, ticket, input, is_last)?
-            }
-            ClientEvent::LiveDropped { ticket } => self.on_live_dropped(index, ticket)?,
-            ClientEvent::Transient(output) => self.on_transient(index, &output)?,
         }
         Ok(())
     }

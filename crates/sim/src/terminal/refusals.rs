@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{FEW_LOGS, NO_DATA, Reason, Refusal, Role, State};
+use statite_protocol::wire::{NO_DATA, Reason, Refusal, Role, State};
 use statite_protocol::{Crew, Ending, MemberId, Removal};
 
 use super::{ClientKind, MOST_CONNECTED, Terminal};
@@ -103,11 +103,8 @@ impl World {
                 (!is_served && !self.network.in_range().is_empty(), "refusals: unreachable")
             }
             Reason::Recovering => (now < session.may_be_recovering_until, "refusals: recovering"),
-            Reason::Waking => (self.plan.has_parking() && !is_served, "refusals: waking"),
             Reason::Behind => (is_waiting && now < terminal.heard_at + LATELY, "refusals: behind"),
-            Reason::Suspended(why) if why == NO_DATA || why == FEW_LOGS => {
-                (oracle.may_lose, "refusals: no data")
-            }
+            Reason::Suspended(why) if why == NO_DATA => (oracle.may_lose, "refusals: no data"),
             Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.client_kind == ClientKind::Liar), "refusals: disputed")

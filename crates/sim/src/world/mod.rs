@@ -115,9 +115,7 @@ impl World {
         self.tally.add("events", self.events);
         let honest = self.terminals.iter().filter(|t| t.client_kind <= ClientKind::Guest);
         self.tally.add("inputs acknowledged", honest.map(|t| t.acknowledged.0).sum());
-        self.tally.add("effects applied", self.sessions.iter().map(|s| s.oracle.effects_applied().0).sum());
-        self.tally.add("effects given up", self.sessions.iter().map(|s| s.oracle.answers().given_up).sum());
-        self.tally.add("answers in parts", self.sessions.iter().map(|s| s.oracle.answers().long).sum());
+        self.tally.add("effects applied", self.sessions.iter().map(|s| s.sink.applied().0).sum());
         self.tally.add(
             "recoveries that lost an unseen tail",
             self.sessions.iter().map(|s| s.oracle.rollbacks()).sum(),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use statite_protocol::{ClientId, HostId, MemberId, Position, ServiceName, SessionId, SessionSpec};
+use statite_protocol::{ClientId, HostId, MemberId, Position, SessionId, SessionSpec};
 
 use crate::incidents::Armed;
 use crate::oracle::Oracle;
@@ -21,15 +21,13 @@ pub(crate) struct Session {
     pub founders: [HostId; 3],
     pub first_terminal: usize,
     pub oracle: Oracle,
-    pub sinks: BTreeMap<ServiceName, Sink>,
+    pub sink: Sink,
     /// Set once the session has been asked to end, or is about to be.
     pub planned_end: Option<PlannedEnd>,
     /// From when the operator asks for a close, and whether by force.
     pub closes: Option<(Duration, bool)>,
     /// Since when the operator has seen it wait for a recovery to be confirmed.
     pub unconfirmed_since: Option<Duration>,
-    /// The operator accepts a loss, to have it recovered without its silent voters.
-    pub gives_up_inputs: bool,
     pub armed: Option<Armed>,
     pub upgrades: Vec<UpgradeRequest>,
     pub shared_tokens: BTreeSet<ClientId>,
@@ -44,8 +42,6 @@ pub(crate) struct Session {
     /// Former members have come back with disks from when they were members.
     pub has_stale_disks: bool,
     pub may_be_recovering_until: Duration,
-    /// When its clients come back from their latest night.
-    pub night_ends: Duration,
     /// The furthest that the disks could rebuild its history since one was last damaged.
     pub to_keep: Position,
     /// When a turn last failed in a way that suspends it.
@@ -63,11 +59,10 @@ impl Session {
             founders: spec.founders.map(MemberId::host),
             first_terminal,
             oracle,
-            sinks: BTreeMap::new(),
+            sink: Sink::default(),
             planned_end: None,
             closes: None,
             unconfirmed_since: None,
-            gives_up_inputs: false,
             armed: None,
             upgrades: Vec::new(),
             shared_tokens: BTreeSet::new(),
@@ -77,7 +72,6 @@ impl Session {
             has_burst: false,
             has_stale_disks: false,
             may_be_recovering_until: Duration::ZERO,
-            night_ends: Duration::ZERO,
             to_keep: Position::GENESIS,
             suspended_at: None,
             served: BTreeMap::new(),

@@ -2,7 +2,6 @@
 
 mod advice;
 mod catalogues;
-mod crowding;
 mod edits;
 mod files;
 mod forecast;

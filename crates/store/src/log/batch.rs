@@ -1,91 +1,29 @@
 //! Writes that were submitted together, and reach the disk together.
-//!
-//! Their submitter encodes them, while it has them in its cache. The writer then fetches one buffer from that core, and not
-//! several for each session.
 
-use statite_protocol::{Index, SessionId, Ticket, Write};
+use statite_protocol::{SessionId, Ticket, Write};
 
 use super::record;
 
-#[derive(Default)]
 pub(super) struct Batch {
     /// None for writes that were taken out of later batches.
     pub ticket: Option<Ticket>,
-    pub records: Vec<u8>,
-    /// Each write, and how much of `records` it takes.
-    writes: Vec<(SessionId, Kind, usize)>,
-    frees_space: bool,
-}
-
-/// What decides whether a write may [go ahead](super::releases) of others.
-#[derive(Clone, Copy)]
-pub(super) enum Kind {
-    Metadata,
-    Append {
-        first: Index,
-    },
-    Trim {
-        through: Index,
-    },
-    /// It cancels all of the session's entries before it.
-    Reset {
-        frees_space: bool,
-    },
-}
-
-impl Kind {
-    fn of(write: &Write) -> Self {
-        match write {
-            Write::Metadata(_) => Self::Metadata,
-            Write::Append(entries) => {
-                Self::Append { first: entries.first().map_or(Index(u64::MAX), |first| first.position.index) }
-            }
-            Write::Trim(through) => Self::Trim { through: through.index },
-            Write::Restart(_) | Write::Retire(_) => Self::Reset { frees_space: true },
-            Write::Skip(_) => Self::Reset { frees_space: false },
-        }
-    }
+    pub writes: Vec<(SessionId, Write)>,
+    pub bytes: usize,
 }
 
 impl Batch {
-    pub fn new(ticket: Ticket, writes: &[(SessionId, Write)]) -> Self {
-        let mut batch = Self { ticket: Some(ticket), ..Self::default() };
-        batch.records.reserve(writes.iter().map(|(_, write)| record::encoded_size(write)).sum());
-        batch.writes.reserve(writes.len());
-        for (session, write) in writes {
-            batch.push_with(*session, Kind::of(write), |records| {
-                record::encode_write(*session, write, records)
-            });
-        }
-        batch
-    }
-
-    pub fn push(&mut self, session: SessionId, kind: Kind, encoded: &[u8]) {
-        self.push_with(session, kind, |records| records.extend_from_slice(encoded));
-    }
-
-    fn push_with(&mut self, session: SessionId, kind: Kind, encode: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.records.len();
-        encode(&mut self.records);
-        self.writes.push((session, kind, self.records.len() - start));
-        self.frees_space |= matches!(kind, Kind::Trim { .. } | Kind::Reset { frees_space: true });
-    }
-
-    /// Each write, with its records.
-    pub fn writes(&self) -> impl Iterator<Item = (SessionId, Kind, &[u8])> {
-        self.writes.iter().scan(&self.records[..], |rest, &(session, kind, length)| {
-            Some((session, kind, rest.split_off(..length)?))
-        })
-    }
-
-    /// The memory that it takes, which is more than its part of a frame.
-    pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.records.len() + record::OVERHEAD * self.writes.len()
+    pub fn new(ticket: Option<Ticket>, writes: Vec<(SessionId, Write)>) -> Self {
+        let payload: usize = writes.iter().map(|(_, w)| record::encoded_size(w)).sum();
+        Self { ticket, writes, bytes: size_of::<Self>() + payload }
     }
 
     pub fn frees_space(&self) -> bool {
-        self.frees_space
+        self.writes.iter().any(|(_, write)| frees_space(write))
     }
+}
+
+fn frees_space(write: &Write) -> bool {
+    matches!(write, Write::Trim(_) | Write::Restart(_) | Write::Retire(_))
 }
 
 pub(super) fn last_ticket(batches: &[Batch]) -> Option<Ticket> {

@@ -90,8 +90,7 @@ impl Segment {
     pub fn verifies_in(&self, file: &[u8]) -> bool {
         let first = self.header.first_frame();
         let frames = self.header.frames(first, file.get(first as usize..).unwrap_or_default());
-        frames.inspect(|_| statite_sys::give_way()).last().map_or(first, |frame| frame.span.bytes.end)
-            >= self.end
+        frames.last().map_or(first, |frame| frame.span.bytes.end) >= self.end
     }
 }
 

@@ -60,28 +60,23 @@ pub struct Apps {
     pub memories: Mutex<BTreeMap<SessionId, Arc<Vec<u8>>>>,
     /// The sessions that have been cut, in order.
     pub cuts: Mutex<Vec<SessionId>>,
-    pub spare_memory: Mutex<u64>,
 }
 
 impl Donor for Apps {
-    fn cut(&self, session: SessionId) -> Result<Base, String> {
+    fn cut(&self, session: SessionId, _: Option<Image>) -> Result<Base, String> {
         let memory = self.memories.lock().get(&session).cloned().ok_or("no such session")?;
         self.cuts.lock().push(session);
         Ok(Base { position: POSITION, ledger: "ledger".into(), image: image(b"header", &memory) })
     }
 
     fn cut_again(&self, session: SessionId, earlier: Image) -> Result<(Base, Lines), String> {
-        let base = self.cut(session)?;
+        let base = self.cut(session, None)?;
         let lines = Lines::between(earlier.memory(), base.image.memory());
         Ok((base, lines))
     }
 
     fn size(&self, session: SessionId) -> u64 {
         self.memories.lock().get(&session).map_or(0, |memory| memory.len() as u64)
-    }
-
-    fn spare_memory(&self) -> u64 {
-        *self.spare_memory.lock()
     }
 
     fn route(&self, to: HostId) -> Option<Route> {
@@ -142,7 +137,6 @@ impl World {
             sky: self.sky.clone(),
             memories: Mutex::default(),
             cuts: Mutex::default(),
-            spare_memory: u64::MAX.into(),
         });
         let transfer_manager = TransferManager::start(
             host,

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
-use statite_admin::{Operator, forgotten};
+use statite_admin::{Operator, forgotten, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration};
 use statite_net::{CellId, Plane, ProcessId};
 
@@ -142,10 +142,9 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
             list(hosts)
         ));
     }
-    let now = old.sky_time(Instant::now());
     Ok(Review {
         mistakes,
-        stranded: operator.stranded(&survey, &in_force, &new, now),
+        stranded: stranded(&survey, &in_force, &new, old.sky_time(Instant::now())),
         answering: operator.answering_with_removed(&survey),
         checked: Checked { old: in_force, new, may_strand: false },
         changes,

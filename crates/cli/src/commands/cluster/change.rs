@@ -126,7 +126,11 @@ impl<'a> Change<'a> {
         // It was applied after theirs, and the hosts that confirmed it may be the silent ones.
         let may_be_confirmed = are_some_silent && their_origin.is_some() && their_origin < own_origin;
         let keeps_theirs = match () {
-            () if own.configuration.stamp.is_unsigned || own.file.has_layout_of(&theirs.file) => false,
+            () if own.configuration.stamp.is_unsigned => false,
+            // Hosts of an earlier build would follow the newest version's layout.
+            () if own.file.has_layout_of(&theirs.file) => {
+                own.configuration.has_layout_of_a_rival() && is_carried_along(&own.file, &theirs.file)
+            }
             // Another operator's change of the same layout has reached these hosts, and this one has not.
             () if their_origin == own_origin => true,
             () if may_be_confirmed && !strands => false,
@@ -487,7 +491,8 @@ pub fn catch_up(operator: &mut Operator) -> Result<()> {
 /// Every process, beginning with those that are over a site.
 pub fn by_urgency(cluster: &Cluster) -> Vec<ProcessId> {
     let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
+    let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect();
     let mut processes = cluster.file.book.processes();
-    processes.sort_by_cached_key(|it| sky.sites().all(|site| sky.ground_delay(it.host, site, now).is_none()));
+    processes.sort_by_cached_key(|process| !overhead.contains(&process.host));
     processes
 }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use miette::{IntoDiagnostic, Result, bail};
-use statite_admin::{Operator, Removal, Reservation, forgotten, removal};
+use statite_admin::{Operator, Removal, Reservation, forgotten, removal, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed};
 use statite_net::{ClusterKey, ProcessId};
 
@@ -102,7 +102,7 @@ impl Checked {
         }
         let told = operator.announce_removal(hosts, configuration, removal);
         let survey = operator.survey_after_announcing(&old.file.book.processes(), &told);
-        let mut reasons = if *may_strand { Vec::new() } else { operator.stranded(&survey, old, new, now) };
+        let mut reasons = if *may_strand { Vec::new() } else { stranded(&survey, old, new, now) };
         let leaving = forgotten(&survey, old, new).into_iter();
         reasons.extend(leaving.map(|host| format!("{host} would leave the sky, and may hold a session")));
         if reasons.is_empty() {

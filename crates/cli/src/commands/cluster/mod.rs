@@ -15,7 +15,6 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result, ensure, miette};
 use serde_json::json;
-use statite_cluster::Service;
 
 pub use self::change::by_urgency;
 use self::versions::Versions;
@@ -109,10 +108,8 @@ fn show(out: &OperatorArgs) -> Result<ExitCode> {
     let authorities: Vec<_> =
         file.trust().authorities.iter().map(|it| it.fingerprint().to_string()).collect();
     let revoked = &file.revoked;
-    let service = |(name, it): (_, &Service)| format!("Service\t{name}, at {}\n", it.address());
-    let services = String::from_iter(file.services.iter().map(service));
     let text = format!(
-        "Version\t{}\nHosts\t{}, in {}\nSites\t{}\n{services}Authority\t{}\nRevoked\t{}, {}, {}\n\n{}\n{}",
+        "Version\t{}\nHosts\t{}, in {}\nSites\t{}\nAuthority\t{}\nRevoked\t{}, {}, {}\n\n{}\n{}",
         file.version,
         file.book.host_ids().len(),
         count(file.book.cells().into(), "cell"),
@@ -126,7 +123,7 @@ fn show(out: &OperatorArgs) -> Result<ExitCode> {
     );
     let json = json!({
         "version": file.version, "cells": file.book.cells(), "sites": sites, "authorities": authorities,
-        "revoked": revoked, "services": file.services, "hosts": versions.rows,
+        "revoked": revoked, "hosts": versions.rows,
     });
     out.print(json, &text);
     Ok(ExitCode::SUCCESS)

@@ -1,23 +1,23 @@
 //! `statite session close`.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey, Survey};
+use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
-use statite_protocol::wire::{Request, State, Trace, Wanted};
+use statite_protocol::wire::{Request, State, Wanted};
 use statite_protocol::{End, Facts, HostId, Index, Saving, SessionId};
 
 use super::condition::waits_for;
-use super::many::{self, Action, MANY, Targets};
-use super::outcome::{Context, Outcome};
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
-use super::save_set::place_of;
 use super::unlogged_save::UnloggedSave;
 use super::{doubtful_bases, forced_close};
+use crate::exit;
+use crate::operator_args::OperatorArgs;
 
 /// How long a forced close waits for a source to log it, before it tells each host directly.
 const SOURCE_TIME: Duration = Duration::from_secs(3);
@@ -32,20 +32,11 @@ it is saved again. Exits with 1 if it is not closed when the wait is over. It is
 
 Examples:
   statite session close turbine-7 --save last
-  statite session close turbine-7 --force
-  statite session close --site north --save last"
+  statite session close turbine-7 --force"
 )]
-#[command(mut_arg("running", |it| it.visible_alias("app")))]
 pub struct Args {
-    #[command(flatten)]
-    targets: Targets,
-    #[command(flatten)]
-    options: Options,
-}
-
-#[derive(Clone, clap::Args)]
-pub struct Options {
-    /// Save it once its turns have stopped, and before anything is deleted. The directory must be new or empty. Of many sessions, each gets a directory in it
+    session: String,
+    /// Save it once its turns have stopped, and before anything is deleted. The directory must be new or empty
     #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["force", "discard_unsaved"])]
     save: Option<PathBuf>,
     // It closes without another save. There is no gain to measure. It is off because it deletes acknowledged
@@ -58,54 +49,27 @@ pub struct Options {
     // what is still owed. Use it once all that is wanted has been saved. See
     // journal/bugs/o11-close-loses-outputs.md.
     /// Discard pending outputs and effects, and whatever has not been saved. This works even if the session has no source
-    #[arg(long, conflicts_with = MANY)]
+    #[arg(long)]
     force: bool,
     // It closes although a restored session's rejections cannot be read. There is no gain to measure. It is off
     // because the service could apply an effect after later ones. Use it after comparing the service's record by
     // hand. See journal/bugs/r43-restore-repeats-a-rejected-effect.md.
     /// Call its unanswered effects although another session with its state may have had them rejected
-    #[arg(long, conflicts_with_all = ["force", MANY])]
+    #[arg(long, conflicts_with = "force")]
     accept_doubtful_effects: bool,
     /// How long to wait for it to close. With --save, that long again for it to stop
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
 }
 
-impl Options {
-    /// Those of a close that discards nothing.
-    pub fn waiting(wait: Duration) -> Self {
-        Self { save: None, discard_unsaved: false, force: false, accept_doubtful_effects: false, wait }
-    }
-}
-
-pub fn run(args: Args, operator: &mut Operator, context: &Context) -> Result<Outcome> {
-    match &args.targets.session {
-        Some(name) => close(name, args.options, operator, context),
-        None => many::run(&args.targets, &args.options, operator, context.cluster_path),
-    }
-}
-
-impl Action for Options {
-    const DONE: &str = "closed";
-
-    fn reason_to_skip(&self, _: &SessionSurvey) -> Option<String> {
-        None
-    }
-
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
-        let save = self.save.as_ref().map(|directory| place_of(session, directory));
-        close(&session.id().to_string(), Self { save, ..self.clone() }, operator, context)
-    }
-}
-
-pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Context) -> Result<Outcome> {
+pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     let archive = args.save.as_deref().map(Archive::at);
     // These two must hear from every host that they can, however long that takes.
     let surveyed = match args.force || args.save.is_some() {
-        true => operator.survey_for(name).map(|survey| (survey, args.wait)),
-        false => operator.survey_within(name, args.wait),
+        true => operator.survey_for(&args.session).map(|survey| (survey, args.wait)),
+        false => operator.survey_within(&args.session, args.wait),
     };
-    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(name)?, survey, wait)));
+    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(&args.session)?, survey, wait)));
     let (mut session, survey);
     (session, survey, args.wait) = match found {
         Ok(found) => found,
@@ -114,17 +78,23 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
         }
         // A closed session is soon deleted, and its tombstones know it only by its id.
         Err(error) => {
-            let id =
-                name.parse().ok().filter(|&id| is_deleted(operator, id)).ok_or(error).into_diagnostic()?;
+            let id = args
+                .session
+                .parse()
+                .ok()
+                .filter(|&id| is_deleted(operator, id))
+                .ok_or(error)
+                .into_diagnostic()?;
             let is_saved = archive.is_none_or(|archive| archive.last_save_of(id).is_some());
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
             let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });
-            return Ok(Outcome { json, text: format!("{id} is closed"), is_success: true });
+            out.print(json, &format!("{id} is closed"));
+            return Ok(ExitCode::SUCCESS);
         }
     };
     operator.set_cell(session.cell);
     if args.force && !args.discard_unsaved {
-        doubtful_bases::ensure_all_are_kept(&session, out.cluster_path)?;
+        doubtful_bases::ensure_all_are_kept(&session, out.cluster_path())?;
     }
     for line in beyond_the_recovery(&session, None) {
         out.say(&format!("{line} Closing deletes them."));
@@ -137,7 +107,7 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
     if args.force && session.is_open() {
         let mut closer = Closer::new(&args, args.wait.min(SOURCE_TIME));
         let through_source = |operator: &mut Operator, session: &mut _| closer.close(operator, session);
-        return forced_close::of_held(name, session, through_source, operator, out);
+        return forced_close::of_held(&args.session, session, through_source, operator, out);
     }
     // A closed session stays for as long as clients collect their outputs, unless it is told not to.
     if args.force {
@@ -151,7 +121,7 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
     let mut closer = Closer::new(&args, args.wait);
     let saved =
         archive.map(|archive| stop_and_save(operator, &mut session, &archive, &mut closer)).transpose()?;
-    let unlogged = UnloggedSave::of(session.id(), out.cluster_path);
+    let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
     let is_remembered = session.holders.iter().any(|(_, held)| held.has_unlogged_save);
     let saving = match &saved {
         Some(saved) => saved.as_ref().map(|saved| Saving::Through(saved.through.index)),
@@ -160,8 +130,9 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
         None => (is_remembered || unlogged.exists()).then_some(Saving::Through(Index(0))),
     };
     let would_discard = saved.is_none() && saving.is_none() && !args.discard_unsaved;
-    let is_at_risk = would_discard && session.is_open() && !has_stopped(&session);
-    let gap = is_at_risk.then(|| operator.gap_hiding_a_save(&survey, &session)).flatten();
+    let gap = operator
+        .gap_hiding_a_save(&survey, &session)
+        .filter(|_| would_discard && session.is_open() && !has_stopped(&session));
     let may_close = match saving {
         Some(saving) => operator.log_saving(&mut session, saving, args.wait),
         None => saved.is_none() && gap.is_none(),
@@ -180,7 +151,7 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
         unlogged.forget();
     }
 
-    let (id, is_saved) = (session.id().to_string(), saved.map(|it| it.is_some()));
+    let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
         _ if let Some(gap) = gap => format!(
@@ -203,17 +174,14 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
     }
     let state = if is_closed { "closed" } else { session.state_name() };
     let waiting = waits_for(&session).filter(|_| !is_closed);
-    let json =
-        json!({ "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved });
-    Ok(Outcome { json, text, is_success: is_closed })
+    out.print(
+        json!({ "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved }),
+        &text,
+    );
+    Ok(exit::verdict(is_closed))
 }
 
-/// Stations have a close just before the log does, and for good. Old disks can show such a session as open.
-pub fn has_closed(survey: &Survey, session: &SessionSurvey) -> bool {
-    !survey.holds_its_name(session) && !has_stopped(session)
-}
-
-pub fn has_stopped(session: &SessionSurvey) -> bool {
+fn has_stopped(session: &SessionSurvey) -> bool {
     matches!(session.state(), Some(State::Unsaved | State::Closing { .. }))
 }
 
@@ -279,7 +247,7 @@ struct Closer {
 }
 
 impl Closer {
-    fn new(args: &Options, wait: Duration) -> Self {
+    fn new(args: &Args, wait: Duration) -> Self {
         Self {
             force: args.force,
             accepts_doubtful_effects: args.accept_doubtful_effects,
@@ -296,9 +264,6 @@ impl Closer {
         let is_closed = operator.within(self.wait, |operator| {
             if let Some(source) = session.source().filter(|_| session.is_open()) {
                 self.obstacle = self.ask(operator, source, session).err();
-            }
-            if self.has_asked && has_committed_close(operator, session) {
-                return Some(true);
             }
             match operator.follow(session) {
                 Some(newer) => *session = newer,
@@ -337,14 +302,8 @@ impl Closer {
     }
 }
 
-/// A session without clients is deleted as soon as it has closed. This spares a search of the whole sky for it.
-fn has_committed_close(operator: &mut Operator, session: &SessionSurvey) -> bool {
-    let trace = session.source().map(|source| operator.inspect(source, session.id()));
-    matches!(trace, Some(Ok(Trace::Retired(it))) if it.ending.is_some() && it.progress.is_some())
-}
-
 /// That no host reports the session does not prove that it closed. Its stations or its tombstones must say so.
-pub fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
+fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
     let Some(survey) = operator.survey().ok().filter(|survey| survey.get(id).is_none()) else { return false };
     let mut records = operator.read_records(Wanted::Sessions(vec![id]));
     if records.is_closed_for_good(id) && operator.are_tombstones_stored(&survey, id) {

@@ -10,10 +10,8 @@ use crate::output::{count, list, printable, span};
 pub fn waits_for(session: &SessionSurvey) -> Option<String> {
     Some(match session.state() {
         Some(State::Serving) => return stuck_call(session),
-        Some(State::Closed | State::Parked) => return None,
-        Some(State::OutOfRange | State::Waking) => {
-            format!("a host in range of {} to take it over", session.status().site)
-        }
+        Some(State::Closed) => return None,
+        Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
         Some(State::Overloaded) => format!("processor time on a host in range of {}", session.status().site),
         Some(State::Stalled) => {
             "a majority of its crew to answer its source, and to have its state on their disks".into()
@@ -104,25 +102,24 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
 
 /// What its effects wait for, if that has taken long.
 pub fn stuck_call(session: &SessionSurvey) -> Option<String> {
-    let stuck = session.status().stuck_call.as_ref()?;
+    let stuck = session.status().stuck_call?;
     let last = match stuck.status {
         Some(status) => format!("it last answered {status}, and is called again in {}", span(stuck.retry_in)),
-        None => "no answer has come, and the source's log says why".into(),
+        None => "no answer has come".into(),
     };
-    let (service, effect, age) = (&stuck.service, stuck.effect, span(stuck.age));
-    Some(format!("{service}, where effect {effect} has been stuck for {age}: {last}"))
+    let (effect, age) = (stuck.effect, span(stuck.age));
+    Some(format!("the outside service, where effect {effect} has been stuck for {age}: {last}"))
 }
 
 pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
     if session.state().is_none() && session.source().is_none() {
         return Some(
-            "if that takes more than seconds, start its crew's hosts; if two are gone for good, `session resume` \
-             carries on without them",
+            "if that takes more than seconds, start its crew's hosts; if two are gone for good, `session save`, \
+             `session close --force` and `session restore` start anew from what is left",
         );
     }
     Some(match session.state()? {
         State::Serving | State::OutOfRange | State::Overloaded | State::Closed => return None,
-        State::Parked | State::Waking => return None,
         State::Stalled => "`statite status` shows which hosts are silent, or drain because their disks fail",
         State::Unsaved => {
             "`session close --save DIRECTORY` keeps all that it has, and `session close --discard-unsaved` lets that go"
@@ -156,16 +153,12 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
             "a close is final. `session close --force` deletes what is left; to keep that, `session save` it first, \
              and `session restore` it as a new session"
         }
-        State::Lost if session.source().is_none() => {
-            "`session resume` says what carrying on from the rest would risk; or `session save`, `session close --force` \
-             and `session restore` start anew"
-        }
         State::Disputed(_) | State::Lost => {
             "`session save`, `session close --force` and `session restore` start anew"
         }
         State::Recovering { .. } => {
-            "if a host is gone for good, `session resume` carries on without it; or start one in its place with an empty \
-             disk, or revoke it"
+            "if a host is gone for good, start one in its place with an empty disk, or revoke it; or `session save`, \
+             `session close --force` and `session restore` start anew"
         }
         State::Closing { unconfirmed: true, .. } => {
             "`session resume --accept-loss` lets it deliver what it owes, and `session close --force` discards that"

@@ -4,18 +4,21 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use bytes::Bytes;
-use miette::{IntoDiagnostic, Result, bail, miette};
+use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use serde_json::json;
-use statite_admin::{AssetSource, NameError, NewSession, Operator, OperatorError, SessionSurvey, Survey};
-use statite_client::CellId;
+use statite_admin::{Call, NameError, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey};
+use statite_client::{CellId, ProcessId};
 use statite_membrane::Bundle;
+use statite_protocol::wire::Wanted;
 use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
 use crate::commands::deploy::{movable, movable_bundle};
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
-use crate::service_args::{APPLY_IT, ensure_app_may_call};
+
+/// Stations write a session's name with each of its marks.
+const LONGEST_NAME: usize = 1024;
 
 /// Start a session of an app over a site
 #[derive(clap::Args)]
@@ -59,15 +62,31 @@ impl NameCheck {
         name: &str,
         may_share: impl Fn(&Survey, SessionId) -> bool,
     ) -> Result<()> {
-        operator.check_name(survey, name, self.name_is_unused, may_share).map_err(|error| match error {
-            OperatorError::Name(NameError::Unsure { .. }) => miette!("{error}; or give --name-is-unused"),
-            error => miette!("{error}"),
-        })
+        ensure!(name.parse::<SessionId>().is_err(), "`{name}` would be taken for an id; choose another name");
+        ensure!(
+            name.len() <= LONGEST_NAME,
+            "a name may have at most {LONGEST_NAME} bytes, and this has {}",
+            name.len()
+        );
+        operator.consult_stations(survey, &Wanted::Named(name.into()));
+        operator.free_if_abandoned(survey, name).into_diagnostic()?;
+        let held =
+            survey.sessions().into_iter().filter(|it| it.status().name == name && survey.holds_its_name(it));
+        let mut namesakes = held.map(|it| it.id()).chain(survey.unheld().into_iter().map(|it| it.id));
+        let name = name.into();
+        match (namesakes.find(|&id| !may_share(survey, id)), survey.gaps.first()) {
+            (Some(id), _) => bail!("{}", NameError::Taken { name, id }),
+            (None, Some(gap)) if !self.name_is_unused => {
+                bail!("{}; or give --name-is-unused", NameError::Unsure { name, gap: gap.clone().into() })
+            }
+            _ => Ok(()),
+        }
     }
 }
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let mut survey = operator.catch_up().into_diagnostic()?;
+    // This also brings the operator's configuration up to date.
+    let mut survey = operator.survey().into_diagnostic()?;
     let sky = operator.cluster().sky.clone();
     let (site, site_name) = site_in_force(operator, args.site.as_deref())?;
     let cells = operator.cluster().file.book.cells();
@@ -138,23 +157,27 @@ pub fn site_in_force(operator: &Operator, name: Option<&str>) -> Result<(SiteId,
     })
 }
 
-/// `app` is a project's directory, or the hash of a bundle that some host has. The operator is told where its assets are.
+/// `app` is a project's directory, or the hash of a bundle that some host has.
 pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bytes> {
-    let bundle = read_bundle(operator, survey, app)?;
-    ensure_app_may_call(&operator.cluster().file.services, &bundle, APPLY_IT)?;
-    Ok(bundle.bytes().clone())
+    match blake3::Hash::from_hex(app) {
+        Ok(hash) => {
+            let bytes = deployed(operator, survey.answering().map(|(process, _)| process), hash)?;
+            Ok(movable(Bundle::decode(bytes).into_diagnostic()?)?.bytes().clone())
+        }
+        Err(_) => Ok(movable_bundle(Path::new(app))?.bytes().clone()),
+    }
 }
 
-fn read_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bundle> {
-    let Ok(hash) = blake3::Hash::from_hex(app) else {
-        let bundle = movable_bundle(Path::new(app))?;
-        operator.assets = AssetSource::Memory(bundle.loaded_parts());
-        return Ok(bundle);
+fn deployed(
+    operator: &mut Operator,
+    mut hosts: impl Iterator<Item = ProcessId>,
+    hash: blake3::Hash,
+) -> Result<Bytes> {
+    let fetch = |host| match operator.call(host, &Call::GetBundle(hash.into())) {
+        Ok(Reply::Bytes(bundle)) if blake3::hash(&bundle) == hash => Some(bundle),
+        _ => None,
     };
-    // No one host may have all of its assets.
-    let mut hosts = [operator.holders_of(hash.into()), survey.answering_in(None)].concat();
-    let bytes = (operator.download(&mut hosts, hash.into()))
-        .map_err(|_| miette!("no host that answers has the app {hash}; run `statite deploy`"))?;
-    operator.assets = AssetSource::Hosts(hosts);
-    movable(Bundle::decode(bytes).into_diagnostic()?)
+    hosts
+        .find_map(fetch)
+        .ok_or_else(|| miette!("no host that answers has the app {hash}; run `statite deploy`"))
 }

@@ -1,5 +1,7 @@
 //! `statite session close --force`, which needs neither a source nor any host of the session's crew.
 
+use std::process::ExitCode;
+
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_admin::{Discarded, Operator, Records, SessionSurvey, Unheld};
@@ -8,14 +10,15 @@ use statite_protocol::{End, Facts, SessionId};
 
 use super::condition::numbers;
 use super::doubtful_bases;
-use super::outcome::{Context, Outcome};
 use super::unlogged_save::UnloggedSave;
+use crate::exit;
+use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
 
 const UNCOUNTED: &str = "any unanswered effects and untaken outputs, which no host can count now";
 
 /// How far a forced close has got.
-struct Reached {
+struct Outcome {
     hosts: Discarded,
     stations: Records,
 }
@@ -26,8 +29,8 @@ pub fn of_held(
     mut session: SessionSurvey,
     through_source: impl FnOnce(&mut Operator, &mut SessionSurvey) -> bool,
     operator: &mut Operator,
-    out: &Context,
-) -> Result<Outcome> {
+    out: &OperatorArgs,
+) -> Result<ExitCode> {
     let (id, site, discarded) = (session.id(), session.status().site, owed(&session));
     out.say(&format!("Discarding the state of {name} ({id}), with {discarded}"));
     let before = session.clone();
@@ -39,14 +42,14 @@ pub fn of_held(
     } else {
         operator.discard(&session).into_diagnostic()?
     };
-    let outcome = Reached { hosts, stations };
+    let outcome = Outcome { hosts, stations };
     if outcome.is_closed() {
-        doubtful_bases::forget(&before, out.cluster_path);
+        doubtful_bases::forget(&before, out.cluster_path());
     }
     Ok(outcome.report(name, id, &discarded, out))
 }
 
-pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &Context) -> Outcome {
+pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &OperatorArgs) -> ExitCode {
     let (name, id) = (printable(&session.name), session.id);
     out.say(&format!("Discarding the state of {name} ({id}), with {UNCOUNTED}"));
     let stations = operator.record(session.site, id, Facts { end: End::Discarded, ..Facts::default() });
@@ -54,10 +57,10 @@ pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &Context) -> Ou
         unreached: session.silent.iter().copied().collect(),
         may_serve: !session.silent.is_empty(),
     };
-    Reached { hosts, stations }.report(&name, id, UNCOUNTED, out)
+    Outcome { hosts, stations }.report(&name, id, UNCOUNTED, out)
 }
 
-impl Reached {
+impl Outcome {
     /// One station is enough to stop every recovery. A crew that is running needs only one too, so all must refuse it.
     fn is_closed(&self) -> bool {
         let is_recorded = self.stations.has_any_answer();
@@ -67,7 +70,7 @@ impl Reached {
         }
     }
 
-    fn report(&self, name: &str, id: SessionId, discarded: &str, out: &Context) -> Outcome {
+    fn report(&self, name: &str, id: SessionId, discarded: &str, out: &OperatorArgs) -> ExitCode {
         let (Discarded { unreached, may_serve }, silent, is_closed) =
             (&self.hosts, self.stations.silent(), self.is_closed());
         let (hosts, again) = (list(unreached), format!("`statite session close --force {id}`"));
@@ -94,15 +97,16 @@ impl Reached {
             text += &format!("\nNot every station answered: {}", list(&silent));
         }
         if is_closed {
-            UnloggedSave::of(id, out.cluster_path).forget();
+            UnloggedSave::of(id, out.cluster_path()).forget();
         }
         let json = json!({
             "id": id.to_string(), "closed": is_closed, "state": if is_closed { "closed" } else { "unknown" },
             "discarded": discarded, "unreached": unreached,
             "silent_stations": Vec::from_iter(silent.iter().map(ToString::to_string)),
         });
+        out.print(json, &text);
         // A majority of the crew may still have the data, even if it can never be served.
-        Outcome { json, text, is_success: is_closed && !may_serve }
+        exit::verdict(is_closed && !may_serve)
     }
 }
 

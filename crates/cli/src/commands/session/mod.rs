@@ -1,18 +1,15 @@
 //! `statite session`: start, inspect, move, upgrade, save, restore and end sessions.
 
-pub mod close;
+mod close;
 pub mod condition;
 mod create;
 pub mod describe;
 mod doubtful_bases;
 mod forced_close;
 mod later_owners;
-mod many;
-pub mod outcome;
 mod restore;
 mod resume;
 mod save;
-mod save_set;
 mod unlogged_save;
 mod upgrade;
 
@@ -22,19 +19,13 @@ use std::time::{Duration, Instant};
 use miette::{IntoDiagnostic, Result, bail};
 use serde_json::json;
 use statite_admin::{Call, Operator, OperatorError, Reader, SessionSurvey, Topic, handovers};
-use statite_protocol::wire::Request;
+use statite_protocol::wire::{Request, Wanted};
 use statite_protocol::{HostId, Position};
 
-use self::outcome::{Context, Outcome};
 use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
 use crate::output;
 use crate::story;
-
-/// `show` asks the hosts that have been over the site within this time, for each handover that it is to explain.
-const LONGEST_STAY: Duration = Duration::from_secs(600);
-/// By then every satellite has been.
-const MOST_STAYS: usize = 150;
 
 /// Create, inspect, move, upgrade, save, restore, resume and close sessions
 #[derive(clap::Args)]
@@ -46,8 +37,7 @@ Examples:
   statite session list
   statite session show turbine-7
   statite session move turbine-7 --to 4
-  statite session close turbine-7
-  statite session upgrade --site north --app my-app"
+  statite session close turbine-7"
 )]
 pub struct Args {
     #[command(subcommand)]
@@ -65,11 +55,7 @@ enum Action {
 Examples:
   statite session list
   statite session list --json | jq -r '.[] | select(.source == 4) | .id'")]
-    List {
-        /// Only this site's sessions
-        #[arg(long, value_name = "NAME")]
-        site: Option<String>,
-    },
+    List,
     /// Show a session's crew, why each recent successor was chosen, and where the time went
     #[command(after_help = "Examples:
   statite session show turbine-7 --handovers 1
@@ -106,30 +92,22 @@ Examples:
 
 pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
     let operator = &mut out.connect()?;
-    let context = &Context { cluster_path: out.cluster_path(), say: &|text| out.say(text) };
-    let print = |outcome: Outcome| {
-        out.print(outcome.json, &outcome.text);
-        exit::verdict(outcome.is_success)
-    };
     match action {
         Action::Create(args) => create::run(args, operator, &out),
-        Action::List { site } => list(operator, &out, site.as_deref()),
+        Action::List => list(operator, &out),
         Action::Show { session, handovers } => show(operator, &out, &session, handovers),
         Action::Move { session, to, wait } => hand_over(operator, &out, &session, to, wait),
-        Action::Upgrade(args) => upgrade::run(args, operator, context).map(print),
-        Action::Save(args) => save::run(args, operator, context).map(print),
+        Action::Upgrade(args) => upgrade::run(args, operator, &out),
+        Action::Save(args) => save::run(args, operator, &out),
         Action::Restore(args) => restore::run(args, operator, &out),
-        Action::Resume(args) => resume::run(args, operator, context).map(print),
-        Action::Close(args) => close::run(args, operator, context).map(print),
+        Action::Resume(args) => resume::run(args, operator, &out),
+        Action::Close(args) => close::run(args, operator, &out),
     }
 }
 
-fn list(operator: &mut Operator, out: &OperatorArgs, site: Option<&str>) -> Result<ExitCode> {
-    if site.is_some_and(|name| operator.cluster().sky.site_named(name).is_none()) {
-        operator.catch_up().into_diagnostic()?;
-    }
-    let site = site.map(|name| create::site_in_force(operator, Some(name))).transpose()?;
-    let survey = operator.list(site.map(|(_, name)| name)).into_diagnostic()?;
+fn list(operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    let mut survey = operator.survey().into_diagnostic()?;
+    operator.consult_stations(&mut survey, &Wanted::Open);
     let (sky, held, unheld) = (&operator.cluster().sky, survey.sessions(), survey.unheld());
     let json = held
         .iter()
@@ -143,10 +121,8 @@ fn list(operator: &mut Operator, out: &OperatorArgs, site: Option<&str>) -> Resu
 }
 
 fn show(operator: &mut Operator, out: &OperatorArgs, name: &str, count: usize) -> Result<ExitCode> {
-    let (mut survey, session) = operator.look_up(name).into_diagnostic()?;
-    if count > 0 {
-        operator.add_past_hosts(&mut survey, Some(&session), LONGEST_STAY * count.min(MOST_STAYS) as u32);
-    }
+    let survey = operator.survey_for(name).into_diagnostic()?;
+    let session = survey.look_up(name).into_diagnostic()?;
     let hosts = survey.answering_in(Some(session.cell));
     let mut handovers = handovers(&Reader::new(Topic::Notices, Some(session.id())).read(operator, &hosts));
     // A restored session is founded one term later than others.
@@ -181,15 +157,8 @@ fn hand_over(
         bail!("{to} is not in range of the session's site; these are: {others}");
     }
     let (request, mut from) = (Call::Node(Request::Move { session: id, to }), None);
-    let mut agreed_in = None;
     let arrived = operator.within(wait, |operator| {
-        // Only the source that was asked knows of the request, so each new one is asked too.
-        let (term, is_open) = (Some(session.status().term), to.is_some() || from.is_none());
-        if let Some(source) = session.source().filter(|_| is_open && agreed_in != term)
-            && operator.call(source, &request).is_ok()
-        {
-            (from, agreed_in) = (from.or(Some(source)), term);
-        }
+        from = from.or_else(|| session.source().filter(|&source| operator.call(source, &request).is_ok()));
         session = operator.follow(&session)?;
         let (from, source) = (from?, session.source()?);
         to.map_or(source != from, |to| source == to).then_some(source)

@@ -23,7 +23,6 @@ use super::save::{UNCONFIRMED, left_out};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
-use crate::service_args::{APPLY_IT, ensure_app_may_call};
 
 const HOSTS_NAMED: usize = 8;
 const DELETING_TIME: Duration = Duration::from_secs(5);
@@ -78,7 +77,6 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
     let mut survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
-    ensure_app_may_call(&operator.cluster().file.services, &state.bundle, APPLY_IT)?;
     let original = &state.saved.spec.clone();
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
     if let Liveness::Alive(session) = operator.liveness(&survey, original.id()) {

@@ -1,5 +1,6 @@
 //! `statite session resume`.
 
+use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
@@ -10,15 +11,13 @@ use statite_protocol::{ClientId, Dispute};
 
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
-use super::many::{self, Action, MANY, Targets};
-use super::outcome::{Context, Outcome};
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
 use crate::commands::cluster::revoke::await_logging;
+use crate::exit;
+use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
 
-mod recover;
-
-/// Let a suspended session carry on, or one that has lost most of its crew
+/// Let a suspended session carry on
 #[derive(clap::Args)]
 #[command(
     after_help = "After a failure of the app, the session carries on from its state before the failing turn.
@@ -27,75 +26,49 @@ flags, the command then only says what is at risk and which flags accept that, a
 
 Examples:
   statite session resume turbine-7
-  statite session resume turbine-7 --accept-loss --bar 3
-  statite session resume --running my-app"
+  statite session resume turbine-7 --accept-loss --bar 3"
 )]
-#[command(mut_arg("running", |it| it.visible_alias("app")))]
 pub struct Args {
-    #[command(flatten)]
-    targets: Targets,
+    session: String,
     // It ends a recovery's wait. There is no gain to measure. It is off because acknowledged inputs may be
     // lost. Use it when the hosts or clients that are awaited will not return. See
     // journal/confirming-a-recovery.md.
     /// Accept that the recovered log may lack inputs that were acknowledged
-    #[arg(long, conflicts_with = MANY)]
+    #[arg(long)]
     accept_loss: bool,
     /// Permanently refuse these clients. Every client that has contradicted the recovered log must be named
-    #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss", conflicts_with = MANY)]
+    #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
     bar: Vec<u32>,
     // It resumes although the service is silent or disagrees. There is no gain to measure. It is off because
     // effects could then be skipped. Use it after comparing the service's record by hand. See
     // journal/bugs/r16-rejected-effect-disputes-a-recovery.md.
     /// Do not ask the outside service how many effects it has applied. New effects may then reuse keys that it has seen
-    #[arg(long, requires = "accept_loss", conflicts_with = MANY)]
+    #[arg(long, requires = "accept_loss")]
     without_service: bool,
     // It resumes without waiting for the copy's hosts. There is no gain to measure. It is off because the
     // session could then run twice. Use it once those disks are known to be gone. See journal/restoring.md.
     /// Resume although a session that was restored from this state cannot be reached, or silent hosts may know of one, or
     /// of a close. If such a session ever runs again, both will serve clients and call the outside service
-    #[arg(long, conflicts_with = MANY)]
+    #[arg(long)]
     copy_will_never_run: bool,
     // It resumes although a restored session's rejections cannot be read. There is no gain to measure. It is off
     // because the service could apply an effect after later ones. Use it after comparing the service's record by
     // hand. See journal/bugs/r43-restore-repeats-a-rejected-effect.md.
     /// Call its unanswered effects although another session with its state may have had them rejected
-    #[arg(long, conflicts_with = MANY)]
+    #[arg(long)]
     accept_doubtful_effects: bool,
     /// How long to wait for it to serve
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
 }
 
-pub fn run(args: Args, operator: &mut Operator, context: &Context) -> Result<Outcome> {
-    match &args.targets.session {
-        Some(name) => resume(name, &args, operator, context),
-        None => many::run(&args.targets, &args, operator, context.cluster_path),
-    }
-}
-
-impl Action for Args {
-    const DONE: &str = "resumed";
-
-    fn reason_to_skip(&self, session: &SessionSurvey) -> Option<String> {
-        is_running(session).then(|| session.state_name().into())
-    }
-
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
-        resume(&session.id().to_string(), self, operator, context)
-    }
-}
-
-fn resume(name: &str, args: &Args, operator: &mut Operator, out: &Context) -> Result<Outcome> {
-    let (survey, wait) = operator.survey_within(name, args.wait).into_diagnostic()?;
+pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+    let (survey, wait) = operator.survey_within(&args.session, args.wait).into_diagnostic()?;
     operator.end_after(wait);
-    let mut session = survey.find(name).into_diagnostic()?;
+    let (name, mut session) = (&args.session, survey.find(&args.session).into_diagnostic()?);
     operator.set_cell(session.cell);
-    operator.wake(&mut session);
     let bar = args.bar.iter().copied().map(ClientId).collect();
     let resume = Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service };
-    if let Some(news) = recover::without_silent_voters(operator, &mut session, args.accept_loss, args.wait)? {
-        out.say(&news);
-    }
     // A source that has just taken over may have yet to learn why the session stopped.
     operator.within(args.wait, |operator| {
         if session.state().is_none() {
@@ -143,11 +116,7 @@ fn resume(name: &str, args: &Args, operator: &mut Operator, out: &Context) -> Re
                 out.say(&line);
                 risks.push(line);
             }
-            ensure!(
-                risks.is_empty() || args.targets.session.is_some(),
-                "nothing was changed, because another session has had its state. To accept that, resume it by itself"
-            );
-            take_over(operator, &survey, &session, args)?;
+            take_over(operator, &survey, &session, &args)?;
         }
         session = ask_until_changed(operator, session, &resume, args.wait)?;
     }
@@ -163,7 +132,18 @@ fn resume(name: &str, args: &Args, operator: &mut Operator, out: &Context) -> Re
         }
     }
 
-    let is_running = is_running(&session);
+    let is_running = !awaits_confirmation(&session)
+        && matches!(
+            session.state(),
+            Some(
+                State::Serving
+                    | State::OutOfRange
+                    | State::Overloaded
+                    | State::Closing { .. }
+                    | State::Unsaved
+                    | State::Closed
+            )
+        );
     let text = match &needs {
         Some(flags) => {
             format!("Nothing was changed. To accept this, run `statite session resume {name} {flags}`")
@@ -175,23 +155,8 @@ fn resume(name: &str, args: &Args, operator: &mut Operator, out: &Context) -> Re
         "id": session.id().to_string(), "resumed": is_running, "state": session.state_name(),
         "waits_for": waits_for(&session), "risks": risks, "needs": needs,
     });
-    Ok(Outcome { json, text, is_success: is_running })
-}
-
-/// Whether there is nothing to resume.
-fn is_running(session: &SessionSurvey) -> bool {
-    !awaits_confirmation(session)
-        && matches!(
-            session.state(),
-            Some(
-                State::Serving
-                    | State::OutOfRange
-                    | State::Overloaded
-                    | State::Closing { .. }
-                    | State::Unsaved
-                    | State::Closed
-            )
-        )
+    out.print(json, &text);
+    Ok(exit::verdict(is_running))
 }
 
 /// Those that have had the state since this session gave it up.

@@ -18,19 +18,17 @@ pub struct Stations {
 #[derive(Serialize)]
 pub struct Row {
     #[serde(rename = "station")]
-    pub id: StationId,
-    pub state: State,
+    id: StationId,
+    state: State,
     /// Of the configuration.
     version: Option<u64>,
     sessions: Option<u64>,
     expires_soon: bool,
-    #[serde(skip)]
-    pub info: Option<StationInfo>,
 }
 
 #[derive(PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum State {
+enum State {
     Up,
     Damaged,
     Lagging,
@@ -102,7 +100,6 @@ impl Row {
             version: info.map(|it| it.stamp.version),
             sessions: info.map(|it| it.sessions),
             expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < now),
-            info: info.cloned(),
         }
     }
 }

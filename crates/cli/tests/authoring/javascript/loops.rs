@@ -110,7 +110,6 @@ impl Session {
                         None => assert!(self.threw.insert(input)),
                     }
                 }
-                Emission::Job(_) | Emission::Transient(_) => unreachable!("these apps have no workers"),
                 Emission::Handling(Handling::Continues { ticket, .. }) => {
                     assert!(self.unfinished.insert(self.tickets[ticket as usize - 1]))
                 }
@@ -122,7 +121,6 @@ impl Session {
                         self.settle(input, Fate::Failed)
                     }
                 }
-                Emission::EffectChange(_) => {}
                 Emission::Effect(_) => {
                     self.effects += 1;
                     self.unanswered.push_back(Seq(self.effects));

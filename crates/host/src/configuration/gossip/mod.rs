@@ -53,9 +53,6 @@ pub(crate) struct Gossip {
     needs_contact: bool,
     /// How many are in the book.
     hosts: usize,
-    cells: u16,
-    /// Finding them takes a pass over the book.
-    neighbours: Vec<ProcessId>,
     search: Search,
     /// Offers that came while this host was out of touch, from peers that have not shown who they are.
     unproven_offers: BTreeMap<Peer, Vec<Signed>>,
@@ -104,8 +101,6 @@ impl Gossip {
             search: Search::new(now),
             unproven_offers: BTreeMap::new(),
             hosts: cluster.file.book.host_ids().len(),
-            cells: cluster.file.book.cells(),
-            neighbours: neighbours.clone().unwrap_or_default(),
             needs_contact: needs_contact(&cluster, own),
             credential_problem: configurator.own_credential_problem(),
             holds_bulk: true,
@@ -149,7 +144,7 @@ impl Gossip {
     }
 
     pub fn has_own_cell(&self) -> bool {
-        self.own.cell.0 < self.cells
+        self.own.cell.0 < self.cluster.file.book.cells()
     }
 
     pub fn admits_hosts(&self) -> bool {
@@ -179,7 +174,6 @@ impl Gossip {
         self.tell(peer, endpoint);
         if let Peer::Host(host) = peer {
             self.admission.on_connected(Instant::now());
-            self.configurator.silences.on_connected(host.in_cell(self.own.cell));
             self.contact.forget_proof_of(host);
             self.unproven_offers.remove(&peer);
             challenge(&self.contact, peer, endpoint);
@@ -319,8 +313,6 @@ impl Gossip {
         }
         self.cluster = self.cluster.newest();
         self.hosts = self.cluster.file.book.host_ids().len();
-        self.cells = self.cluster.file.book.cells();
-        self.neighbours = neighbours(&self.cluster.file, self.own);
         self.needs_contact = needs_contact(&self.cluster, self.own);
         self.credential_problem = self.configurator.own_credential_problem();
         self.offered.clear();
@@ -363,7 +355,7 @@ impl Gossip {
         }
         if self.reminder_at().is_some_and(|at| at <= now) {
             self.remind_neighbours_at = now + REMIND_NEIGHBOURS_EVERY;
-            for &neighbour in &self.neighbours {
+            for neighbour in neighbours(&self.cluster.file, self.own) {
                 let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
             }
         }
@@ -376,9 +368,7 @@ impl Gossip {
         if self.needs_contact && before != (self.contact.is_in_touch(now), self.contact.challenge().nonce) {
             challenge_everybody(&self.contact, endpoint);
         }
-        if self.needs_contact {
-            self.search.poll(now, &self.contact, &self.cluster.file, self.own, endpoint);
-        }
+        self.search.poll(now, &self.contact, &self.cluster.file, self.own, endpoint);
         std::mem::take(&mut self.unproven_offers)
             .into_iter()
             .for_each(|(from, offer)| self.on_offer(from, offer));
@@ -405,8 +395,7 @@ impl Gossip {
             if self.stamp().is_versioned() && is_due {
                 self.call_neighbours_at = now + CALL_NEIGHBOURS_EVERY;
                 self.contact.renew_challenge(now);
-                self.configurator.silences.review(&self.neighbours, endpoint, was_frozen, now);
-                for &neighbour in &self.neighbours {
+                for neighbour in neighbours(&self.cluster.file, self.own) {
                     let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
                     endpoint.check_address(neighbour);
                     challenge(&self.contact, endpoint.peer_for(neighbour), endpoint);
@@ -447,8 +436,7 @@ impl Gossip {
         let ask = self.ahead.values().filter_map(|claim| claim.ask_at).min();
         let dial = (!self.to_notify.is_empty()).then_some(self.dial_at);
         let store = self.stamp().is_versioned().then_some(self.store_time_at.min(self.check_time_at));
-        let search = self.search.deadline(&self.contact).filter(|_| self.needs_contact);
-        [ask, dial, store, self.reminder_at(), self.admission.deadline(), search]
+        [ask, dial, store, self.reminder_at(), self.admission.deadline(), self.search.deadline(&self.contact)]
             .into_iter()
             .flatten()
             .chain(self.catch_up_at())
@@ -464,7 +452,7 @@ impl Gossip {
             | Peer::Shared(_)
             | Peer::Forwarder(_)
             | Peer::Station(_) => self.stamp().is_versioned(),
-            Peer::Operator(_) | Peer::Api(_) => false,
+            Peer::Operator(_) => false,
         };
         if is_concerned && endpoint.is_connected(peer) {
             let _ = endpoint.send(peer, LANE, Message::Have(self.stamp()).encode());

@@ -1,9 +1,10 @@
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::thread;
 use std::time::Instant;
 
 use crossbeam_channel::Receiver;
+use statite_protocol::MAX_PAYLOAD;
 use ureq::config::Config;
 use ureq::unversioned::resolver::ResolvedSocketAddrs;
 use ureq::unversioned::transport::NextTimeout;
@@ -34,20 +35,15 @@ fn service_answering(answers: &[(&str, &str)]) -> (ServiceClient, Receiver<Strin
             let _ = stream.get_mut().write_all(answer.as_bytes());
         }
     });
-    (ServiceClient::new(Sender::new(SESSION, &[]), &address), requests)
+    (ServiceClient::new(SESSION, &address), requests)
 }
 
 fn effect(path: &str) -> Call {
-    Call::Effect { number: Seq(7), effect: Effect::post(path, "bolt".into()).into() }
+    Call::Effect { number: Seq(7), effect: Effect { path: path.into(), body: "bolt".into() } }
 }
 
 fn call(service: &ServiceClient, call: &Call) -> Result<ServiceAnswer, Unanswered> {
     service.call(Term(3), call, Instant::now() + Duration::from_secs(60))
-}
-
-fn cut(status: u16, body: &str) -> ServiceAnswer {
-    let (body, headers) = (body.to_owned().into(), String::new());
-    ServiceAnswer::Detailed { number: Seq(7), status, body, headers, is_cut: true, part_digests: Vec::new() }
 }
 
 fn status(answer: Result<ServiceAnswer, Unanswered>) -> u16 {
@@ -89,10 +85,8 @@ fn an_inherited_effect_never_goes_beyond_the_term_that_the_service_has_seen() {
     let position = ("200 OK", r#"{"effects": 0, "digest": "0", "term": 40}"#);
     let (service, requests) =
         service_answering(&[stated, vague, position, vague, ("404 None", ""), ("200 OK", "")]);
-    let service = ServiceClient::new(
-        Sender::new(SESSION, &[Ancestor { session: SessionId([1; 16]), effects: Seq(7), term: Term(5) }]),
-        &service.address,
-    );
+    let service =
+        service.restored_from(&[Ancestor { session: SessionId([1; 16]), effects: Seq(7), term: Term(5) }]);
     (0..3).for_each(|_| assert!(matches!(call(&service, &effect("/")), Err(Unanswered::Stale))));
     assert_eq!(status(call(&service, &effect("/"))), 200);
     let term =
@@ -128,8 +122,7 @@ impl Resolver for SlowResolver {
 #[test]
 fn a_name_that_takes_longer_than_a_lease_to_look_up_blocks_no_effect() {
     let (lease, address) = (Duration::from_millis(350), service_answering(&[("200 OK", "")]).0.address);
-    let service =
-        ServiceClient::with(system_roots, SlowResolver(2 * lease), Sender::new(SESSION, &[]), &address);
+    let service = ServiceClient::with(system_roots, SlowResolver(2 * lease), SESSION, &address);
     assert!((0..10).any(|_| service.call(Term(3), &effect("/"), Instant::now() + lease).is_ok()));
 }
 
@@ -152,7 +145,7 @@ fn an_answer_is_whole_or_marked_as_cut() {
     let answer = call(&service, &effect("/")).unwrap();
     assert_eq!(answer, ServiceAnswer::Effect { number: Seq(7), status: 200, body: fits.into() });
     let answer = call(&service, &effect("/")).unwrap();
-    assert_eq!(answer, cut(200, &too_long[..MAX_PAYLOAD]));
+    assert_eq!(answer, ServiceAnswer::Cut { number: Seq(7), status: 200, body: too_long.into() });
 }
 
 #[test]
@@ -189,7 +182,7 @@ fn over_https_only_a_trusted_service_is_called() {
 
     let trusting = |der: &[u8]| {
         let roots = || [Certificate::from_der(der).to_owned()].into();
-        ServiceClient::with(roots, DefaultResolver::default(), Sender::new(SESSION, &[]), &address)
+        ServiceClient::with(roots, DefaultResolver::default(), SESSION, &address)
     };
     assert!(call(&trusting(theirs.cert.der()), &effect("/")).is_err());
     assert_eq!(status(call(&trusting(ours.cert.der()), &effect("/"))), 204);
@@ -262,7 +255,7 @@ fn service_sending(answer: impl Fn(usize) -> &'static str + Copy + Send + 'stati
             });
         }
     });
-    ServiceClient::new(Sender::new(SESSION, &[]), &address)
+    ServiceClient::new(SESSION, &address)
 }
 
 #[test]
@@ -289,7 +282,7 @@ fn an_answer_whose_body_never_comes_whole_ends_as_a_cut_one() {
         let service = service_sending(move |_| sent);
         (1..MOST_BROKEN_ANSWERS).for_each(|_| assert!(call(&service, &effect("/")).is_err(), "{sent}"));
         let answer = call(&service, &effect("/")).expect(sent);
-        assert_eq!(answer, cut(201, body));
+        assert_eq!(answer, ServiceAnswer::Cut { number: Seq(7), status: 201, body: body.into() });
     }
 }
 
@@ -324,62 +317,8 @@ fn a_slow_request_is_heard_out_whatever_its_repeat_is_told() {
         thread::sleep(Duration::from_millis([300, 0][number]));
         ["HTTP/1.0 201 Made\r\n\r\n", "HTTP/1.0 500 Duplicate key\r\n\r\n"][number]
     }));
-    let mut requests = Requests::new(Term(3), &effect("/"));
-    let mut attempt =
-        || requests.attempt(&service, effect("/"), (Instant::now() + Duration::from_secs(60)).into());
+    let mut requests = Requests::new(Term(3), effect("/"));
+    let mut attempt = || requests.attempt(&service, (Instant::now() + Duration::from_secs(60)).into());
     assert!(matches!(attempt(), Err(Unanswered::Silent)));
     assert_eq!(status(attempt()), 201);
-}
-
-fn with_secret(service: ServiceClient) -> ServiceClient {
-    service.named(true, Secret::new(&"s3cret-t0ken".parse().unwrap(), "Authorization", "Bearer").ok())
-}
-
-fn request(method: Method, body: &'static str, answer_limit: u32) -> Call {
-    let headers = vec![("authorization".into(), "the app's".into()), ("if-match".into(), "7".into())];
-    let effect =
-        Effect { method, headers, answer_limit: Some(answer_limit), ..Effect::post("/", body.into()) };
-    Call::Effect { number: Seq(7), effect: effect.into() }
-}
-
-#[test]
-fn a_named_service_gets_the_method_the_headers_a_quoted_key_and_only_the_operators_credential() {
-    let (service, requests) = service_answering(&[("401 Expired", ""); 4]);
-    let service = with_secret(service);
-    for (method, body) in
-        [(Method::Get, ""), (Method::Head, ""), (Method::Patch, "bolt"), (Method::Delete, "bolt")]
-    {
-        let answer = call(&service, &request(method, body, 99)).unwrap();
-        assert_eq!(answer, ServiceAnswer::Postponed { status: 401, retry_after: None });
-        let sent = requests.recv().unwrap();
-        assert!(sent.starts_with(&method.name().to_lowercase()) && sent.ends_with(body), "{sent}");
-        let headers = [&format!("idempotency-key: \"{SESSION}/7\""), "bearer s3cret-t0ken", "if-match: 7"];
-        assert!(headers.iter().all(|it| sent.contains(it)) && !sent.contains("the app's"), "{sent}");
-    }
-}
-
-#[test]
-fn no_part_of_a_secret_comes_back_in_headers_or_in_a_body_that_is_cut_broken_or_compressed() {
-    for (sent, limit, expected) in [
-        (
-            "HTTP/1.0 200 OK\r\nSeen: s3cret-t0ken\r\nSet-Cookie: s3c\r\n\r\n<s3cret-t0ken>",
-            99,
-            "<************>",
-        ),
-        ("HTTP/1.0 302 Found\r\nLocation: /?t=s3cret%2Dt0ken\r\n\r\n<s3cret-t0ken>", 5, "<****"),
-        ("HTTP/1.0 200 OK\r\nContent-Length: 14\r\n\r\n<s3cret-t0", 99, ""),
-        ("HTTP/1.0 200 OK\r\nContent-Encoding: gzip\r\n\r\ns3c", 99, ""),
-    ] {
-        let service = with_secret(service_sending(move |_| sent));
-        let answer =
-            (0..MOST_BROKEN_ANSWERS).find_map(|_| call(&service, &request(Method::Put, "bolt", limit)).ok());
-        let Some(ServiceAnswer::Detailed { body, headers, is_cut, .. }) = answer else {
-            panic!("{answer:?}")
-        };
-        assert_eq!((body, is_cut), (expected.into(), !expected.ends_with('>')));
-        assert!(
-            !headers.contains("s3c") && (expected.is_empty() || headers.contains("statite-masked: 2")),
-            "{headers}"
-        );
-    }
 }

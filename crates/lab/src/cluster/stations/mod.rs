@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use statite_client::LocalStation;
 use statite_sky::{SiteId, StationId};
-use statite_station::{Meters, Settings, Station};
+use statite_station::{Settings, Station};
 
 pub(crate) use self::place::StationPlace;
 pub(crate) use self::process::StationProcess;
@@ -29,7 +29,7 @@ pub(crate) struct Ground {
 /// How a headset can use a station.
 pub enum StationAccess {
     /// It is in this process, and the caller may run a terminal at it.
-    InLab(Arc<dyn LocalStation>, Meters),
+    InLab(Arc<dyn LocalStation>),
     /// It is a process of its own, which listens here.
     At(SocketAddr),
 }
@@ -83,8 +83,7 @@ impl Ground {
     }
 
     pub fn access(&self) -> impl Iterator<Item = (StationId, StationAccess)> {
-        let in_lab =
-            self.in_lab.iter().map(|(_, it)| (it.id(), StationAccess::InLab(it.witness(), it.meters())));
+        let in_lab = self.in_lab.iter().map(|(_, it)| (it.id(), StationAccess::InLab(it.witness())));
         self.processes.iter().map(|it| (it.place.id, StationAccess::At(it.address))).chain(in_lab)
     }
 

@@ -10,7 +10,7 @@ use statite_sky::{SiteId, Sky, StationId};
 use crate::cluster::Testbed;
 use crate::scenario::{ClientPath, Scenario, Stations};
 
-/// A separate station that cannot note has a socket for each headset. These are for headsets from outside the lab, and for sockets that
+/// A separate station has a socket for each headset. These are for headsets from outside the lab, and for sockets that
 /// have just closed.
 const SPARE_SOCKETS: u32 = 32;
 

@@ -41,7 +41,6 @@ pub(super) fn reason(word: &str, message: String) -> Result<Reason, String> {
         "no_host_in_range" => Reason::NoHostInRange,
         "unreachable" => Reason::Unreachable,
         "recovering" => Reason::Recovering,
-        "waking" => Reason::Waking,
         "suspended" => Reason::Suspended(message),
         "overloaded" if message == Reason::Behind.to_string() => Reason::Behind,
         "overloaded" => Reason::Overloaded,

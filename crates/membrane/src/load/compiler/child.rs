@@ -42,7 +42,6 @@ fn serve(parent: u32) -> Result<(), Box<dyn Error>> {
     let _ = fs::write("/proc/self/oom_score_adj", "1000");
     // SAFETY: the call only reads the limit that it is given.
     unsafe { libc::setrlimit(libc::RLIMIT_CORE, &libc::rlimit { rlim_cur: 0, rlim_max: 0 }) };
-    statite_sys::prefer(statite_sys::Slices::Long);
 
     let mut input = Vec::new();
     io::stdin().read_to_end(&mut input)?;
@@ -65,8 +64,7 @@ fn serve(parent: u32) -> Result<(), Box<dyn Error>> {
 
 fn compile(bundle: &Bundle, outline: &Outline, engine: Engine) -> io::Result<[Result<Vec<u8>, String>; 2]> {
     let compile = |variant| {
-        let module =
-            rewrite(bundle.module(), outline, variant, engine).map_err(|reason| reason.to_string())?;
+        let module = rewrite(bundle.module(), outline, variant).map_err(|reason| reason.to_string())?;
         let code = engine.wasmtime().and_then(|wasmtime| wasmtime.precompile_module(&module));
         code.map_err(|error| format!("{error:#}"))
     };

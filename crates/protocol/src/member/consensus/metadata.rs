@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::member::bounds::LogBounds;
 use crate::member::former_logs::FormerLogs;
 use crate::member::metadata::{ReplicaMetadata, Versions};
-use crate::wire::{self, ParkedTime, Tombstone};
+use crate::wire::{self, Tombstone};
 use crate::{BundleHash, Ticket, Write};
 
 impl Consensus {
@@ -57,15 +57,6 @@ impl Consensus {
     /// It is stored with the next write of the bounds.
     pub fn note_state_bytes(&mut self, bytes: u64) {
         self.keeper.bounds.state_bytes = bytes;
-    }
-
-    pub fn parked_time(&self) -> Option<ParkedTime> {
-        self.keeper.bounds.parked
-    }
-
-    /// Likewise.
-    pub fn note_parked_time(&mut self, time: Option<ParkedTime>) {
-        self.keeper.bounds.parked = time;
     }
 
     pub fn has_unlogged_save(&self) -> bool {

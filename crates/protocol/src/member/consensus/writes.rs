@@ -48,17 +48,17 @@ impl Consensus {
         }
     }
 
-    /// Whether any of this member's writes is waiting for `ticket`.
-    pub fn awaits(&self, ticket: Ticket) -> bool {
-        self.unsynced.front().is_some_and(|write| write.ticket <= ticket)
-    }
-
-    pub fn on_synced(&mut self, ctx: &mut Context, ticket: Ticket) {
+    /// Returns whether any of this member's writes were waiting for `ticket`.
+    pub fn on_synced(&mut self, ctx: &mut Context, ticket: Ticket) -> bool {
+        if self.unsynced.front().is_none_or(|write| write.ticket > ticket) {
+            return false;
+        }
         while let Some(write) = self.unsynced.pop_front_if(|write| write.ticket <= ticket) {
             self.unsynced_bytes -= write.bytes;
             self.raft.on_persist_entries(write.through.index.0, write.through.term.0);
         }
         self.store_raft_changes(ctx);
+        true
     }
 
     /// Copies Raft's new entries to the log and the disk, and applies the changes of crew that it has committed.

@@ -38,23 +38,6 @@ fn a_heartbeat_that_was_overtaken_does_not_put_off_an_election() {
     assert_eq!(stands_at(&mut group, 2, Duty::Standby)[0], 7);
 }
 
-/// T421.
-#[test]
-fn nor_does_it_end_a_pre_vote() {
-    let mut group = Group::led();
-    group.heartbeat(0);
-    let late = group.take(0, 2).remove(0);
-    group.now += 50;
-    group.heartbeat(0);
-    group.deliver(0, 2);
-    (0..17).for_each(|_| group.tick(2, Duty::Standby));
-    (0..17).for_each(|_| group.tick(1, Duty::Follower));
-    group.tell(0, 2, late);
-    group.deliver(2, 1);
-    group.deliver(1, 2);
-    assert!(group.of(2).is_campaigning());
-}
-
 #[test]
 fn a_member_on_its_way_out_stands_last() {
     let mut group = Group::led();

@@ -30,9 +30,7 @@ fn an_entry_is_acknowledged_once_its_own_write_is_synced() {
         assert!(appends(&mut group, 1));
         group.replicas[1].ticket
     });
-    let mut after = |ticket| {
-        (group.on(1, |it, ctx| (it.awaits(ticket), it.on_synced(ctx, ticket)).0), acknowledged(&mut group))
-    };
+    let mut after = |ticket| (group.on(1, |it, ctx| it.on_synced(ctx, ticket)), acknowledged(&mut group));
     assert_eq!(after(Ticket(tickets[0].0 - 1)), (false, vec![]));
     assert_eq!(after(tickets[0]), (true, vec![2]));
     assert_eq!(after(Ticket(tickets[2].0 + 1)), (true, vec![4]));

@@ -75,7 +75,7 @@ impl Asker {
         self.recovery.on_probe_reply(
             ms(self.now),
             HostId(from),
-            ProbeReply { round, holding, lacks_a_disk: false, is_draining: false },
+            ProbeReply { round, holding, lacks_a_disk: false },
         );
     }
 
@@ -377,8 +377,7 @@ fn a_session_is_not_found_lost_while_a_host_says_that_it_lacks_a_disk() {
     let mut asker = Asker::new(three(), false);
     asker.finds([nothing(1)]);
     let is_lost = [true, false].map(|lacks_a_disk| {
-        let reply =
-            ProbeReply { round: asker.round, holding: nothing(2).unwrap(), lacks_a_disk, is_draining: false };
+        let reply = ProbeReply { round: asker.round, holding: nothing(2).unwrap(), lacks_a_disk };
         asker.recovery.on_probe_reply(ms(1000), HostId(2), reply);
         asker.finds([]).is_some()
     });
@@ -390,29 +389,4 @@ fn a_log_that_is_not_damaged_is_never_passed_over_for_lack_of_a_base() {
     let ahead = HeldLog { readable_after: Index(15), ..held(at(1, 20), false) };
     let finding = Asker::new(three(), false).finds([recovered(1, ahead), disk(2, at(1, 8), true)]);
     assert!(matches!(finding, Some(Finding::Lost)));
-}
-
-/// R330. Host 1's disk is empty, so the outgoing half has a majority only with host 2's. That has missed the
-/// confirmation of the crew's own recovery, or has joined an attempt from a shorter log.
-#[test]
-fn an_outranked_log_of_an_unconfirmed_recovery_does_not_lead_and_is_still_whole() {
-    let first = recovered_crew(at(0, 2), 1);
-    let joint = Crew {
-        gaps: first.gaps.clone(),
-        reformed: first.reformed,
-        confirmed: first.reformed,
-        ..joint_crew(at(1, 7))
-    };
-    for (unconfirmed, end) in [(first, at(1, 4)), (recovered_crew(at(0, 2), 5), at(5, 3))] {
-        let holds = |host, stored: &Crew, end| {
-            let (log, stored) = (held(end, true), Box::new((stored.clone(), member(host))));
-            Some(Holding::Recovered { crew: joint.clone(), log, spare: restarted(host), stored })
-        };
-        let empty = Some(Holding::Nothing { spare: restarted(1) });
-        let answers = [empty, holds(2, &unconfirmed, end), holds(3, &joint, at(1, 8))];
-        let Some(Finding::Reform(crew)) = Asker::new(joint.clone(), false).finds(answers) else {
-            panic!("it does not re-form beside a log that ends at {end}");
-        };
-        assert_eq!(crew.gaps.last().unwrap().0, at(1, 9));
-    }
 }

@@ -133,12 +133,7 @@ fn a_restarted_host_says_that_the_session_is_recovering_until_it_hears_of_a_lead
     let holding = Holding::Replica { member: member(1), crew, leader };
     alone.hear(
         1,
-        PeerBody::ProbeReply(Box::new(ProbeReply {
-            round: round.unwrap(),
-            holding,
-            lacks_a_disk: false,
-            is_draining: false,
-        })),
+        PeerBody::ProbeReply(Box::new(ProbeReply { round: round.unwrap(), holding, lacks_a_disk: false })),
     );
     assert_eq!(refusal(&mut alone), None);
 }
@@ -161,13 +156,9 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
     let session = spec.id();
     alone.node.operate(ms(0), Request::Found(spec));
     let directive = Directive {
-        wants_pings: false,
-        lateness: Default::default(),
         is_repair: false,
         prefers_stored: false,
         sets_soon: false,
-        loads_first: false,
-        parking: Default::default(),
         rejoin_at: None,
         via_site: false,
         objections_left: Default::default(),

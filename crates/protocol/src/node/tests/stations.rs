@@ -10,7 +10,7 @@ fn a_stations_answer_is_relayed_only_to_a_host_that_has_lately_asked_it_about_th
         let mut alone = Alone::empty();
         alone.hear(1, PeerBody::ToStation(station(1), HostRequest::Read.into()));
         alone.now = now;
-        let message = FromStation::Record { session, record: Box::default(), continuity: <_>::default() };
+        let message = FromStation::Record { session, record: Box::default() };
         !alone.handle(Input::Station { from: station(number), message }).is_empty()
     };
     assert!(is_relayed(1, spec().id(), 1999));
@@ -26,15 +26,8 @@ fn a_station_is_told_of_no_close_at_another_site() {
         alone.node.retire(ms(0), spec().id(), tombstone);
         let to = HostId(0).into();
         let (unheard, missing, discarded) = Default::default();
-        let poll = Poll {
-            to,
-            list_from: Some(SessionId::default()),
-            unheard,
-            missing,
-            discarded,
-            sample: None,
-            open_sessions: None,
-        };
+        let poll =
+            Poll { to, list_from: Some(SessionId::default()), unheard, missing, discarded, sample: None };
         let message = FromStation::Poll(poll.into());
         alone.handle(Input::Station { from: StationId { site, number: 1 }, message });
         format!("{:?}", alone.actions).contains("Closed")

@@ -5,8 +5,7 @@ use std::time::Duration;
 use super::{Handover, Phase};
 use crate::context::Context;
 use crate::member::Member;
-use crate::source::Source;
-use crate::source::follower_tracker::Follower;
+use crate::source::follower_tracker::{Follower, FollowerTracker};
 use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
 use crate::timing::HAND_OVER_AFTER_COMPLAINT;
@@ -24,46 +23,28 @@ const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
 /// A source cannot tell whether the service is down or only its own path there, so after this long it lets another host
 /// try. While a service is down, each session that owes it an effect moves this often.
 const LONGEST_UNANSWERED: Duration = Duration::from_secs(30);
-/// With less than this of its window left, a source hands over even to a host that limps.
-const LAST_WINDOW: Duration = Duration::from_millis(1500);
-/// A limping source does not hand over to a host that sets sooner than this.
-const WORTH_A_MOVE: Duration = Duration::from_secs(5);
-/// As a follower it has no queue, and may look well. So for this long it is given the session back only out of need.
-const NO_RETURN_FOR: Duration = Duration::from_secs(10);
-/// A member that has handed over because it limped does not do so again for a while. That doubles each time that it is
-/// soon back and limping, since the moves are evidently not helping.
-const LEAST_STAY: Duration = Duration::from_secs(2);
-const LONGEST_STAY: Duration = Duration::from_secs(128);
 
 impl Handover {
     pub(in crate::source) fn consider(
         &mut self,
         ctx: &mut Context,
         member: &Member,
-        source: &Source,
+        tracker: &FollowerTracker,
+        placement: &Placement,
+        pipeline: Option<&Pipeline>,
         is_prepared: bool,
     ) {
-        let (tracker, placement, pipeline) = (&source.tracker, &source.placement, source.pipeline.as_ref());
         let (now, consensus) = (ctx.now, &member.consensus);
         let Phase::Waiting { possible_since, about_to_stop_since } = self.phase else { return };
         self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
         if !placement.has_advice() || !consensus.has_committed_own_term() {
             return;
         }
-        let must_leave = placement.window(ctx.host.id, now) < LAST_WINDOW
-            || placement.early_cause(ctx).is_some()
-            || pipeline.and_then(Pipeline::serving_since).is_none()
-            || tracker.iter().any(|(_, follower)| follower.unserved_since.is_some());
-        // Every follower seems behind to a source that lags.
-        let is_better = |it, follower: &Follower| {
-            follower.is_streaming(now) && source.service.better_sources(ctx).any(|better| better == it)
-        };
         let can_lead = |&(successor, follower): &(MemberId, &Follower)| {
             let knows_crew =
                 follower.current(now).is_some_and(|report| report.crew == consensus.crew().since);
             knows_crew
-                && (must_leave || !source.service.limps(successor))
-                && (follower.is_hot(now) || is_better(successor, follower))
+                && follower.is_hot(now)
                 && !consensus.crew().is_joint()
                 && consensus.can_fence_with(successor)
         };
@@ -77,9 +58,8 @@ impl Handover {
             && now < about_to_stop_since + LONGEST_SYNC_WAIT
         {
             Phase::Waiting { possible_since, about_to_stop_since: Some(about_to_stop_since) }
-        } else if let Some((to, why)) = planned
-            .or_else(|| self.unplanned(ctx, member, &candidates, placement, pipeline))
-            .or_else(|| self.leave_if_limping(ctx, member, &candidates, source))
+        } else if let Some((to, why)) =
+            planned.or_else(|| self.unplanned(ctx, member, &candidates, placement, pipeline))
         {
             Phase::Stopping { to, why, since: now, possible_since }
         } else {
@@ -117,9 +97,6 @@ impl Handover {
         let report = follower.current(now)?;
         // It could not take the fence, so there would be an election.
         if report.is_disk_stalled && !window.is_zero() {
-            return None;
-        }
-        if report.has_left_limping && early_cause.is_none() && window > LAST_WINDOW {
             return None;
         }
         // A paused successor would hand the session straight back. Its host unpauses it if there is room.
@@ -183,35 +160,6 @@ impl Handover {
             pipeline.is_some_and(|pipeline| pipeline.flat_out_for(now) > HAND_OVER_AFTER_COMPLAINT);
         let complaint = if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard };
         Some((reachable, if ctx.host.draining { MoveCause::Draining } else { complaint }))
-    }
-
-    fn leave_if_limping(
-        &self,
-        ctx: &Context,
-        member: &Member,
-        candidates: &[(MemberId, &Follower)],
-        Source { service, placement, .. }: &Source,
-    ) -> Option<(MemberId, MoveCause)> {
-        let now = ctx.now;
-        let is_fit = |&(it, follower): &(MemberId, &Follower)| {
-            placement.window(it.host(), now) > WORTH_A_MOVE
-                && !placement.is_excluded(it.host())
-                && follower.current(now).is_some_and(|report| !report.is_paused)
-                && self.would_serve(now, member, it, follower)
-        };
-        let may_leave = self.left_limping.is_none_or(|(at, stay)| now > at + stay);
-        let mut better = service.better_sources(ctx).filter(|_| may_leave);
-        let to = better.find(|&to| candidates.iter().any(|it| it.0 == to && is_fit(it)))?;
-        Some((to, if ctx.host.draining { MoveCause::Draining } else { MoveCause::TooSlow }))
-    }
-
-    pub fn has_left_limping(&self, now: Time) -> bool {
-        self.left_limping.is_some_and(|(at, _)| now.since(at) < NO_RETURN_FOR)
-    }
-
-    pub(super) fn on_left_limping(&mut self, now: Time) {
-        let recent = self.left_limping.filter(|&(at, stay)| now < at + 4 * stay);
-        self.left_limping = Some((now, recent.map_or(LEAST_STAY, |(_, stay)| LONGEST_STAY.min(2 * stay))));
     }
 
     /// Whether clients are likely to be served by this candidate.

@@ -71,17 +71,14 @@ impl App for Tally {
             std::iter::repeat_n(Emission::Output { to, payload }, MIB / MAX_PAYLOAD)
         };
         match payload.split(|&byte| byte == b' ').next() {
-            Some(b"effect") => emitted.push(Emission::Effect(Effect::post("/", payload.clone()).into())),
+            Some(b"effect") => {
+                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
+            }
             Some(b"load") => {
                 self.is_loading = true;
-                emitted.push(Emission::Effect(Effect::post("/", payload.clone()).into()))
+                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
             }
             Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
-            Some(b"frame") => {
-                let (track, is_dependent, payload) =
-                    (Track::default(), payload != "frame 1", payload.repeat(2000).into());
-                emitted.push(Emission::Transient(Transient { to: None, track, is_dependent, payload }))
-            }
             Some(b"flood") => emitted.extend(mib(Some(*client))),
             Some(b"shout") => emitted.extend(mib(None)),
             Some(b"begin") => {
@@ -91,7 +88,7 @@ impl App for Tally {
                 self.awaiting.push_back((*client, self.digest.0));
                 emitted
                     .push(Emission::Handling(Handling::Continues { client: *client, ticket: self.digest.0 }));
-                emitted.push(Emission::Effect(Effect::post("/", payload.clone()).into()))
+                emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
             }
             Some(b"abandon") => {
                 let failure = Some("it was abandoned".into());

@@ -11,8 +11,6 @@ use super::packet::HOP;
 pub struct Mesh {
     /// The milliseconds between the groups.
     pub far: Option<u64>,
-    /// By host, the milliseconds that its links take beyond what the sky expects.
-    pub lag: [u64; 6],
     pub has_forwarder: bool,
     /// When each copy was sent.
     pub copies: Vec<u64>,
@@ -22,26 +20,16 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    fn far(&self, from: usize, to: usize) -> Option<u64> {
-        self.far.filter(|_| from / 3 != to / 3)
-    }
-
-    pub(super) fn light_time(&self, from: usize, to: usize) -> u64 {
-        self.far(from, to).unwrap_or(HOP)
-    }
-
-    pub(super) fn delays(&self, from: usize, to: usize) -> bool {
-        self.far(from, to).is_some() || self.lag[from] + self.lag[to] > 0
+    pub(super) fn is_far(&self, from: usize, to: usize) -> bool {
+        self.far.is_some() && from / 3 != to / 3
     }
 
     pub(super) fn send(&mut self, now: u64, pair: [usize; 2], via: Option<usize>, message: PeerMessage) {
         self.copies.extend(via.map(|_| now));
         let by_site =
             via.filter(|_| self.has_forwarder).map(|via| if via == pair[1] { 2 * HOP } else { 3 * HOP });
-        let [from, to] = pair;
-        let takes = by_site.unwrap_or(self.light_time(from, to)) + self.lag[from] + self.lag[to];
         let last = self.last_arrival.entry((message.session, pair)).or_default();
-        *last = (now + takes).max(*last);
+        *last = (now + by_site.or(self.far).unwrap_or(HOP)).max(*last);
         self.in_flight.push((*last, pair, message));
     }
 

@@ -66,15 +66,11 @@ impl Stage {
         assert_eq!(self.operate(source, Request::Close { session, force }), Response::Done);
     }
 
-    pub fn revoke(&mut self, host: u32) {
-        self.revoke_all(&[host]);
-    }
-
     /// Tells the hosts that are up.
-    pub fn revoke_all(&mut self, hosts: &[u32]) {
+    pub fn revoke(&mut self, host: u32) {
         let now = self.time();
         for node in self.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
-            node.handle(now, Input::RevokedHosts(hosts.iter().copied().map(HostId).collect()));
+            node.handle(now, Input::RevokedHosts([HostId(host)].into()));
         }
     }
 

@@ -121,10 +121,10 @@ impl statite_simhost::Host for Surroundings<'_> {
         Ok(())
     }
 
-    fn call(&mut self, session: SessionId, service: ServiceName, term: Term, call: Call) -> Done {
+    fn call(&mut self, session: SessionId, term: Term, call: Call) -> Done {
         self.stage.sink_term = self.stage.sink_term.max(term);
         let answer = self.stage.call_sink(self.number, call);
-        self.answer(Input::Service { session, service, term, answer });
+        self.answer(Input::Service { session, term, answer });
         Ok(())
     }
 
@@ -197,7 +197,7 @@ impl statite_simhost::Host for Surroundings<'_> {
         (app.defect, app.has_room) = (host.defect, host.has_room_for_checkpoints);
         Some(copy.work(job, |_, turns| {
             let busy = host.turn_cost * turns;
-            Usage { busy, running: busy, state_bytes: host.state_bytes }
+            Usage { busy, running: busy, ..Usage::default() }
         }))
     }
 
