@@ -1,4 +1,4 @@
-Fixed. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
+Open. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
 
 ## How it showed
 Found by the review of `bf8c219`, by freezing the three members of a session among eight hosts.
@@ -24,3 +24,21 @@ Only those cases, by the fix's author.
 
 ## Without stations
 The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:a_silent_crew_keeps_its_name`.
+
+## Without stations, a crew that has set loses its name
+
+**Promise:** Q83, Q84, Q34. Its other forms, a missed save or close, were not tried.
+
+**Faults needed:** none. `--stations 0`, and a sky that takes the crew out of reach until its next pass. The case freezes those hosts in place of the emulator.
+
+**Harm:** `list` is empty and exits with 0, and `create` gives the name to a second session.
+
+**Cause** (by reading, unless it says otherwise): `crates/sky/src/cells.rs:141` leaves out hosts that are out of reach; `crates/admin/src/names.rs:247`.
+
+**Runs at 193c9407:** 5 of 5. The control (as silent, but in reach by the sky) passed 5 of 5.
+
+**Fix to try:** count those hosts as silent, or refuse sites without stations.
+
+Found by a review of the code and the journal, and then reproduced.
+
+Its case is `audit/cases/run set_crew_loses_its_name`. Line numbers above are those of `193c9407`.

@@ -1,4 +1,4 @@
-Fixed, but for histories that no host can tell apart. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach only each other, still accept the old key.
+Open. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach only each other, still accept the old key.
 
 ## How it showed
 
@@ -94,3 +94,21 @@ Another tester wrote a revocation into the cluster file and applied it with the 
 Six retirements without `--force`, each amid 30 revocations with the old key, lost none that was confirmed, and nor did one more run of the finder's races. A retirement that was killed before it had changed the file was simply repeated.
 One that stopped after its announcement, to list another's change, said that nothing was changed, although the old key's next revocation then exited with 1. The new key's was confirmed, and a second `retire` kept both.
 `once_its_retirement_is_announced_the_old_key_has_no_change_confirmed` failed in a build whose hosts ignored the announcement.
+
+## A retired key's operator can save a session
+
+**Promise:** Q116, Q117. Its other forms were not tried.
+
+**Faults needed:** hosts 3 and 4 are down during `retire --force`, and return with their old credentials while the other three are down. Both stations are up throughout.
+
+**Harm:** 12 s after they start, `session save` with an operator's credential of the retired key exits with 0.
+
+**Cause** (by reading, unless it says otherwise): not traced in the code. By docs/changing-a-cluster.md, one known peer is enough for a host to serve operators, and stations help only hosts with credentials of the new key.
+
+**Runs at 193c9407:** 5 of 5. The control (the others are up) passed 5 of 5.
+
+**Fix to try:** while two keys are trusted, serve the older key's operators only after hearing from a majority or a station.
+
+Found by a review of the code and the journal, and then reproduced.
+
+Its case is `audit/cases/run retired_key_reads_a_session`. Line numbers above are those of `193c9407`.

@@ -57,3 +57,61 @@ On real hosts it kept up with 300 kB a second after a rise of 140 ms with 2% of 
 
 Before narrow links were left out, a tester's stream of 300 kB a second kept up on real hosts through round trips of 220, 20 and 400 ms, and then 150 ms with 2% of loss. The replaced test is much wider than the old one, but as first written it would pass a lasting shortfall of about 3%, which the old one would not.
 With narrow links left out, 200 kB a second each way arrived whole and unrefused on real hosts through changes of delay, jitter, loss and rate, and kept up through six moves at round trips of 60 to 140 ms. But on a wide path of 220 ms about every second move leaves the stream 12 KiB in each round trip for some 15 s, where the build before did not recover. A tester found `by_220_ms` not as strict once it was marked advisory, since it then decided nothing. That mark is gone.
+
+## A stream takes the wait for a station's note for its own queue
+
+This is why `delay_rises_under_a_stream:by_220_ms` fails now and then. Lines are those of `193c9407`, in `crates/protocol/src`.
+
+## Cause
+Since `d6148c8b`, two days after T15's fix, `source/unnoted.rs:68` holds a whole `Emit` until a station has noted it, with its report of
+received inputs and its outputs. That applies to Rust clients and plain terminals. In `by_220_ms` the stations share the delayed link, so an input is reported after 444 ms.
+
+The probe of `stream/path.rs` follows a drain, so its answer is held only if some commit happens to be unnoted. In 13 traced runs the first probe took 221 to 443 ms.
+With 221, `stream/window.rs:102` allows 442 ms, and line 76 multiplies the window by 442/445: it stays at 52 KiB, or 120 inputs a second.
+Both failures and the one slow run had a probe of 221 or 222 ms and that window. A fourth run with such a probe began with 128 KiB, and passed.
+A stall of 400 ms just before the rise leaves 12 KiB. Later probes of 222 to 323 ms are then disbelieved, since `path.rs:106` asks for about 434.
+The tests in `duplex_tests.rs` have no notes, so they cannot see any of this.
+
+## Runs that failed
+| | `193c9407` | With `fix.diff` |
+|---|---|---|
+| `by_220_ms`, on nearly idle cores | 5 of 20 | 0 of 20 |
+| The same, with a busy loop on each of four cores | 4 of 12 | 0 of 12 |
+| With a stall of 50 or 150 ms | 1 of 30 | 0 of 30 |
+| With a stall of 400 ms | 5 of 15 | 0 of 15 |
+| `inputs` | 14 of 14 | 0 of 2 |
+| `outputs` | 8 of 10 | **2 of 2** |
+| Each control | 0 of 2 | Not run |
+
+Stalls were of the source, a follower, the terminal, the network or the client, before, during or after the rise.
+
+## Fix
+`fix.diff` sends the report and the hello's echo ahead of a slow note, in a copy of the last message that was shown. No message has a new field.
+Without the echo, T12's `upwards` was refused in 5 runs of 5, and with it in none of 7. That case is advisory, so CI would not have said so.
+To review: a copy has an old `congested` and `halt` beside a new echo, which might put off a refusal while all stations are silent. The diff has no test of its own.
+After a stall of 400 ms the stream can still be left with 12 KiB for some seconds.
+
+It does not mend outputs, whose clock starts before the hold. Not tried, and simpler: put the gate before the stream. A channel keeps the last noted
+view of the ledger (acknowledged, produced, failures, halt), builds every `Emit` from that, and sends it at once. No message is held, and both streams time only the link.
+
+Found by tracing a test that failed now and then.
+
+## After a move, a stream times inputs that came by the old way
+
+Lines are those of `193c9407`, in `crates/protocol/src`.
+
+## Cause
+`client/emit.rs:91` starts a new stream, which sends all unacknowledged inputs as if for the first time. Reports of their earlier sendings are already on the way.
+In a trace of `moves_on_a_long_path`, the first came after 6 ms, and `stream/path.rs:88` kept that as the path. The window fell from 256 KiB to 12.
+The burst also made the link count as narrow (`path.rs:98`). This is what T15 guessed. The case shows it with no note in the way, and was not itself traced.
+
+## Runs
+`at_a_station` failed 6 of 6, and 10 of 12 when it made only 12 moves. `control` passed 2 of 2.
+With `fix.diff`, 2 runs of 12 moves passed, and so did the 30 moves of `moves_on_a_long_path`, whose mark must then be deleted.
+
+## Fix
+Time no item that the last stream had sent: the parts of `fix.diff` in `stream/mod.rs` and `client/emit.rs`. A stream of outputs kept up through 24 moves without it.
+
+Found by tracing a test that failed now and then.
+
+Its case is `audit/cases/run note_passes_for_a_queue move_gives_a_false_round_trip`. Line numbers above are those of `193c9407`.

@@ -1,0 +1,18 @@
+Open. **O907: `--accept-loss` deletes the work of a crew that is still serving.**
+
+**Promise:** Q10, Q100, Q8. The operator does accept "all that it did since", so this is a missing guard and not a silent loss.
+
+**Faults needed:** a former crew returns from backups. It and the operator are parted from the real crew; both crews reach the stations. The operator runs `resume`, and 3 s later `resume --accept-loss`.
+
+**Harm:** 194 of 195 acknowledged notes are gone, 93 of them acknowledged after the operator's look. No host keeps a save or a replica. The working headset is told `lost`. Neither command says that the session is being served now, though without the partition that blocks the resumption.
+
+**Cause** (by reading, unless it says otherwise): `crates/protocol/src/wire/operator.rs:119` is a boolean; `crates/protocol/src/station/record.rs:45` then ignores the mark; `crates/protocol/src/lineage.rs:184` and `crates/protocol/src/node/left_out.rs:47-52` keep nothing.
+
+**Runs at 193c9407:** 4 of 5; the miss was on overloaded cores. The control passed 5 of 5.
+
+**Fix to try:** send the mark that the operator saw, and refuse if it has risen or has risen lately. Keep a left-out save of what is given up.
+
+Found by a review of the code and the journal, and then reproduced.
+
+## Test
+`audit/cases/run accepted_loss_has_no_bound`. Line numbers above are those of `193c9407`.

@@ -1,0 +1,18 @@
+Open. **R903: A new effect gets a used key, and the app the old answer.**
+
+**Promise:** Q3, Q58, Q61, Q64.
+
+**Faults needed:** farm/2 is down during one effect; hosts go back; farm/1's disk is replaced; that client is away. The service keeps no position, or answers 503 for 8 s, or its gateway answers **one** position request with 403.
+
+**Harm:** the app orders `engage brake 07` and is told `done: release brake 07`. The order is never applied. A service that could have objected 3 s before the order does not stop it.
+
+**Cause** (by reading, unless it says otherwise): `crates/protocol/src/source/stations.rs:253` calls the log `Held`. `crates/protocol/src/source/confirmation.rs:280` gives up on the service. `crates/host/src/service/http.rs:227` takes any refusal for "keeps none".
+
+**Runs at 193c9407:** three forms 5 of 5 each. Controls (farm/1 keeps its disk; one 503 in place of the 403) passed 5 of 5. In one separate run with both stations well, a passing 401 caused no reuse: `--accept-loss` asked for `--without-service`.
+
+**Fix to try:** that of `one_station_hides_a_rollback`. Independently, put the recovery's generation in the keys of effects made after it, and send no new effect until a service that has ever given a position gives one again.
+
+Found by a review of the code and the journal, and then reproduced.
+
+## Test
+`audit/cases/run effect_key_is_used_again`. Line numbers above are those of `193c9407`.
