@@ -10,8 +10,8 @@ step() {
   shift
   echo "== $name starts at $began s"
   # Linux shares the cores fairly between sessions, so a step with many threads cannot starve one with few.
-  # The shell makes what it starts in the background ignore Ctrl-C, which some tests send.
-  setsid --wait env --default-signal=INT,QUIT "$@" bash .ci/run --only "$name" >"$LOGS/$name.log" 2>&1 </dev/null &
+  # The shell makes what it starts in the background ignore Ctrl-C, and `nohup` does so for SIGHUP. Some tests send those.
+  setsid --wait env --default-signal=HUP,INT,QUIT "$@" bash .ci/run --only "$name" >"$LOGS/$name.log" 2>&1 </dev/null &
   echo $! >"$STATE/$name.pid"
   wait $! || verdict=FAILED
   rm "$STATE/$name.pid"
@@ -20,9 +20,6 @@ step() {
   echo "== $name: $verdict" | flock "$STATE" cat - "$LOGS/$name.log"
   [ $verdict = ok ]
 }
-
-# Usage: move_to_cores NAME CORES. What the step has already started stays where it is.
-move_to_cores() { [ ! -e "$STATE/$1.pid" ] || taskset --all-tasks --pid --cpu-list "$2" "$(<"$STATE/$1.pid")" >/dev/null; }
 
 has_passed() { grep -q "^$1 ok " "$STATE/results"; }
 

@@ -12,9 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
-# Cases declare their peaks, which do not all come at once.
-OVERBOOKING = 1.5
-# While the cores are busier than this, nothing is overbooked, and each case counts as CORES_WHEN_BUSY at least.
+# While the cores are busier than this, each case counts as CORES_WHEN_BUSY at least.
 BUSY_SHARE = 0.75
 CORES_WHEN_BUSY = 2
 READING_EVERY_S, READINGS_AVERAGED = 0.2, 5
@@ -27,7 +25,7 @@ class Needs(Protocol):
 
 @dataclass
 class Room:
-    # None is all that this process may use, which `.ci/run` raises during a run.
+    # None is all that this process may use.
     cores: int | None
     memory_gib: int
 
@@ -36,7 +34,7 @@ class Room:
         if busy_share > BUSY_SHARE:
             cores = sum(max(each.cores, CORES_WHEN_BUSY) for each in cases)
         else:
-            cores = sum(each.cores for each in cases) / OVERBOOKING
+            cores = sum(each.cores for each in cases)
         usable = self.cores or len(os.sched_getaffinity(0))
         return len(cases) == 1 or (cores <= usable and sum(each.memory_gib for each in cases) <= self.memory_gib)
 
