@@ -1,21 +1,29 @@
-Open. **O901: An original acknowledges inputs after its copy has taken over.**
+Fixed. **O901: An original acknowledges inputs after its copy has taken over.**
 
-**Promise:** Q99, Q96, B12; docs/life-cycle.md, Owners.
+Found by a review of the code and the journal, and then reproduced. It also made an older case fail by chance, with "both serve".
 
-**Faults needed:** `restore --original-will-never-run` while the crew is only out of reach. Then one of:
-1. The crew is parted from operator and stations, its client sends, and the partition heals. Or the crew is frozen, and an input waits in its socket. Both stations are well and have the new owner.
-2. The same partition, with the copy under the original's name.
-3. farm/2 is down for the original's record, up for the copy's, and down until the command ends. Later farm/1 is down when the crew returns. (A slow sync of farm/1 only times this.)
+## How it showed
+`restore --original-will-never-run` succeeded while the crew was only out of reach.
 
-**Harm:** 1, 2: all 5 notes sent after `restore` exited with 0 are acknowledged and answered, and the owner has none. 3: `restore` exits with 0 and no warning on stderr, and **both go on serving**: 151 of 151 notes in the 15 s watched.
+1. The crew logged an input before it heard from a station. That input was acknowledged, and the owner lacked it.
+2. The same happened with the copy under the original's name.
+3. One station was down only while the original's record was written. Later the other was down, and both sessions served.
 
-**Cause** (by reading, unless it says otherwise): 1: the fence only delays. `crates/protocol/src/facts.rs:112` lifts it once `logged_epoch` rises, and the note then covers inputs logged before the owner's record (`crates/protocol/src/source/channel.rs:258`). 2: `crates/cli/src/commands/session/restore.rs:143` records `Closed`, which lifts it too (`facts.rs:114`); from outside this looks like 1, so only a fix of 1 alone will tell them apart. 3: `crates/admin/src/owner.rs:174` skips a silent station even at the same site.
+## Cause
+1. A station noted the original again once its log had the new owner. That note covered the earlier inputs too.
+2. Recording the original as closed lifted the station's refusal as well.
+3. The flag skipped a silent station, even at the new owner's site.
 
-**Runs at 193c9407:** parted 10 of 10, frozen 10 of 10, same name 10 of 10, flapping station 5 of 5. Controls passed 10 of 10 and 5 of 5. With inputs begun at the thaw, as in the older case that failed in CI, form 1 appeared by itself in 3 of 10 runs.
+## Fix
+Hosts no longer derive `Facts::logged_epoch` from a log. Only the operator sets it, on seeing a confirmed log agree to the new owner.
+Otherwise stations note nothing of the former owner, closed or not, until a later epoch names it. Its source refuses clients, and answers operators without a note.
+Every station of the new owner's site must answer, and is also given the earlier takeovers there.
 
-**Fix to try:** freeze the mark at a takeover that the original had not logged; only a later epoch that names it may lift that. Send only refusals meanwhile. Never skip a station of the new owner's site.
+Marking the takeover in the log would have changed the stored formats. Only stations need to know of it.
 
-Found by a review of the code and the journal, and then reproduced.
+## Cost
+Clients of such a session do not get outputs that no station had noted. If it owes an effect that none had noted, it needs `close --force`.
+The flag still skips the silent stations of another site, as `docs/saving.md` says.
 
 ## Test
-`audit/cases/run original_acknowledges_after_a_takeover`. Line numbers above are those of `193c9407`.
+`audit/cases/run original_acknowledges_after_a_takeover`, and the story `an_input_that_was_logged_after_a_takeover_is_acknowledged_only_if_the_state_is_taken_back`.

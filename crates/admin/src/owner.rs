@@ -137,7 +137,8 @@ impl Operator {
             if is_recorded {
                 // A session that is only suspended has its own record already, and is resumed without the stations.
                 if !is_owner_already || record.owner != Some(next) {
-                    self.record_at_stations(search, &records, owner.session, next)?;
+                    let has_agreed = !is_owner_already && record.is_whole;
+                    self.record_at_stations(search, &records, (owner.session, has_agreed), next)?;
                 }
                 // A stalled command may be about to start one of these, on the strength of a record that has been lost.
                 for unstarted in search.copies_in(State::Restoring).filter(|&it| it != new_owner) {
@@ -151,27 +152,28 @@ impl Operator {
         }
     }
 
-    /// The stations are asked one at a time and in order, so that rivals meet at the first. From then on they refuse the
-    /// former owner's notes until it has stopped, and no backup of it can run.
+    /// The stations are asked one at a time and in order, so that rivals meet at the first. From then on no backup of the
+    /// former owner can run, and they refuse its notes unless its confirmed log `has_agreed`.
     fn record_at_stations(
         &mut self,
         search: &Search,
         records: &Records,
-        former: SessionId,
+        (former, has_agreed): (SessionId, bool),
         next: Owner,
     ) -> Result<(), OwnerError> {
+        let new_site = search.site_of(records, next.session);
         for session in [former, next.session] {
+            let Some(site) = search.site_of(records, session) else { continue };
             let origin = Some(search.lineage[0]).filter(|&it| it != session);
-            let request = StationRequest::Record(vec![(
-                session,
-                Facts { origin, owner: Some(next), ..Facts::default() },
-            )]);
-            for station in
-                search.site_of(records, session).map_or_else(Vec::new, |site| self.stations_at(site))
-            {
+            let logged_epoch = if has_agreed && session == former { next.epoch } else { 0 };
+            // A command that failed halfway may have told only some stations of an earlier takeover.
+            let mut all = takeovers_at(records, site);
+            all.push((session, Facts { origin, owner: Some(next), logged_epoch, ..Facts::default() }));
+            let request = StationRequest::Record(all);
+            for station in self.stations_at(site) {
                 match self.ask_for_records(&[station], request.clone()).get(session).and_then(|it| it.owner) {
                     Some(owner) if owner != next => return Err(OwnerError::Overtaken(owner.session)),
-                    None if session == next.session || !search.is_vouched_for => {
+                    None if Some(site) == new_site || !search.is_vouched_for => {
                         return Err(OwnerError::SilentStation(station));
                     }
                     _ => {}
@@ -367,6 +369,17 @@ impl Operator {
             Arbiter::Nobody => Ok(false),
         }
     }
+}
+
+/// The takeovers to which the site's sessions have not agreed.
+fn takeovers_at(records: &Records, site: SiteName) -> Vec<(SessionId, Facts)> {
+    let sessions = records.sessions().into_iter();
+    sessions
+        .filter(|(session, it)| {
+            it.is_taken_from(*session) && it.label.as_ref().is_some_and(|it| it.site == site)
+        })
+        .map(|(session, Facts { origin, owner, .. })| (session, Facts { origin, owner, ..Facts::default() }))
+        .collect()
 }
 
 fn wait_until(give_up: Instant, session: SessionId) -> Result<(), OwnerError> {

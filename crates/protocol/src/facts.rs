@@ -21,7 +21,8 @@ pub struct Facts {
     pub has_tombstone: bool,
     /// The newest owner of its state.
     pub owner: Option<Owner>,
-    /// The epoch of the newest owner that its own log has committed.
+    /// The epoch of the newest owner that its confirmed log agreed to while it was stopped. Only the operator who saw
+    /// that can tell: a log also records an owner that it hears of afterwards.
     pub logged_epoch: u64,
     /// A save has been begun, so a close must keep what that save may lack.
     pub is_saved: bool,
@@ -68,10 +69,8 @@ impl Facts {
 
     /// Those that any committed ledger proves, however old it is.
     pub(crate) fn of_log(spec: &SessionSpec, committed: &Ledger) -> Self {
-        let owner = committed.ownership.recorded;
         Self {
-            owner,
-            logged_epoch: owner.map_or(0, |it| it.epoch),
+            owner: committed.ownership.recorded,
             is_saved: committed.saving != Saving::Never,
             ..Self::of_spec(spec)
         }
@@ -105,15 +104,15 @@ impl Facts {
         self.label.as_ref().filter(|_| self.end == End::Open).map(|it| it.name.as_str())
     }
 
-    /// Whether nothing more that `session` commits may be seen: it has been discarded, or its state has been taken from
-    /// it and its source has not yet stopped for that.
+    /// Whether nothing more that `session` has committed may be seen.
     pub(crate) fn shut_out(&self, session: SessionId) -> bool {
-        match self.end {
-            End::Open => self.owner.is_some_and(|it| it.session != session && it.epoch > self.logged_epoch),
-            // It may still be delivering its last outputs.
-            End::Closed => false,
-            End::Discarded => true,
-        }
+        self.end == End::Discarded || self.is_taken_from(session)
+    }
+
+    /// Whether another session has taken the state without this one's agreement. Its log may then have turns from after
+    /// that, which the owner lacks.
+    pub fn is_taken_from(&self, session: SessionId) -> bool {
+        self.owner.is_some_and(|it| it.session != session && it.epoch > self.logged_epoch)
     }
 }
 

@@ -45,6 +45,7 @@ impl Source {
             return;
         }
         let mut facts = Facts::of_log(&member.consensus.spec, committed);
+        facts.logged_epoch = self.facts.heard.logged_epoch;
         if member.is_confirmed() {
             (facts.crew, facts.last_rejected) = (Some(LastCrew::of(crew)), Some(committed.last_rejected()));
         }

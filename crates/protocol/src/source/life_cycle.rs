@@ -46,6 +46,7 @@ pub(super) struct LifeCycle {
 #[derive(Clone, Copy)]
 struct Recorded {
     is_closed: bool,
+    is_taken: bool,
     last_rejected: Seq,
 }
 
@@ -79,6 +80,7 @@ impl LifeCycle {
     pub fn heed(&mut self, session: SessionId, facts: Option<&Facts>) {
         self.recorded = facts.map(|it| Recorded {
             is_closed: it.end != End::Open,
+            is_taken: it.is_taken_from(session),
             last_rejected: it.last_rejected.unwrap_or_default(),
         });
         let Some(facts) = facts.filter(|_| self.closure != Closure::Closed) else { return };
@@ -94,6 +96,11 @@ impl LifeCycle {
     /// Whether a station has a close, and this log is from before that. One that has run its last turn may finish closing.
     pub fn is_closed_since(&self) -> bool {
         self.recorded.is_some_and(|it| it.is_closed) && !self.is_final && self.closure != Closure::Closed
+    }
+
+    /// See [`Facts::is_taken_from`]. Its stations then note nothing, so its clients can be shown nothing more.
+    pub fn is_taken(&self) -> bool {
+        self.recorded.is_some_and(|it| it.is_taken)
     }
 
     pub fn is_ready_to_close(&self) -> bool {
@@ -311,6 +318,9 @@ impl LifeCycle {
         local_clients: &LocalClients,
         can_serve: bool,
     ) -> bool {
+        if self.is_taken() {
+            return true;
+        }
         let collectors = self.collectors.get_or_insert_with(|| Collectors::new(now, &committed.clients));
         if !can_serve {
             collectors.restart_waits(now);

@@ -166,9 +166,10 @@ impl Source {
         self.stations.has_noted()
     }
 
-    /// Whether a station has noted the commit that has this request's outcome.
+    /// Whether a station has noted the commit that has this request's outcome, or none ever will.
     pub fn may_report_commit(&mut self, now: Time, request: Request) -> bool {
-        self.unnoted.may_answer(now, &mut self.stations, request)
+        self.life_cycle().is_some_and(LifeCycle::is_taken)
+            || self.unnoted.may_answer(now, &mut self.stations, request)
     }
 
     pub fn seed_mark(&mut self) -> Result<(), String> {

@@ -128,7 +128,7 @@ fn accepting_a_loss_does_not_undo_a_change_of_owner() {
     stage.record(Facts { owner, ..Facts::default() });
     stage.await_state(|state| *state == State::Disputed(Dispute::default()));
     stage.run(1000);
-    assert_eq!(stage.facts(0).logged_epoch, 1);
+    assert_eq!(stage.ledger().ownership.recorded, owner);
 
     stage.stations.iter_mut().for_each(|it| it.frozen = true);
     stage.restart_with_disks(backups);
@@ -143,6 +143,36 @@ fn accepting_a_loss_does_not_undo_a_change_of_owner() {
     stage.run(10_000);
     assert!(!stage.processes[new].is_saved(), "it runs beside its copy");
     assert_eq!(stage.ledger().ownership.recorded, owner);
+}
+
+/// O901: the stations used to note it again once it had logged the owner, or was recorded as closed.
+#[test]
+fn an_input_that_was_logged_after_a_takeover_is_acknowledged_only_if_the_state_is_taken_back() {
+    for end in [End::Open, End::Closed] {
+        let (mut stage, _) = backed_up();
+        let (client, session) = (stage.join(1), stage.spec.id());
+        stage.stations.iter_mut().for_each(|it| it.cut_off_from = (0..6).collect());
+        stage.record(Facts { owner: Some(Owner { epoch: 1, session: COPY }), end, ..Facts::default() });
+        stage.send(client, "too late");
+        stage.run(300);
+        stage.stations.iter_mut().for_each(|it| it.cut_off_from.clear());
+        stage.run(5000);
+        assert!(!stage.processes[client].is_saved(), "the owner lacks it");
+        if end == End::Open {
+            stage.record(Facts { owner: Some(Owner { epoch: 2, session }), ..Facts::default() });
+            stage.run(5000);
+            assert!(stage.processes[client].is_saved());
+        }
+    }
+}
+
+#[test]
+fn a_session_whose_state_was_taken_can_be_closed() {
+    let mut stage = Stage::serving_with_stations(2);
+    stage.record(Facts { owner: Some(Owner { epoch: 1, session: COPY }), ..Facts::default() });
+    stage.run(3000);
+    assert_eq!(stage.refusals.last().unwrap().reason, Reason::Suspended(TAKEN_OVER.into()));
+    close_and_delete(&mut stage, false);
 }
 
 /// R12: clients used to hear only that no host was serving the session.
