@@ -40,6 +40,8 @@ pub(super) struct Confirmation {
     has_waited: bool,
     /// Likewise for the service, once it has been asked.
     service_until: Option<Time>,
+    /// The source is out of range, where it hears neither clients nor the service.
+    is_afar: bool,
     is_final: bool,
     vouched_at: Option<Time>,
     /// The clients that were connected when the log ended, and have not confirmed it. Each may have seen more.
@@ -73,6 +75,7 @@ impl Confirmation {
             objections_until: None,
             has_waited: false,
             service_until: None,
+            is_afar: false,
             is_final,
             vouched_at: None,
             awaited: newest.clients.connected().collect(),
@@ -97,6 +100,25 @@ impl Confirmation {
     pub fn is_newest(&self) -> bool {
         self.rivals.are_ruled_out()
             || (self.has_waited && self.marks == Marks::Held && self.rivals.ahead.is_empty())
+    }
+
+    /// The crew's confirmation may be committed before the ledger's. From then on the stations note this very log.
+    pub fn follow(&mut self, crew: &Crew) {
+        if crew.confirmed >= self.reformed {
+            (self.rank, self.needs_no_mark) = (crew.rank(), true);
+        }
+    }
+
+    /// The time for clients and the service to object runs only while they can be heard.
+    pub fn set_afar(&mut self, is_afar: bool) {
+        if std::mem::replace(&mut self.is_afar, is_afar) && !is_afar {
+            (self.objections_until, self.service_until, self.is_concluded) = (None, None, false);
+        }
+    }
+
+    /// Whether turns must wait for a source in range, even once the crew is confirmed.
+    pub fn awaits_range(&self) -> bool {
+        self.is_afar && !self.waiver.as_ref().is_some_and(|it| it.without_service)
     }
 
     pub fn read_marks(&mut self, stations: &Stations) {

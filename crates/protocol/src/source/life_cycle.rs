@@ -174,11 +174,18 @@ impl LifeCycle {
         let Some(crew) = self.confirmation.as_ref().and_then(|it| it.conclude(consensus.crew())) else {
             return Vec::new();
         };
-        if !consensus.can_change_crew(ctx.now) || self.is_closed_since() {
+        // Followers store the end of a joint crew only once they know it to be committed, so they could forget this.
+        if !consensus.can_change_crew(ctx.now) || consensus.crew().is_joint() || self.is_closed_since() {
             return Vec::new();
         }
-        consensus.propose_crew(ctx, crew);
-        member.advance(ctx, true);
+        let awaits_range = self.confirmation.as_ref().is_some_and(Confirmation::awaits_range);
+        if !(awaits_range && consensus.crew().is_confirmed()) {
+            consensus.propose_crew(ctx, crew);
+            member.advance(ctx, true);
+        }
+        if awaits_range {
+            return Vec::new();
+        }
         let mut barred = Vec::new();
         for note in self.confirmation.take().into_iter().flat_map(Confirmation::into_notes) {
             if let Note::Barred(client) = note {

@@ -470,3 +470,18 @@ fn accepting_a_loss_that_nothing_shows_does_not_make_a_recovery_wait_for_the_ser
     assert_eq!(stage.resume(accepting_loss()), Response::Done);
     expect_reopening(&mut stage);
 }
+
+/// R904. Host 3 declines to join, and is the only one in range.
+#[test]
+fn a_crew_that_has_set_runs_no_turn_until_a_source_in_range_has_asked_the_service() {
+    let mut stage = Stage::serving();
+    stage.add_lasting_learner(3);
+    stage.hosts[..3].iter_mut().for_each(|host| host.disk_stalled = true);
+    stage.run(50);
+    stage.out_of_range = vec![0, 1, 2, 4, 5];
+    stage.restart_with(3, stage.hosts[3].disk.clone());
+    stage.cut_power();
+    stage.move_to(3);
+    stage.expect_service();
+    assert!(stage.position_calls > 0);
+}
