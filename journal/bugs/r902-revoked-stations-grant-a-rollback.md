@@ -1,18 +1,23 @@
-Open. **R902: Revoked stations grant a rollback.**
-
-**Promise:** Q25, Q115, Q7.
-
-**Faults needed:** both stations are revoked while down, and replaced. Hosts go back to a backup that was taken while they were down. The old machines come on, and the replacements start 6 s after the hosts. No station's disk is harmed.
-
-**Harm:** the session serves 1 of 21 acknowledged notes. **It goes on serving with both real stations `up`,** although they had noted more.
-
-**Cause** (by reading, unless it says otherwise): hosts with the old configuration ask only the old stations (`crates/protocol/src/source/stations.rs:106-112`). The real ones then accept notes of a generation that they never granted (`crates/protocol/src/station/record.rs:61,73`), which replaces the mark that proves the loss.
-
-**Runs at 193c9407:** 5 of 5. Controls (the old machines stay off; the replacements start at once) passed 5 of 5.
-
-**Fix to try:** a station that is relied on should refuse a generation that it has not granted, unless that recovery's log holds its mark; the source then goes back to unconfirmed.
+Fixed from the moment that a source hears a real station. **R902: Revoked stations grant a rollback.**
 
 Found by a review of the code and the journal, and then reproduced.
 
+## How it showed
+Both stations were revoked while down, and replaced. Hosts went back to before that, and the old machines came on before their replacements.
+The session served 1 of 21 acknowledged notes, and went on doing so beside the real stations.
+
+## Cause
+The real stations accepted notes of a generation that they had never granted. That replaced the marks that proved the loss.
+
+## Fix
+A station that is relied on refuses such notes. The source asks for the grant only if its log descends from the mark, or an operator has accepted that loss.
+Otherwise its crew recovers again, and is then behind the stations. Ranks cannot decide this, since any confirmed recovery outranks the mark.
+
+## What is left
+Until a real station is heard, nobody who answers knows better, and the session serves from the old log.
+
+## Cost
+A station whose disk is from before a recovery needs one more exchange before it notes again.
+
 ## Test
-`audit/cases/run revoked_stations_grant_a_rollback`. Line numbers above are those of `193c9407`.
+`audit/cases/run revoked_stations_grant_a_rollback`, and the story `a_station_that_did_not_grant_a_recovery_stops_it_unless_the_log_holds_its_mark`.

@@ -80,6 +80,14 @@ impl Crew {
         self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
     }
 
+    /// Whether a confirmed recovery has left out this mark, and no operator has accepted that. Its rank does not show it.
+    pub(crate) fn has_lost_mark(&self, mark: Rank) -> bool {
+        mark.generation < self.confirmed
+            && mark.end.term >= self.exact_from
+            && self.omits(mark.generation, mark.end)
+            && !self.accepts_omitting(mark.generation, mark.generation)
+    }
+
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
     /// another recovery of that log is under way.
     pub fn is_contradicted_by(&self, evidence: &Evidence) -> bool {
@@ -138,7 +146,11 @@ impl Crew {
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.
     pub(crate) fn has_left_out(&self, other: &Self, position: Position) -> bool {
-        let recovery = other.recovery_before(position);
+        self.omits(other.recovery_before(position), position)
+    }
+
+    /// `recovery` is the last one before `position` in the log that has it.
+    fn omits(&self, recovery: Term, position: Position) -> bool {
         !self.has_recovery(recovery) || self.gap_after(recovery).is_some_and(|(end, _)| position > end)
     }
 
@@ -148,12 +160,16 @@ impl Crew {
     /// them the terms of two histories say nothing of theirs.
     pub(crate) fn has_given_up(&self, other: &Self, position: Position) -> bool {
         let recovery = other.recovery_before(position);
-        let is_accepted = if self.has_recovery(recovery) {
+        self.accepts_omitting(recovery, other.rank().generation) && self.omits(recovery, position)
+    }
+
+    /// Whether an operator's consent covers what followed `recovery` in a log that reached `generation`.
+    fn accepts_omitting(&self, recovery: Term, generation: Term) -> bool {
+        if self.has_recovery(recovery) {
             self.gap_after(recovery).is_some_and(|(_, term)| term <= self.loss_accepted)
         } else {
-            self.loss_accepted > other.rank().generation.max(Term::FIRST_GENERATION)
-        };
-        is_accepted && self.has_left_out(other, position)
+            self.loss_accepted > generation.max(Term::FIRST_GENERATION)
+        }
     }
 
     /// Whether `writer`'s host has become a voter of this crew under an identity that its disk, on which `stored` is

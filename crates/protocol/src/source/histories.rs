@@ -14,6 +14,9 @@ impl Source {
     /// No crew of an earlier generation may serve. Hosts may remember one that the stations have forgotten.
     pub fn least_generation(&self, member: &Member) -> Term {
         let granted = self.stations.latest_generation();
+        if self.stations.refuse_confirmed_generation() {
+            return granted.max(member.consensus.crew().reformed.next());
+        }
         if member.consensus.log().newest_crew().is_confirmed() || self.stations.records().next().is_none() {
             return granted;
         }

@@ -15,6 +15,8 @@ pub(super) struct StationLink {
     pub record: Option<StationRecord>,
     /// The highest mark in any answer. The last may be from another process with its credential, which knows less.
     pub highest_mark: Option<Rank>,
+    /// See [`Crew::has_lost_mark`](crate::Crew::has_lost_mark).
+    pub shows_loss: bool,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
     /// When it was first asked since its last answer.
@@ -31,6 +33,7 @@ impl StationLink {
             id,
             record: None,
             highest_mark: None,
+            shows_loss: false,
             asked_at: None,
             unanswered_since: None,
             relay: None,

@@ -101,6 +101,10 @@ impl Stations {
         let (crew, end) = (consensus.crew(), consensus.committed_position());
         let may_note = crew.is_confirmed() && end.index >= self.inherited && end > consensus.spec.start();
         self.committed = may_note.then_some(Rank { generation: crew.confirmed, end });
+        for link in self.links.values_mut() {
+            let marks = [link.highest_mark, link.record.as_ref().and_then(|it| it.mark)];
+            link.shows_loss = marks.into_iter().flatten().any(|mark| crew.has_lost_mark(mark));
+        }
     }
 
     fn follow_list(&mut self, ctx: &Context) {
@@ -190,6 +194,22 @@ impl Stations {
         self.records().filter_map(|(_, record)| Some(record?.generation)).max().unwrap_or_default()
     }
 
+    /// Whether some station can never grant the generation that has been confirmed without it.
+    pub fn refuse_confirmed_generation(&self) -> bool {
+        self.committed.is_some_and(|rank| {
+            let is_too_low =
+                |link| rank.generation < Term::FIRST_GENERATION && self.late_grant(link).is_some();
+            self.links.values().any(|link| link.shows_loss || is_too_low(link))
+        })
+    }
+
+    /// What to ask of a station that missed or has forgotten the recovery, if the log holds its mark.
+    fn late_grant(&self, link: &StationLink) -> Option<HostRequest> {
+        let generation = self.committed.filter(|_| !link.shows_loss)?.generation;
+        let record = link.record.as_ref().filter(|it| it.is_relied_on && it.generation < generation)?;
+        Some(HostRequest::Grant { generation, rank: record.mark?, accepts_loss: false })
+    }
+
     /// The last effect that any source may have sent.
     pub fn last_effect(&self) -> Seq {
         self.records().filter_map(|(_, record)| Some(record?.last_effect)).max().unwrap_or_default()
@@ -212,6 +232,7 @@ impl Stations {
                 (record, Some(_)) => {
                     is_awaited
                         || is_unanswered
+                        || self.late_grant(link).is_some()
                         || self.prompted.contains(&number)
                         || record.as_ref().is_some_and(is_untold)
                 }
@@ -222,6 +243,9 @@ impl Stations {
             }
         }
         for number in due {
+            if let Some(grant) = self.late_grant(&self.links[&number]) {
+                self.send(ctx, number, grant);
+            }
             let request = self.committed.map_or(HostRequest::Read, |rank| HostRequest::Note {
                 rank,
                 last_effect: self.committed_effects,
@@ -244,7 +268,7 @@ impl Stations {
 
     /// What they say of a recovered log of this rank.
     pub fn marks(&self, rank: Rank) -> Marks {
-        let ahead = self.links.values().filter(|link| link.highest_mark > Some(rank));
+        let ahead = self.links.values().filter(|link| link.shows_loss || link.highest_mark > Some(rank));
         let ahead: Vec<_> = ahead.map(|link| link.id).collect();
         match self.unread() {
             _ if self.links.is_empty() => Marks::Unlisted,

@@ -58,7 +58,9 @@ impl StationRecord {
 
     /// Returns whether the note is accepted.
     pub(super) fn note(&mut self, session: SessionId, rank: Rank) -> bool {
-        let is_accepted = rank.generation >= self.generation && !self.facts.shut_out(session);
+        // The mark may be the only proof that a recovery which other stations granted has lost something.
+        let needs_grant = self.is_relied_on && rank.generation > self.generation;
+        let is_accepted = rank.generation >= self.generation && !needs_grant && !self.facts.shut_out(session);
         if is_accepted {
             self.raise_mark(rank);
         }

@@ -485,3 +485,26 @@ fn a_crew_that_has_set_runs_no_turn_until_a_source_in_range_has_asked_the_servic
     stage.expect_service();
     assert!(stage.position_calls > 0);
 }
+
+/// R902.
+#[test]
+fn a_station_that_did_not_grant_a_recovery_stops_it_unless_the_log_holds_its_mark() {
+    for is_put_back in [true, false] {
+        let mut stage = Stage::serving();
+        let old = serve_and_leave(&mut stage);
+        stage.run(1100);
+        let unaware = stage.station_disks();
+        stage.restart_with_disks(if is_put_back { old } else { stage.disks() });
+        stage.put_stations_back();
+        expect_reopening(&mut stage);
+        stage.run(1100);
+        stage.restart_stations_with(unaware);
+        if is_put_back {
+            expect_behind(&mut stage, 0);
+            assert_eq!(stage.resume(accepting_loss()), Response::Done);
+        }
+        expect_reopening(&mut stage);
+        stage.run(2100);
+        assert!(stage.mark(0).unwrap().generation > Term(0) && stage.state() == Some(State::Serving));
+    }
+}
