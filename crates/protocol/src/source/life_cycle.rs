@@ -46,6 +46,7 @@ pub(super) struct LifeCycle {
 #[derive(Clone, Copy)]
 struct Recorded {
     is_closed: bool,
+    is_taken: bool,
     last_rejected: Seq,
 }
 
@@ -79,6 +80,7 @@ impl LifeCycle {
     pub fn heed(&mut self, session: SessionId, facts: Option<&Facts>) {
         self.recorded = facts.map(|it| Recorded {
             is_closed: it.end != End::Open,
+            is_taken: it.is_taken_from(session),
             last_rejected: it.last_rejected.unwrap_or_default(),
         });
         let Some(facts) = facts.filter(|_| self.closure != Closure::Closed) else { return };
@@ -94,6 +96,11 @@ impl LifeCycle {
     /// Whether a station has a close, and this log is from before that. One that has run its last turn may finish closing.
     pub fn is_closed_since(&self) -> bool {
         self.recorded.is_some_and(|it| it.is_closed) && !self.is_final && self.closure != Closure::Closed
+    }
+
+    /// See [`Facts::is_taken_from`]. Its stations then note nothing, so its clients can be shown nothing more.
+    pub fn is_taken(&self) -> bool {
+        self.recorded.is_some_and(|it| it.is_taken)
     }
 
     pub fn is_ready_to_close(&self) -> bool {
@@ -167,11 +174,18 @@ impl LifeCycle {
         let Some(crew) = self.confirmation.as_ref().and_then(|it| it.conclude(consensus.crew())) else {
             return Vec::new();
         };
-        if !consensus.can_change_crew(ctx.now) || self.is_closed_since() {
+        // Followers store the end of a joint crew only once they know it to be committed, so they could forget this.
+        if !consensus.can_change_crew(ctx.now) || consensus.crew().is_joint() || self.is_closed_since() {
             return Vec::new();
         }
-        consensus.propose_crew(ctx, crew);
-        member.advance(ctx, true);
+        let awaits_range = self.confirmation.as_ref().is_some_and(Confirmation::awaits_range);
+        if !(awaits_range && consensus.crew().is_confirmed()) {
+            consensus.propose_crew(ctx, crew);
+            member.advance(ctx, true);
+        }
+        if awaits_range {
+            return Vec::new();
+        }
         let mut barred = Vec::new();
         for note in self.confirmation.take().into_iter().flat_map(Confirmation::into_notes) {
             if let Note::Barred(client) = note {
@@ -311,6 +325,9 @@ impl LifeCycle {
         local_clients: &LocalClients,
         can_serve: bool,
     ) -> bool {
+        if self.is_taken() {
+            return true;
+        }
         let collectors = self.collectors.get_or_insert_with(|| Collectors::new(now, &committed.clients));
         if !can_serve {
             collectors.restart_waits(now);
