@@ -1,4 +1,4 @@
-Open. **O905: `close --force` says "closed" and exits with 0, and the session goes on serving.**
+Fixed. **O905: `close --force` says "closed" and exits with 0, and the session goes on serving.**
 
 **Promises:** Q89 ("names the hosts it missed, exits with 1 if they are a majority"), Q88 (a close is final), Q84/Q105 (what a session waits for).
 
@@ -14,9 +14,13 @@ Unlike `Operator::discard`, this path never asks the former hosts for their tomb
 
 **Runs.** 3 of 3. The control passed 3 of 3.
 
-**Fix to try.** In `Survey::unheld`, follow tombstones to the newest crew. In `of_unheld`, set `may_serve` whenever a station is silent and the silent hosts could be a crew's majority.
-
 Found by the tester who checked clients' records under faults.
+
+## Fix
+One place, `admin/src/forced_close.rs`, decides whether a forced close has succeeded. It needs every station unless a majority of the crew has deleted the session and too few hosts are silent to hide a later crew. That also covers a former crew that answers from old disks. If no host holds the session, nothing is changed unless every station answers. A survey follows former members' tombstones to the newest crew, so the session is shown as `silent`, with its real hosts.
+
+## Cost
+With a station down, a `missing` session cannot be closed until that station is started or revoked. A session without a confirmed source is not called closed while a station and two hosts are silent.
 
 ## Test
 `audit/cases/run forced_close_trusts_a_stale_station`. Line numbers above are those of `193c9407`.

@@ -1,4 +1,4 @@
-Open. **O906: One voter's tombstone deletes what a majority acknowledged afterwards.**
+Fixed. **O906: One voter's tombstone deletes what a majority acknowledged afterwards.**
 
 **Promise:** docs/life-cycle.md:72 ("only from a majority"), Q5, Q89. The operator did ask for a deletion, and the output half admits this.
 
@@ -10,9 +10,16 @@ Open. **O906: One voter's tombstone deletes what a majority acknowledged afterwa
 
 **Runs at 193c9407:** 5 of 5. The control passed 5 of 5.
 
-**Fix to try:** in a recovery, believe an uncommitted tombstone only from a majority or a station. Otherwise count it as an empty disk.
-
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+`Crew::is_closed_by` decides for both recoveries and the repair of tombstones. A tombstone with no committed close behind it needs a majority of the crew, and until then counts as an empty disk. The command had the same mistake at stations: one that it reached was told to have the session deleted. Stations now record only a close, which deletes nothing, until the command has succeeded.
+
+The first attempt also asked a majority for copied tombstones, and a story of a closed session that loses its tombstones one by one failed. A copy is made only on a majority's word, so one is enough.
+
+## Cost
+One more round to the stations. After a failed close, the other hosts keep their data until the close is repeated.
 
 ## Test
 `audit/cases/run failed_forced_close_deletes_later`. Line numbers above are those of `193c9407`.
+Also `one_voters_tombstone_does_not_delete_what_the_others_acknowledged`.

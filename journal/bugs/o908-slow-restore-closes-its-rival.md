@@ -1,4 +1,4 @@
-Open. **O908: A slow `session restore` ends, for good, the session that a rival restore made.**
+Fixed. **O908: A slow `session restore` ends, for good, the session that a rival restore made.**
 
 **Promise.** Q83 (a name has one open session even if commands race), Q99, Q7; life-cycle.md: a session "ends only when an operator closes it"; saving.md: "of several commands that race, one succeeds".
 
@@ -13,9 +13,15 @@ and line 143 records `End::Closed` for it without looking whether it is held or 
 
 **Runs.** 4 of 4, and once in a random run. Control: 0 of 4.
 
-**Fix to try.** Read the stations before the hosts, or survey again. Close a namesake only if it never owned the state (or the operator vouched for it); otherwise fail with "name is taken".
-
 Found by the tester of the operator's tools.
+
+## Fix
+A restore closes a silent or missing namesake only with `--original-will-never-run`. Otherwise the name is taken. Hosts are asked again before a session is called unheld (O913). After founding its copy, a restore also gives way to a namesake with the same state that has started meanwhile.
+
+By reading, a restore that is paused between that last look and its takeover, while its rival starts and is suspended, still takes the state from the rival under the same name. It closes nothing.
+
+## Cost
+A `missing` namesake must be closed by force, or vouched for, before its name is used again.
 
 ## Test
 `audit/cases/run slow_restore_closes_its_rival`. Line numbers above are those of `193c9407`.

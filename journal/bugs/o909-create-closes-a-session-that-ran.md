@@ -1,4 +1,4 @@
-Open. **O909: A plain `create` closes a real session for good.**
+Fixed. **O909: A plain `create` closes a real session for good.**
 
 ## A plain `create` closes a real session for good
 
@@ -11,8 +11,6 @@ Open. **O909: A plain `create` closes a real session for good.**
 **Cause** (by reading, unless it says otherwise): `crates/admin/src/records.rs:112-121` repairs facts and not marks; `crates/admin/src/names.rs:107,150`.
 
 **Runs at 193c9407:** 5 of 5. The control (one station) passed 5 of 5.
-
-**Fix to try:** store "has run" as a fact, so that it is repaired with the rest.
 
 Found by a review of the code and the journal, and then reproduced.
 
@@ -33,9 +31,16 @@ without reading the founders' tombstones, which name a later crew. The guard in 
 
 **Runs.** 3 of 3. The control has the same faults and no second `create`, and was served again 3 of 3.
 
-**Fix to try.** Free no name while `survey.gaps` is not empty, and require `Trace::Nothing` from each founder. Do not count a fact that an operator has copied as a station's own knowledge.
-
 Found by the tester who checked clients' records under faults.
+
+## Fix
+`admin/src/unstarted.rs` closes a session only on proof that it never ran. Each station must still have the announcement itself, which is known by `last_rejected`, a fact that neither an operator nor a host's disk refills. No founder may have a tombstone that names a later crew. The command makes its other checks first. Each station then refuses the session a first note, unless it has a mark, and only if all have done so is the close recorded. So a session that starts between the look and the close is not closed either.
+
+A new stored fact that the session has run was not needed, and would have changed the stations' format.
+
+## Cost
+If a station loses its disk while a name is abandoned, the session is `missing` and needs `close --force`. Stations have one more request.
 
 ## Test
 `audit/cases/run create_closes_a_session_that_ran refused_create_ends_a_running_session`. Line numbers above are those of `193c9407`.
+Also `a_first_note_can_be_refused_only_until_it_has_come`.

@@ -1,4 +1,4 @@
-Open. **O910: `close --save` deletes a session whose save's path is not synced.**
+Fixed. **O910: `close --save` deletes a session whose save's path is not synced.**
 
 **Promise.** Q90, and "It is durable when this succeeds" in the code.
 
@@ -11,9 +11,13 @@ Open. **O910: `close --save` deletes a session whose save's path is not synced.*
 
 **Runs.** Each form 3 of 3. The control passed 3 of 3; in it a failing sync of the save's own directory does keep the session.
 
-**Fix to try.** Sync every ancestor on that file system, and ignore only EACCES at the open and EINVAL at the sync.
-
 Found by a tester who followed up others' leads.
+
+## Fix
+A save syncs every directory above it on its file system, and fails if a sync does. If one cannot be opened for lack of permission, it syncs the whole file system. A repeated `close --save` that finds its save does the same.
+
+## Cost
+One sync for each part of the path.
 
 ## Test
 `audit/cases/run save_is_not_synced_into_its_parents`. Line numbers above are those of `193c9407`.

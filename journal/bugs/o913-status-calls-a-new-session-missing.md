@@ -1,4 +1,4 @@
-Open. **O913: `status` says that a healthy new session has lost all its data.**
+Fixed. **O913: `status` says that a healthy new session has lost all its data.**
 
 **Promise.** Q105, Q7.
 
@@ -10,9 +10,13 @@ Open. **O913: `status` says that a healthy new session has lost all its data.**
 
 **Runs.** 5 of 5. Control: 0 of 4.
 
-**Fix to try.** Ask the answering hosts again before calling a session unheld.
-
 Found by the tester of the operator's tools.
+
+## Fix
+If stations list a session that no host holds, the hosts that answered are asked again. Every command does this through `Operator::add_records`.
+
+## Cost
+Two more rounds to hosts, only while some session is unheld.
 
 ## Test
 `audit/cases/run status_calls_a_new_session_missing`. Line numbers above are those of `193c9407`.

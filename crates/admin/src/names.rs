@@ -9,18 +9,16 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use statite_net::{ProcessId, SiteName, StationId};
-use statite_protocol::wire::{StationRequest, Wanted};
-use statite_protocol::{End, Facts, HostId, SessionId, SessionSpec};
+use statite_protocol::wire::{Request, Response, StationRequest, Trace, Wanted};
+use statite_protocol::{End, Facts, HostId, LastCrew, SessionId, SessionSpec};
 use statite_sky::CellId;
 
-use super::{CREW, NameError, Operator, OperatorError, Records, SessionSurvey, Survey};
+use super::{CREW, Call, NameError, Operator, OperatorError, Records, Reply, SessionSurvey, Survey};
 
 /// A station that has just started needs this long to dial its hosts and to be refilled by them.
 const STARTING_TIME: Duration = Duration::from_secs(3);
 
 const WITHDRAWING_TIME: Duration = Duration::from_secs(2);
-/// A command founds its session within this time of naming it, even if another site's station is silent.
-const FOUNDING_TIME: Duration = Duration::from_secs(5);
 
 /// An open session that stations have recorded, and that no host which answers holds.
 #[derive(Clone, Debug)]
@@ -33,7 +31,7 @@ pub struct Unheld {
     pub origin: SessionId,
     /// The hosts of its last crew that do not answer.
     pub silent: Vec<HostId>,
-    /// Its name was recorded, but its founders have nothing of it, and no station has a mark. So nobody has seen it run.
+    /// Its name was recorded, but its founders have nothing of it, and no station has ever noted it.
     pub is_unstarted: bool,
 }
 
@@ -83,11 +81,6 @@ impl fmt::Display for Gap {
 }
 
 impl Survey {
-    pub fn add_records(&mut self, records: &Records) {
-        self.recorded = records.sessions();
-        self.unmarked = records.unmarked();
-    }
-
     /// In order of name. There are none until records have been added.
     pub fn unheld(&self) -> Vec<Unheld> {
         let held: BTreeSet<_> =
@@ -104,7 +97,7 @@ impl Survey {
             let silent: Vec<_> =
                 facts.crew.iter().flat_map(|crew| crew.voters.iter().copied()).filter(is_silent).collect();
             let origin = facts.origin.unwrap_or(id);
-            let is_unstarted = silent.is_empty() && self.unmarked.contains(&id);
+            let is_unstarted = silent.is_empty() && self.never_noted.contains(&id);
             Some(Unheld {
                 id,
                 name: label.name,
@@ -125,32 +118,50 @@ impl Operator {
     /// Adds what stations know of the wanted sessions to a survey, and where some may be that nobody has shown.
     pub fn consult_stations(&mut self, survey: &mut Survey, wanted: &Wanted) {
         self.within(STARTING_TIME, |operator| {
-            let records = operator.read_records(wanted.clone());
-            survey.add_records(&records);
+            let records = operator.add_records(survey, wanted.clone());
             survey.gaps = operator.gaps(survey, &records);
             survey.gaps.is_empty().then_some(())
         });
     }
 
-    /// Frees the name of a session whose command was cut short before it founded that. The command may only be slow, so the
-    /// session is closed, and will never run if it is founded after all.
-    pub fn free_if_abandoned(&mut self, survey: &mut Survey, name: &str) -> Result<(), OperatorError> {
-        let unstarted =
-            |survey: &Survey| Vec::from_iter(survey.unheld().into_iter().filter(|it| it.is_unstarted));
-        let (earlier, wanted) = (unstarted(survey), Wanted::Named(name.into()));
-        if earlier.is_empty() {
-            return Ok(());
+    /// Adds what stations know of the wanted sessions to a survey, without waiting for any to be refilled.
+    pub fn add_records(&mut self, survey: &mut Survey, wanted: Wanted) -> Records {
+        let records = self.read_records(wanted);
+        (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted());
+        if !survey.unheld().is_empty() {
+            // Those sessions may have been founded since the hosts answered.
+            let mut newer = BTreeMap::from_iter(self.survey_of(&survey.answering_in(None)).hosts);
+            for (process, status) in &mut survey.hosts {
+                newer.remove(process).into_iter().for_each(|it| *status = it);
+            }
+            while self.follow_tombstones(survey) {}
         }
-        std::thread::sleep(FOUNDING_TIME);
-        *survey = self.survey()?;
-        self.consult_stations(survey, &wanted);
-        for session in
-            unstarted(survey).into_iter().filter(|it| earlier.iter().any(|other| other.id == it.id))
-        {
-            self.record(session.site, session.id, Facts { end: End::Closed, ..Facts::default() });
+        records
+    }
+
+    /// A station that was down names a crew that the session has left, whose hosts know a later one. Returns whether any
+    /// session was followed to a later crew.
+    fn follow_tombstones(&mut self, survey: &mut Survey) -> bool {
+        let (answering, mut asked) = (survey.answering_in(None), Vec::new());
+        for Unheld { id, cell, .. } in survey.unheld() {
+            let Some(crew) = &survey.recorded[&id].crew else { continue };
+            let is_voter =
+                |it: &&ProcessId| crew.voters.contains(&it.host) && cell.is_none_or(|cell| cell == it.cell);
+            asked.extend(answering.iter().filter(is_voter).map(|&process| (process, id)));
         }
-        self.consult_stations(survey, &wanted);
-        Ok(())
+        let replies =
+            self.call_all(asked.iter().map(|&(process, id)| (process, Call::Node(Request::Inspect(id)))));
+        let mut has_followed = false;
+        for ((_, id), reply) in asked.into_iter().zip(replies) {
+            let Ok(Reply::Node(Response::Trace(Trace::Retired(tombstone)))) = reply else { continue };
+            let known = &mut survey.recorded.get_mut(&id).expect("it was found there").crew;
+            let named = Some(LastCrew::of(&tombstone.crew));
+            if tombstone.crew.is_confirmed() && named > *known {
+                (*known, has_followed) = (named, true);
+                survey.never_noted.remove(&id);
+            }
+        }
+        has_followed
     }
 
     /// For a session that has not been founded, and will not be.
@@ -220,6 +231,11 @@ impl Operator {
             return None;
         }
         self.gap_around(survey, &records, session).or_else(|| self.gaps(survey, &records).pop())
+    }
+
+    /// Whether the session could be running on silent hosts, if those that hold it have old disks.
+    pub(super) fn could_hide_a_crew(&self, survey: &Survey, session: &SessionSurvey) -> bool {
+        self.gap_around(survey, &Records::default(), session).is_some_and(|gap| gap.hosts.len() > CREW / 2)
     }
 
     fn gap_around(&self, survey: &Survey, records: &Records, session: &SessionSurvey) -> Option<Gap> {

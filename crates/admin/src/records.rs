@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
-use statite_protocol::{End, Facts, SessionId, StationRecord, Term};
+use statite_protocol::{End, Facts, Seq, SessionId, StationRecord, Term};
 
 use super::{Operator, OperatorError, SessionSurvey};
 
@@ -49,13 +49,17 @@ impl Records {
         self.records().any(|(id, record)| *id == session && record.mark.is_some())
     }
 
-    /// The sessions for which all of their sites' stations have answered, and none has a mark.
-    pub(super) fn unmarked(&self) -> BTreeSet<SessionId> {
-        let marked: BTreeSet<_> =
-            self.records().filter(|(_, it)| it.mark.is_some()).map(|&(id, _)| id).collect();
-        let is_unmarked =
-            |id: &SessionId| !marked.contains(id) && self.all_at_its_site(*id, |it| it.crew.is_some());
-        self.sessions().into_keys().filter(is_unmarked).collect()
+    /// The sessions that every station of their site has known since they were named, and that none has noted.
+    pub(super) fn never_noted(&self) -> BTreeSet<SessionId> {
+        let may_have_run =
+            |it: &StationRecord| it.mark.is_some() || it.facts.is_saved || it.facts.owner.is_some();
+        let started: BTreeSet<_> =
+            self.records().filter(|(_, it)| may_have_run(it)).map(|&(id, _)| id).collect();
+        // The announcement sets this. A station that has lost it gets it back from neither a station nor a host's disk.
+        let has_announcement = |facts: &Facts| facts.last_rejected == Some(Seq(0));
+        let is_unnoted =
+            |id: &SessionId| !started.contains(id) && self.all_at_its_site(*id, has_announcement);
+        self.sessions().into_keys().filter(is_unnoted).collect()
     }
 
     /// Whether every station of the session's site has its close. No crew of it can then be confirmed again.

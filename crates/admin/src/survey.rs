@@ -20,7 +20,7 @@ pub struct Survey {
     pub hosts: Vec<(ProcessId, Result<HostStatus, OperatorError>)>,
     /// These three are empty until [`Operator::consult_stations`] fills them.
     pub recorded: BTreeMap<SessionId, Facts>,
-    pub unmarked: BTreeSet<SessionId>,
+    pub never_noted: BTreeSet<SessionId>,
     pub gaps: Vec<Gap>,
 }
 

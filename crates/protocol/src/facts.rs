@@ -118,7 +118,7 @@ impl Facts {
 }
 
 impl LastCrew {
-    pub(crate) fn of(crew: &Crew) -> Self {
+    pub fn of(crew: &Crew) -> Self {
         let voters = crew.electors().map(MemberId::host).collect();
         Self { generation: crew.reformed, since: crew.since, voters }
     }

@@ -3,10 +3,12 @@
 //! Old disks can bring back a crew that the session has left. Two crews of one session can then use the same terms,
 //! so positions do not say which of them holds more. Their recoveries do: each crew lists its own.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, MemberId, Position, Rank, Term};
+use crate::{Crew, HostId, MemberId, Position, Rank, Term};
 
 /// What one host can show of a session, from its log or its tombstone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +115,15 @@ impl Crew {
     /// No operator can accept this loss.
     pub(crate) fn has_lost_close(&self, Evidence { crew: other, ended, .. }: &Evidence) -> bool {
         ended.as_ref().is_some_and(|it| it.progress.is_some()) && !other.has_recovery(self.confirmed)
+    }
+
+    /// Whether the tombstone proves that this crew is closed, once these hosts have shown one. A close by force may have
+    /// reached only a minority, while the others served on. A copy is made only on this proof.
+    pub(crate) fn is_closed_by(&self, tombstone: &Tombstone, shown_by: &BTreeSet<HostId>) -> bool {
+        tombstone.ending.is_some()
+            && (tombstone.progress.is_some()
+                || tombstone.is_copy()
+                || self.majority(|voter| shown_by.contains(&voter.host())))
     }
 
     /// Whether the close knows nothing of this crew's confirmed recovery. One by force may have been meant for this crew

@@ -58,7 +58,7 @@ struct Row<'a> {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
     let mut survey = operator.survey().into_diagnostic()?;
-    survey.add_records(&operator.read_records(Wanted::Open));
+    operator.add_records(&mut survey, Wanted::Open);
     let unheld: Vec<_> = survey.unheld().into_iter().filter(|it| !it.is_unstarted).collect();
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let stations = Stations::ask(&mut operator);

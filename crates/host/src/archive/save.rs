@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -77,7 +77,11 @@ impl Archive {
     /// The save that is here, if it is sound, durable and the last of this session.
     pub fn last_save_of(&self, session: SessionId) -> Option<Saved> {
         let saved = self.verify().ok().filter(|saved| saved.is_last && saved.spec.id() == session)?;
-        self.sync(SUMMARY).and_then(|()| self.sync(".")).ok().map(|()| saved)
+        self.sync(SUMMARY)
+            .and_then(|()| self.sync("."))
+            .and_then(|()| self.sync_parents())
+            .ok()
+            .map(|()| saved)
     }
 
     /// Fails as [`save`](Self::save) would if the directory cannot be used.
@@ -212,8 +216,29 @@ impl Archive {
         files.iter().try_for_each(|name| self.sync(name))?;
         self.write_summary(saved, files)?;
         self.sync(SUMMARY)?;
-        // A parent that cannot be read cannot be synced, which is no reason to discard the save.
-        let _ = File::open(self.directory.join("..")).and_then(|parent| parent.sync_all());
+        self.sync_parents()
+    }
+
+    /// A directory's name is durable only once its parent is synced, and this command or one just before it may have made
+    /// any part of the path.
+    fn sync_parents(&self) -> Result<(), ArchiveError> {
+        let directory = self.directory.canonicalize().map_err(self.failed(""))?;
+        let device = fs::metadata(&directory).map_err(self.failed(""))?.dev();
+        for depth in 1..directory.ancestors().count() {
+            let name = "../".repeat(depth);
+            let parent = directory.join(&name);
+            if fs::metadata(&parent).map_err(self.failed(&name))?.dev() != device {
+                break;
+            }
+            match File::open(parent) {
+                // A directory that may be written and not read can be synced only with its whole file system.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    return rustix::fs::syncfs(self.open(".")?.get_ref())
+                        .map_err(|it| self.failed(&name)(it.into()));
+                }
+                opened => opened.and_then(|it| it.sync_all()).map_err(self.failed(&name))?,
+            }
+        }
         Ok(())
     }
 

@@ -71,6 +71,8 @@ pub(super) struct Recovery {
     given_up: BTreeSet<HostId>,
     /// Since when every host has answered and none has had a leader.
     stalemate_since: Option<Time>,
+    /// The hosts that have shown the tombstone of a close.
+    closed_on: BTreeSet<HostId>,
     ended: Option<Tombstone>,
 }
 
@@ -94,6 +96,7 @@ impl Recovery {
             lacking: BTreeSet::new(),
             given_up: BTreeSet::new(),
             stalemate_since: None,
+            closed_on: BTreeSet::new(),
             ended: None,
         }
     }
@@ -154,7 +157,10 @@ impl Recovery {
             Holding::Replica { crew, .. } | Holding::Recovered { crew, .. } => Some(crew),
             Holding::Retired(tombstone) if self.crew.has_outlived_close(tombstone) => None,
             Holding::Retired(tombstone) => {
-                self.ended = tombstone.ending.is_some().then(|| tombstone.clone()).or(self.ended.take());
+                self.closed_on.extend(tombstone.ending.map(|_| from));
+                if self.crew.is_closed_by(tombstone, &self.closed_on) {
+                    self.ended = Some(tombstone.clone());
+                }
                 Some(&tombstone.crew)
             }
             Holding::Nothing { .. } => None,
@@ -174,6 +180,7 @@ impl Recovery {
 
     /// A history that an operator has given up counts as an empty disk, or its term would make it the best log. Its host
     /// joins only once the crew runs, so one that is live or closed in that history gets an identity that nobody takes.
+    /// So does a host that has deleted the session by a close which has not reached a majority.
     fn spare_if_given_up(&self, host: HostId, holding: &Holding) -> Option<MemberId> {
         match holding {
             Holding::Recovered { log, stored, spare, .. } if log.end > self.crew.since => {
@@ -183,7 +190,8 @@ impl Recovery {
                 self.crew.has_given_up(crew, crew.since).then(|| MemberId::new(host, self.nonce))
             }
             Holding::Retired(tombstone) => {
-                self.crew.has_outlived_close(tombstone).then(|| MemberId::new(host, self.nonce))
+                let is_empty = tombstone.ending.is_some() || self.crew.has_outlived_close(tombstone);
+                is_empty.then(|| MemberId::new(host, self.nonce))
             }
             _ => None,
         }

@@ -84,10 +84,9 @@ impl Node {
         if !self.lacks_tombstone(session) || knows_later || !is_sound {
             return;
         }
-        // A close by force may have reached only a minority, while the others served on.
         let senders = self.tombstone_repair.senders.entry(session).or_default();
         senders.insert(from);
-        if tombstone.progress.is_none() && !tombstone.crew.majority(|voter| senders.contains(&voter.host())) {
+        if !tombstone.crew.is_closed_by(&tombstone, senders) {
             return;
         }
         self.tombstone_repair.senders.remove(&session);

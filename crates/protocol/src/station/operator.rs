@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use super::{Station, StationAction, StationRecord};
 use crate::wire::{StationAnswer, StationRequest, Wanted};
-use crate::{SessionId, Time};
+use crate::{SessionId, Term, Time};
 
 impl<P: Clone> Station<P> {
     pub(super) fn operate(&mut self, now: Time, from: P, request: StationRequest) {
@@ -24,6 +24,15 @@ impl<P: Clone> Station<P> {
                     self.update(session, |record| record.facts.merge(facts));
                 }
                 Wanted::Sessions(sessions)
+            }
+            StationRequest::RefuseFirstNote(session) => {
+                // As after a grant, a crew that another station has noted carries on by a recovery.
+                self.update(session, |record| {
+                    if record.mark.is_none() {
+                        record.generation = record.generation.max(Term::FIRST_GENERATION);
+                    }
+                });
+                Wanted::Sessions(vec![session])
             }
             StationRequest::Read(wanted) => wanted,
         };

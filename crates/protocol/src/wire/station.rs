@@ -95,6 +95,8 @@ pub enum StationRequest {
     /// Adds to these sessions' facts. Answered with their records.
     Record(Vec<(SessionId, Facts)>),
     Read(Wanted),
+    /// Unless the session has a mark, refuses the notes of its founders from now on. Answered with its record.
+    RefuseFirstNote(SessionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

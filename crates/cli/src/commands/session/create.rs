@@ -9,7 +9,6 @@ use serde_json::json;
 use statite_admin::{Call, NameError, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey};
 use statite_client::{CellId, ProcessId};
 use statite_membrane::Bundle;
-use statite_protocol::wire::Wanted;
 use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
@@ -54,32 +53,33 @@ pub struct NameCheck {
 }
 
 impl NameCheck {
-    /// Fails if an open session has the name, other than those that `may_share` it.
+    /// Fails if an open session has the name, other than those that `may_share` it. It changes nothing, and returns the
+    /// abandoned sessions that must be closed before the name is used.
     pub fn run(
         &self,
         operator: &mut Operator,
         survey: &mut Survey,
         name: &str,
         may_share: impl Fn(&Survey, SessionId) -> bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<SessionId>> {
         ensure!(name.parse::<SessionId>().is_err(), "`{name}` would be taken for an id; choose another name");
         ensure!(
             name.len() <= LONGEST_NAME,
             "a name may have at most {LONGEST_NAME} bytes, and this has {}",
             name.len()
         );
-        operator.consult_stations(survey, &Wanted::Named(name.into()));
-        operator.free_if_abandoned(survey, name).into_diagnostic()?;
+        let abandoned = operator.find_abandoned(survey, name).into_diagnostic()?;
         let held =
             survey.sessions().into_iter().filter(|it| it.status().name == name && survey.holds_its_name(it));
         let mut namesakes = held.map(|it| it.id()).chain(survey.unheld().into_iter().map(|it| it.id));
         let name = name.into();
-        match (namesakes.find(|&id| !may_share(survey, id)), survey.gaps.first()) {
+        match (namesakes.find(|&id| !abandoned.contains(&id) && !may_share(survey, id)), survey.gaps.first())
+        {
             (Some(id), _) => bail!("{}", NameError::Taken { name, id }),
             (None, Some(gap)) if !self.name_is_unused => {
                 bail!("{}; or give --name-is-unused", NameError::Unsure { name, gap: gap.clone().into() })
             }
-            _ => Ok(()),
+            _ => Ok(abandoned),
         }
     }
 }
@@ -94,7 +94,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         bail!("the cluster has {cells} cells, numbered from 0");
     }
     operator.ensure_stations_answer(site_name).into_diagnostic()?;
-    args.name_check.run(operator, &mut survey, &args.name, |_, _| false)?;
+    let abandoned = args.name_check.run(operator, &mut survey, &args.name, |_, _| false)?;
     let bundle = find_bundle(operator, &survey, &args.app)?;
 
     // Hosts would otherwise admit a session whose first copy they cannot build.
@@ -107,6 +107,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         claims_name: true,
         ..NewSession::new(&args.name, site, bundle)
     };
+    operator.close_abandoned(&survey, &abandoned).into_diagnostic()?;
     let spec = operator.create(&new).map_err(|error| match error {
         OperatorError::Unstarted { session: id, founders } => miette!(
             "{} ({id}) was not seen to reach two hosts' disks in time; check {}. It may yet start. If it does not, run \
@@ -117,7 +118,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         error => miette!("{error}"),
     })?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
-    ensure_no_namesake(operator, &survey, &args.name, id)?;
+    ensure_no_namesake(operator, &survey, &args.name, id, &abandoned)?;
     let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
     out.print(
         json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "cell": cell, "crew": crew }),
@@ -128,8 +129,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 
 /// Without stations, two commands can both find the name free, and the later one sees the other's session now. Its own is
 /// not deleted, since a client may have opened it by that name already.
-fn ensure_no_namesake(operator: &mut Operator, before: &Survey, name: &str, id: SessionId) -> Result<()> {
-    match namesakes(operator, before, name).find(|it| it.id() != id) {
+fn ensure_no_namesake(
+    operator: &mut Operator,
+    before: &Survey,
+    name: &str,
+    id: SessionId,
+    abandoned: &[SessionId],
+) -> Result<()> {
+    match namesakes(operator, before, name, abandoned).find(|it| it.id() != id) {
         Some(other) => bail!(
             "this command created {id}, but {} has been given the name `{name}` meanwhile. Close one of them by its id",
             other.id()
@@ -138,14 +145,17 @@ fn ensure_no_namesake(operator: &mut Operator, before: &Survey, name: &str, id: 
     }
 }
 
-/// The open sessions with this name, on the hosts that answered `before`.
+/// The open sessions with this name, on the hosts that answered `before`. The `abandoned` ones have been closed since.
 pub fn namesakes(
     operator: &mut Operator,
     before: &Survey,
     name: &str,
+    abandoned: &[SessionId],
 ) -> impl Iterator<Item = SessionSurvey> {
     let sessions = operator.survey_of(&before.answering_in(None)).sessions();
-    sessions.into_iter().filter(move |it| before.holds_its_name(it) && it.status().name == name)
+    sessions.into_iter().filter(move |it| {
+        before.holds_its_name(it) && it.status().name == name && !abandoned.contains(&it.id())
+    })
 }
 
 /// Call it after a survey, which brings the operator's configuration up to date.

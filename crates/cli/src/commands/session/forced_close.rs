@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::{Discarded, Operator, Records, SessionSurvey, Unheld};
+use statite_admin::{CrewReached, Discarded, ForcedClose, Operator, SessionSurvey, Unheld};
+use statite_protocol::SessionId;
 use statite_protocol::wire::State;
-use statite_protocol::{End, Facts, SessionId};
 
 use super::condition::numbers;
 use super::doubtful_bases;
@@ -17,12 +17,6 @@ use crate::output::{count, list, printable};
 
 const UNCOUNTED: &str = "any unanswered effects and untaken outputs, which no host can count now";
 
-/// How far a forced close has got.
-struct Outcome {
-    hosts: Discarded,
-    stations: Records,
-}
-
 /// `through_source` returns whether a source has logged the close.
 pub fn of_held(
     name: &str,
@@ -31,83 +25,69 @@ pub fn of_held(
     operator: &mut Operator,
     out: &OperatorArgs,
 ) -> Result<ExitCode> {
-    let (id, site, discarded) = (session.id(), session.status().site, owed(&session));
+    let (id, discarded) = (session.id(), owed(&session));
     out.say(&format!("Discarding the state of {name} ({id}), with {discarded}"));
     let before = session.clone();
     // A source still needs its stations' notes to tell its clients.
-    let end = if through_source(operator, &mut session) { End::Closed } else { End::Discarded };
-    let stations = operator.record(site, id, Facts { end, ..Facts::default() });
-    let hosts = if end == End::Closed {
-        Discarded::default()
-    } else {
-        operator.discard(&session).into_diagnostic()?
-    };
-    let outcome = Outcome { hosts, stations };
+    let is_logged = through_source(operator, &mut session);
+    let outcome = operator.close_by_force(&session, is_logged).into_diagnostic()?;
     if outcome.is_closed() {
         doubtful_bases::forget(&before, out.cluster_path());
     }
-    Ok(outcome.report(name, id, &discarded, out))
+    Ok(report(&outcome, name, id, &discarded, out))
 }
 
 pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &OperatorArgs) -> ExitCode {
     let (name, id) = (printable(&session.name), session.id);
     out.say(&format!("Discarding the state of {name} ({id}), with {UNCOUNTED}"));
-    let stations = operator.record(session.site, id, Facts { end: End::Discarded, ..Facts::default() });
-    let hosts = Discarded {
-        unreached: session.silent.iter().copied().collect(),
-        may_serve: !session.silent.is_empty(),
-    };
-    Outcome { hosts, stations }.report(&name, id, UNCOUNTED, out)
+    report(&operator.close_unheld(session), &name, id, UNCOUNTED, out)
 }
 
-impl Outcome {
-    /// One station is enough to stop every recovery. A crew that is running needs only one too, so all must refuse it.
-    fn is_closed(&self) -> bool {
-        let is_recorded = self.stations.has_any_answer();
-        match self.hosts.may_serve {
-            true => is_recorded && self.stations.silent().is_empty(),
-            false => is_recorded || self.stations.has_no_stations(),
-        }
-    }
-
-    fn report(&self, name: &str, id: SessionId, discarded: &str, out: &OperatorArgs) -> ExitCode {
-        let (Discarded { unreached, may_serve }, silent, is_closed) =
-            (&self.hosts, self.stations.silent(), self.is_closed());
-        let (hosts, again) = (list(unreached), format!("`statite session close --force {id}`"));
-        let mut text = match (is_closed, may_serve) {
-            (false, true) => format!(
-                "{name} is deleted on the hosts that answer, but may not be closed. {hosts} did not answer or could not \
+fn report(outcome: &ForcedClose, name: &str, id: SessionId, discarded: &str, out: &OperatorArgs) -> ExitCode {
+    let (Discarded { unreached, may_serve }, silent, is_closed) =
+        (&outcome.hosts, outcome.stations.silent(), outcome.is_closed());
+    let (hosts, again) = (list(unreached), format!("`statite session close --force {id}`"));
+    let mut text = match (is_closed, may_serve) {
+        (false, _) if outcome.crew == CrewReached::None => format!(
+            "{name} is not closed. No host that answers holds it, so every station of its site must record the close. \
+                 Start those that are silent, or revoke any that is gone for good, and run {again}"
+        ),
+        (false, false) if outcome.stations.has_any_answer() => format!(
+            "{name} is deleted on the hosts that answer, but may not be closed. Their disks may be old, and silent hosts \
+                 may be serving it through a silent station. Run {again} when those hosts or every station answers"
+        ),
+        (false, true) => format!(
+            "{name} is deleted on the hosts that answer, but may not be closed. {hosts} did not answer or could not \
                  store that, and are a majority of its crew: if they are running or restart, they go on serving it. Run \
-                 {again} when they answer. A host that restarts deletes it once it hears from the others"
-            ),
-            (false, false) => format!(
-                "{name} is deleted, but no station has recorded that, so old disks could bring it back. Run {again} when \
+                 {again} when they answer"
+        ),
+        (false, false) => format!(
+            "{name} is deleted, but no station has recorded that, so old disks could bring it back. Run {again} when \
                  one answers"
-            ),
-            (true, true) => format!(
-                "{name} is closed, and its stations let nothing more of it be seen. {hosts} did not answer. If they still \
+        ),
+        (true, true) => format!(
+            "{name} is closed, and its stations let nothing more of it be seen. {hosts} did not answer. If they still \
                  hold it when they return, {again} deletes it"
-            ),
-            (true, false) if unreached.is_empty() => format!("{name} is closed"),
-            (true, false) => format!(
-                "{name} is closed. {hosts} did not answer or could not store that, and will delete it on hearing from the others"
-            ),
-        };
-        if !silent.is_empty() {
-            text += &format!("\nNot every station answered: {}", list(&silent));
-        }
-        if is_closed {
-            UnloggedSave::of(id, out.cluster_path()).forget();
-        }
-        let json = json!({
-            "id": id.to_string(), "closed": is_closed, "state": if is_closed { "closed" } else { "unknown" },
-            "discarded": discarded, "unreached": unreached,
-            "silent_stations": Vec::from_iter(silent.iter().map(ToString::to_string)),
-        });
-        out.print(json, &text);
-        // A majority of the crew may still have the data, even if it can never be served.
-        exit::verdict(is_closed && !may_serve)
+        ),
+        (true, false) if unreached.is_empty() => format!("{name} is closed"),
+        (true, false) => format!(
+            "{name} is closed. {hosts} did not answer or could not store that, and will delete it on hearing from the others"
+        ),
+    };
+    if !silent.is_empty() {
+        text += &format!("\nNot every station answered: {}", list(&silent));
     }
+    if is_closed {
+        UnloggedSave::of(id, out.cluster_path()).forget();
+    }
+    let json = json!({
+        "id": id.to_string(), "closed": is_closed, "state": if is_closed { "closed" } else { "unknown" },
+        "discarded": discarded, "unreached": unreached,
+        "silent_stations": Vec::from_iter(silent.iter().map(ToString::to_string)),
+    });
+    out.print(json, &text);
+    // A majority of the crew may still have the data, even if it can never be served.
+    exit::verdict(is_closed && !may_serve)
 }
 
 fn owed(session: &SessionSurvey) -> String {

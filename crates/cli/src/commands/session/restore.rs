@@ -9,7 +9,7 @@ use miette::{IntoDiagnostic, Report, Result, bail, ensure, miette};
 use serde::Serialize;
 use serde_json::json;
 use statite_admin::{
-    Awaited, Call, CallError, Liveness, NameError, Operator, OwnerError, Search, SessionSurvey, Survey,
+    Awaited, Call, CallError, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey,
 };
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
@@ -90,14 +90,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     };
     let attempts: Vec<_> =
         survey.sessions().into_iter().filter(is_earlier_attempt).map(|it| it.id()).collect();
-    // The search for the owner decides whether these stand in the way.
-    let silent_namesakes =
-        |survey: &Survey| Vec::from_iter(survey.unheld().into_iter().filter(|it| it.origin == lineage[0]));
+    let vouched_for = |survey: &Survey| {
+        let copies = survey.unheld().into_iter().filter(|it| it.origin == lineage[0] && !it.is_unstarted);
+        Vec::from_iter(copies.filter(|_| args.original_will_never_run))
+    };
     operator.ensure_stations_answer(site_name).into_diagnostic()?;
     let name_check = args.name_check.run(operator, &mut survey, &args.name, |survey, id| {
-        attempts.contains(&id) || silent_namesakes(survey).iter().any(|it| it.id == id)
+        attempts.contains(&id) || vouched_for(survey).iter().any(|it| it.id == id)
     });
-    let silent_namesakes = silent_namesakes(&survey);
+    let silent_namesakes = vouched_for(&survey);
     let search = Search {
         survey: &survey,
         lineage,
@@ -118,12 +119,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     if !args.accept_doubtful_effects {
         operator.callers(&survey, search.lineage[0]).check_complete(&awaited).map_err(explain_doubt)?;
     }
-    name_check?;
-    if let Some(namesake) =
-        silent_namesakes.first().filter(|it| !it.silent.is_empty() && !args.original_will_never_run)
-    {
-        bail!("{}", NameError::Taken { name: args.name, id: namesake.id });
-    }
+    let abandoned = name_check?;
+    operator.close_abandoned(&survey, &abandoned).into_diagnostic()?;
     operator.record_rejections_in_save(original, state.ledger.last_rejected());
 
     let spec = state.restore(operator, &args.name, site).into_diagnostic()?;
@@ -135,7 +132,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // Take ownership only once the new session is durable. An owner that never came to exist could never give the state
     // up again.
     let has_committed = operator.within(args.wait, has_committed).is_some();
-    ensure_name_is_still_free(operator, &search, &args.name, id)?;
+    ensure_name_is_still_free(operator, &search, &args.name, id, &abandoned)?;
     let durable = has_committed && take_over(operator, &search, id)?;
     if durable {
         attempts.iter().for_each(|&attempt| delete_if_unstarted(operator, attempt));
@@ -188,15 +185,19 @@ fn survey_once_settled(operator: &mut Operator, args: &Args) -> Result<Survey> {
     operator.survey().into_diagnostic()
 }
 
-/// Of two commands that both found the name free, the later one sees the other's session now. Of those that restore one
-/// state, only the one that takes it over keeps its session anyway.
+/// Of two commands that both found the name free, the later one sees the other's session now. Copies of one state may
+/// share it until one has started, since only the one that takes the state over is kept.
 fn ensure_name_is_still_free(
     operator: &mut Operator,
     search: &Search,
     name: &str,
     id: SessionId,
+    abandoned: &[SessionId],
 ) -> Result<()> {
-    let other = namesakes(operator, search.survey, name).find(|it| it.origin() != search.lineage[0]);
+    let has_started =
+        |it: &SessionSurvey| it.id() != id && it.state().is_some_and(|it| *it != State::Restoring);
+    let other = namesakes(operator, search.survey, name, abandoned)
+        .find(|it| it.origin() != search.lineage[0] || has_started(it));
     let Some(other) = other else { return Ok(()) };
     delete_if_unstarted(operator, id);
     bail!("session {} has been given the name `{name}` meanwhile, so {id} was not started", other.id())

@@ -202,8 +202,19 @@ fn it_follows_a_newer_crew_and_asks_everyone_in_it_afresh() {
 
 #[test]
 fn an_ending_that_one_host_reports_is_not_forgotten_for_anothers_answer() {
-    let answers = [Some(CloseRecord::Original), None].map(|ending| Some(retired(three(), ending)));
+    let progress = Some(crate::Progress::of(&crate::Ledger::default()));
+    let committed = Holding::Retired(Tombstone { progress, ..Tombstone::forced(three(), None, None) });
+    let answers = [Some(committed), Some(retired(three(), None))];
     assert!(matches!(Asker::new(three(), false).finds(answers), Some(Finding::Ended(_))));
+}
+
+#[test]
+fn a_close_that_was_never_committed_is_believed_only_from_a_majority() {
+    let forced = || Some(retired(three(), Some(CloseRecord::Original)));
+    for is_alive in [false, true] {
+        let ends = |answers| matches!(Asker::new(three(), is_alive).finds(answers), Some(Finding::Ended(_)));
+        assert!(ends([forced(), forced()]) && !ends([forced(), nothing(2)]));
+    }
 }
 
 #[test]

@@ -1,0 +1,83 @@
+//! Closing a session by force, and deciding whether that has succeeded.
+//!
+//! Until it has, the session may be acknowledging inputs out of the operator's reach. So stations are first told only to
+//! stop it, and are told to have it deleted once nothing more of it can be acknowledged.
+
+use statite_protocol::wire::{StationRequest, Wanted};
+use statite_protocol::{End, Facts, SessionId, SiteName};
+
+use super::{Discarded, Operator, OperatorError, Records, SessionSurvey, Unheld};
+
+/// How far a forced close has got.
+pub struct ForcedClose {
+    pub crew: CrewReached,
+    pub hosts: Discarded,
+    pub stations: Records,
+}
+
+/// Whose data the hosts that answer had.
+#[derive(Clone, Copy, PartialEq)]
+pub enum CrewReached {
+    None,
+    /// Enough hosts are silent to be a majority of a later crew.
+    PerhapsFormer,
+    Last,
+}
+
+impl ForcedClose {
+    /// One station is enough to stop every recovery. A crew that is running needs only one too, so all must refuse it.
+    pub fn is_closed(&self) -> bool {
+        if self.stations.has_no_stations() {
+            return !self.hosts.may_serve;
+        }
+        let has_stopped = self.crew == CrewReached::Last && !self.hosts.may_serve;
+        self.stations.silent().is_empty() || (has_stopped && self.stations.has_any_answer())
+    }
+}
+
+impl Operator {
+    /// Unless a source has logged the close, each host that answers deletes the session.
+    pub fn close_by_force(
+        &mut self,
+        session: &SessionSurvey,
+        is_logged: bool,
+    ) -> Result<ForcedClose, OperatorError> {
+        let (id, site) = (session.id(), session.status().site);
+        let stations = self.record_end(site, id, End::Closed);
+        let is_confirmed = is_logged && session.status().crew.is_confirmed();
+        let mut crew = CrewReached::Last;
+        if !is_confirmed && !stations.silent().is_empty() {
+            let survey = self.survey()?;
+            if self.could_hide_a_crew(&survey, session) {
+                crew = CrewReached::PerhapsFormer;
+            }
+        }
+        if is_logged {
+            return Ok(ForcedClose { crew, hosts: Discarded::default(), stations });
+        }
+        let hosts = self.discard(session)?;
+        Ok(self.discard_if_closed(site, id, ForcedClose { crew, hosts, stations }))
+    }
+
+    /// Only stations can close it, so nothing is changed unless all of them answer.
+    pub fn close_unheld(&mut self, &Unheld { id, site, ref silent, .. }: &Unheld) -> ForcedClose {
+        let read = StationRequest::Read(Wanted::Sessions(vec![id]));
+        let mut stations = self.ask_for_records(&self.stations_at(site), read);
+        if stations.silent().is_empty() {
+            stations = self.record_end(site, id, End::Closed);
+        }
+        let hosts = Discarded { unreached: silent.iter().copied().collect(), may_serve: !silent.is_empty() };
+        self.discard_if_closed(site, id, ForcedClose { crew: CrewReached::None, hosts, stations })
+    }
+
+    fn discard_if_closed(&mut self, site: SiteName, id: SessionId, close: ForcedClose) -> ForcedClose {
+        if close.is_closed() {
+            self.record_end(site, id, End::Discarded);
+        }
+        close
+    }
+
+    fn record_end(&mut self, site: SiteName, id: SessionId, end: End) -> Records {
+        self.record(site, id, Facts { end, ..Facts::default() })
+    }
+}

@@ -1,0 +1,65 @@
+//! Taking over the name of a session whose `create` or `restore` was cut short.
+//!
+//! This is the only way in which a session ends without an operator's word, so it needs proof that the session has never
+//! been seen to run, and never will be. Finding no mark proves neither.
+
+use std::time::Duration;
+
+use statite_protocol::wire::{State, StationRequest, Wanted};
+use statite_protocol::{End, Facts, SessionId};
+
+use super::{NameError, Operator, OperatorError, Survey};
+
+/// A command founds its session within this time of naming it, even if another site's station is silent.
+const FOUNDING_TIME: Duration = Duration::from_secs(5);
+
+impl Survey {
+    /// The open sessions that have never been seen to run, and that no host is about to start.
+    pub fn unstarted(&self) -> Vec<SessionId> {
+        let stuck = self.sessions().into_iter().filter(|it| {
+            matches!(it.state(), Some(State::Lost | State::Unmarked { .. }))
+                && self.never_noted.contains(&it.id())
+                && self.holds_its_name(it)
+        });
+        let unheld = self.unheld().into_iter().filter(|it| it.is_unstarted);
+        unheld.map(|it| it.id).chain(stuck.map(|it| it.id())).collect()
+    }
+}
+
+impl Operator {
+    /// The sessions with this name that stay unstarted for longer than a command takes. It changes nothing but `survey`,
+    /// to which it adds what stations know of the name.
+    pub fn find_abandoned(
+        &mut self,
+        survey: &mut Survey,
+        name: &str,
+    ) -> Result<Vec<SessionId>, OperatorError> {
+        let wanted = Wanted::Named(name.into());
+        self.consult_stations(survey, &wanted);
+        let earlier = survey.unstarted();
+        if !earlier.is_empty() {
+            std::thread::sleep(FOUNDING_TIME);
+            *survey = self.survey()?;
+            self.consult_stations(survey, &wanted);
+        }
+        Ok(survey.unstarted().into_iter().filter(|it| earlier.contains(it)).collect())
+    }
+
+    /// Closes those. A command may only be slow, so every station must first refuse its session a first note. If that
+    /// has started after all, this fails and the session carries on.
+    pub fn close_abandoned(&mut self, survey: &Survey, sessions: &[SessionId]) -> Result<(), OperatorError> {
+        for (&id, facts) in survey.recorded.iter().filter(|(id, _)| sessions.contains(id)) {
+            let label = facts.label.clone().expect("an unstarted session's site is known");
+            let records =
+                self.ask_for_records(&self.stations_at(label.site), StationRequest::RefuseFirstNote(id));
+            if let Some(&station) = records.silent().first() {
+                return Err(OperatorError::StationNeeded(station));
+            }
+            if !records.never_noted().contains(&id) {
+                return Err(NameError::Taken { name: label.name, id }.into());
+            }
+            self.record(label.site, id, Facts { end: End::Closed, ..Facts::default() });
+        }
+        Ok(())
+    }
+}
