@@ -1,4 +1,4 @@
-Open. **O907: `--accept-loss` deletes the work of a crew that is still serving.**
+Partly fixed. **O907: `--accept-loss` deletes the work of a crew that is still serving.**
 
 **Promise:** Q10, Q100, Q8. The operator does accept "all that it did since", so this is a missing guard and not a silent loss.
 
@@ -10,9 +10,16 @@ Open. **O907: `--accept-loss` deletes the work of a crew that is still serving.*
 
 **Runs at 193c9407:** 4 of 5; the miss was on overloaded cores. The control passed 5 of 5.
 
-**Fix to try:** send the mark that the operator saw, and refuse if it has risen or has risen lately. Keep a left-out save of what is given up.
-
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+`resume` watches the stations' marks for 1.2 s when the recovered log is known to be behind, and refuses if they rise. A host saves a log that is given up in `left-out` before it deletes or replaces it, so what is acknowledged after the operator's look is kept.
+
+Still open: the request does not carry the mark that the operator was shown. A crew that commits nothing during the watch is still given up, with whatever it acknowledged since the look, though that is saved. A base that no log leads to is not saved once a loss is accepted.
+
+## Cost
+Such a `resume` takes 1.2 s longer. Each host of a crew that is given up keeps a save until an operator deletes it, and one with a full disk is not released until it has room.
 
 ## Test
 `audit/cases/run accepted_loss_has_no_bound`. Line numbers above are those of `193c9407`.
+Also `a_crew_whose_work_is_given_up_saves_it`.

@@ -1,4 +1,4 @@
-Open. **O912: A repeated `session upgrade` reports success for a commit that no station has noted.**
+Fixed. **O912: A repeated `session upgrade` reports success for a commit that no station has noted.**
 
 **Promise.** Q25 (no answer to an operator until a station has noted its commit, so disks that were put back are caught), Q101.
 
@@ -12,9 +12,13 @@ and this path never reaches `may_report_commit` (`crates/protocol/src/node/opera
 
 **Runs.** 4 of 4. Control: 0 of 4.
 
-**Fix to try.** Make `is_version_settled` require that a station has noted the entry of the last upgrade.
-
 Found by the tester of the operator's tools.
+
+## Fix
+Before the command says that the version runs already, it asks the source with `AwaitUpgrades`. That is answered by the same rule as the upgrade itself, once a station has noted the commit.
+
+## Cost
+One more request, and a round trip to a station.
 
 ## Test
 `audit/cases/run repeated_upgrade_succeeds_unnoted`. Line numbers above are those of `193c9407`.

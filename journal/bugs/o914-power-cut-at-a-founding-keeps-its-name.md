@@ -1,4 +1,4 @@
-Open. **O914: A power cut during `create` or `restore` leaves a `lost` session that keeps the name.**
+Fixed. **O914: A power cut during `create` or `restore` leaves a `lost` session that keeps the name.**
 
 **Promises:** Q83 ("a name left by an interrupted command is taken over after 5 s"), Q99 and saving.md ("a command that is cut short can be repeated"), Q24/Q7 (`lost` with no disk lost).
 
@@ -16,9 +16,13 @@ If the cut falls just later, after the syncs and before the first note, the sess
 
 **Runs.** Each function 3 of 3. The random load met it in 4 runs. The control passed 3 of 3.
 
-**Fix to try.** In `free_if_abandoned`, also treat as unstarted a `lost` session whose logs all end at their start and of which no station has a mark. Record it as closed and discard the stub. Show it as `unstarted`.
-
 Found by the tester who checked clients' records under faults.
+
+## Fix
+A `lost` session, or one that waits for want of a mark, gives up its name on the same proof as one that no host holds (O909). A mark that a station took from the founders' disks, for the founding entries alone, is no sign that it ran. What the founders hold is not deleted: it stays listed until `close --force` is given its id.
+
+## Cost
+The repeated command waits 5 s.
 
 ## Test
 `audit/cases/run power_cut_at_a_founding_keeps_its_name`. Line numbers above are those of `193c9407`.

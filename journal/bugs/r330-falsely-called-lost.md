@@ -1,7 +1,7 @@
-Open. **R330: in one simulator seed a client was told that too many disks had lost the session's data, which was false.** The cause has not been traced, and the oracle may be at fault.
+Fixed. **R330: a session that was whole was called lost,** if one disk of a joint crew was empty and another voter had missed the confirmation of the last recovery. Nothing was deleted.
 
 ## How it showed
-`statite sim --seed 72051284` at `90efe35e` fails `HonestRefusal` after 15.6 s of many faults at once.
+`statite sim --seed 72051284` at `90efe35e` failed `HonestRefusal`, after 15.6 s of many faults at once.
 
 It was among the 66,800 seeds from 72033400. None of those failed on a lost input or a second emitter. Fifteen more missed a limit on service:
 
@@ -11,24 +11,16 @@ It was among the 66,800 seeds from 72033400. None of those failed on a lost inpu
 | No refusal after one fault | 72053624, 72054373, 72061804, 72072684, 72075364, 72095420, 72099259 |
 | Reopening within 5 s | 72064491, 72082707 |
 
-The 33,400 seeds before them ran out of time, and gave no result.
+## Cause
+The log of an unconfirmed recovery has the highest term, even if it began from old disks. So that it would not lead, it counted as an empty disk once most voters outranked it.
+But the log of a voter that froze just before the confirmation looks the same. With one disk really empty, that half of the crew then seemed to have no majority of whole logs.
 
-## One bad sector gets a session called lost: the cause of R330
+A review of the code then reproduced it with real processes and a crew of three. One follower stops before a recovery is confirmed, and a second power cut damages the other follower's last frame. Seed 1426104534 is the same bug.
 
-**Promise:** Q22 (promise 17), Q24, Q7, Q36.
+## Fix
+Such a log is only barred from leading. It counts as whole, and so does its base. That is as safe as before the attempt, since a host gives up its log only to a crew of at least its rank.
 
-**Faults needed:** a power cut. One follower stops after joining the recovered crew and before its confirmation, and keeps its disk. A second power cut damages one sector of the other follower's last frame.
+Exempting only logs whose recovery was later confirmed would have fixed the seed, and left the same false verdict after an attempt that really failed.
 
-**Harm:** the client is told `lost` for good and the session's state is `lost`, although two disks are unharmed and one has everything.
-
-**Cause** (by reading, unless it says otherwise): `crates/protocol/src/node/recovery.rs:328,371-374`. `is_failed_attempt` takes the follower's log for that of a failed recovery, since its stored crew is unconfirmed and so ranks lower. But the others confirmed that very recovery. It then counts as an empty disk. **Seed 72051284 is the same bug**, shown with a patched simulator: host 0, frozen at 7.32 s, is dropped by this test; the crew is joint and host 4 is empty. The oracle is right.
-
-**Runs at 193c9407:** 5 of 5. The control, in which the follower stops after the confirmation, passed 5 of 5.
-
-**Fix to try:** return false from `is_failed_attempt` if `crew.is_confirmed() && log.end.term >= crew.reformed`. With that the seed passes. I ran no other seed, and no real process, with it.
-
-Seed 1426104534 was found later. It fails in the same way, and passes with that guard.
-
-Found by a review of the code and the journal, and then reproduced.
-
-Its case is `audit/cases/run follower_that_missed_a_confirmation`. Line numbers above are those of `193c9407`.
+## Tests
+`an_outranked_log_of_an_unconfirmed_recovery_does_not_lead_and_is_still_whole`, for both. `audit/cases/run follower_that_missed_a_confirmation`.

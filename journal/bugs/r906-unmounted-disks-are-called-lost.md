@@ -1,4 +1,4 @@
-Open. **R906: A final `lost` for intact data.**
+Partly fixed. **R906: A final `lost` for intact data.**
 
 **Promise:** Q7, Q50. Q24 does allow `lost` when two disks are gone.
 
@@ -10,9 +10,16 @@ Open. **R906: A final `lost` for intact data.**
 
 **Runs at 193c9407:** 5 of 5. Controls (one host, all three) passed 5 of 5.
 
-**Fix to try:** make this refusal reversible until an operator closes the session, or refuse to start on empty directories without `init`.
-
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+A host that finds too few logs tells clients `suspended`, which can reopen, and says why. Operators still see `lost`. Clients are ended once the session is closed (R340).
+
+Still open: a crew that has whole logs and no readable base anywhere ends its clients with `lost` (`source/loss.rs`). A base could yet return there too.
+
+## Cost
+A client of a session that really is lost keeps trying until an operator closes it.
 
 ## Test
 `audit/cases/run unmounted_disks_are_called_lost`. Line numbers above are those of `193c9407`.
+Also `knowing_nothing_is_no_vote_for_an_old_log`, which demanded the final refusal and now demands this one.

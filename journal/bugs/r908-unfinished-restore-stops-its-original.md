@@ -1,4 +1,4 @@
-Open. **R908: A restore that a power cut interrupts stops its original at that and every later recovery.**
+Partly fixed. **R908: A restore that a power cut interrupts stops its original at that and every later recovery.**
 
 **Promises:** Q22 (P17), Q23, Q7 (true reason), Q100.
 
@@ -15,9 +15,15 @@ By my reading, any copy that cannot be recovered (say, one of its hosts is dead)
 
 **Runs.** Each function 3 of 3. The control passed 3 of 3.
 
-**Fix to try.** Report "unknown" and not `u64::MAX`, and let the stations' owner fact decide once their marks are held. At the least, a replica whose log ends at `Position::RESTORED` has no epoch. Name the copy in the message.
-
 Found by the tester who checked clients' records under faults.
+
+## Fix
+A host with a copy that has not been recovered asks the copy's stations which epoch it has owned. It believes them if each has the copy's record from its founding or from a source. Ignoring such copies altogether would have been simpler, but would let an original run beside its copy once the stations had forgotten the restore.
+
+Still open: a host that is out of range of the copy's site, or whose stations have lost that record, reports the copy as ahead, and the message does not name the copy.
+
+## Cost
+A read from each station, at most five times a second, while the original is being recovered.
 
 ## Test
 `audit/cases/run unfinished_restore_stops_its_original`. Line numbers above are those of `193c9407`.

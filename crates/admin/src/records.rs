@@ -8,12 +8,16 @@ use std::time::Duration;
 
 use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
-use statite_protocol::{End, Facts, Seq, SessionId, StationRecord, Term};
+use statite_protocol::{End, Facts, Index, Rank, Seq, SessionId, StationRecord, Term};
 
 use super::{Operator, OperatorError, SessionSurvey};
 
 /// A station needs this long to dial a host that has just started. A command waits that long only once for each.
 const DIALLING_TIME: Duration = Duration::from_millis(1500);
+/// A source notes every second.
+const NOTING_TIME: Duration = Duration::from_millis(1200);
+/// A new log has this many before any client is served: its first term's, and the app's first turn.
+const FOUNDING_ENTRIES: Index = Index(2);
 
 /// Each station that was asked, in order, with its answer.
 #[derive(Debug, Default)]
@@ -46,13 +50,20 @@ impl Records {
     }
 
     pub(super) fn has_mark(&self, session: SessionId) -> bool {
-        self.records().any(|(id, record)| *id == session && record.mark.is_some())
+        self.highest_mark(session).is_some()
+    }
+
+    fn highest_mark(&self, session: SessionId) -> Option<Rank> {
+        self.records().filter(|(id, _)| *id == session).filter_map(|(_, record)| record.mark).max()
     }
 
     /// The sessions that every station of their site has known since they were named, and that none has noted.
     pub(super) fn never_noted(&self) -> BTreeSet<SessionId> {
-        let may_have_run =
-            |it: &StationRecord| it.mark.is_some() || it.facts.is_saved || it.facts.owner.is_some();
+        // Nothing is shown on the word of a station that is not relied on. It has its mark from the founders' disks.
+        let may_have_run = |it: &StationRecord| {
+            let is_noted = it.mark.is_some_and(|mark| it.is_relied_on || mark.end.index > FOUNDING_ENTRIES);
+            is_noted || it.facts.is_saved || it.facts.owner.is_some()
+        };
         let started: BTreeSet<_> =
             self.records().filter(|(_, it)| may_have_run(it)).map(|&(id, _)| id).collect();
         // The announcement sets this. A station that has lost it gets it back from neither a station nor a host's disk.
@@ -132,6 +143,15 @@ impl Operator {
     /// Adds to a session's facts at all of its site's stations at once. Those that answer have them on disk.
     pub fn record(&mut self, site: SiteName, session: SessionId, facts: Facts) -> Records {
         self.ask_for_records(&self.stations_at(site), StationRequest::Record(vec![(session, facts)]))
+    }
+
+    /// Whether stations go on noting new commits of the session. A crew that commits nothing meanwhile is not seen.
+    pub fn is_being_noted(&mut self, session: SessionId) -> bool {
+        let mut mark = || self.read_records(Wanted::Sessions(vec![session])).highest_mark(session);
+        mark().is_some_and(|earlier| {
+            std::thread::sleep(NOTING_TIME);
+            mark() > Some(earlier)
+        })
     }
 
     /// A host's configuration goes back with its disk. A recovered source that lists none of its site's stations would

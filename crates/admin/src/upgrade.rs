@@ -83,7 +83,12 @@ impl Operator {
         };
         if progress.request.is_none() && status.bundle == upgrade.bundle {
             // An earlier command's upgrade may be about to replace it.
-            return Ok(status.is_version_settled.then_some(Upgraded::Unchanged));
+            if !status.is_version_settled {
+                return Ok(None);
+            }
+            let request = Request::AwaitUpgrades { session, attempts: upgrade.number - 1 };
+            let is_noted = matches!(self.call(source, &Call::Node(request))?, Reply::Node(Response::Done));
+            return Ok(is_noted.then_some(Upgraded::Unchanged));
         }
         // The members fetch it from there.
         if progress.uploaded_to != Some(source) {

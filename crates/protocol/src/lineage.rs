@@ -71,7 +71,16 @@ impl Crew {
     /// Whether this crew's log lacks something that `other` may have acknowledged, up to `position` in its own.
     /// Whoever holds that may hold the only copy.
     pub fn lacks_work_of(&self, other: &Self, position: Position) -> bool {
-        self.lacks(other, other.served_end().map_or(position, |end| end.min(position)))
+        self.lacks(other, other.work_through(position))
+    }
+
+    /// The same, whether or not an operator has accepted the loss.
+    pub(crate) fn has_left_out_work_of(&self, other: &Self, position: Position) -> bool {
+        self.has_left_out(other, other.work_through(position))
+    }
+
+    fn work_through(&self, position: Position) -> Position {
+        self.served_end().map_or(position, |end| end.min(position))
     }
 
     /// Whether a position may be of a history that this crew's recoveries left out, as that of a base is when logs

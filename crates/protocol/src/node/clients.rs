@@ -20,6 +20,9 @@ impl Node {
         }
         // A hello never creates a session. A host that knows nothing of the session does not answer.
         let ClientMessage::Hello(hello) = message else { return };
+        if let Some(lost) = self.recovered_replicas.get_mut(&session).filter(|it| it.is_lost()) {
+            lost.station_facts.refresh(ctx, lost.metadata.spec.site);
+        }
         let applies = |it: &&Tombstone| it.ending.is_some();
         let closed = self.tombstones.get(&session).filter(applies);
         let ending_by = |it: &Tombstone| it.undelivered.ending(client, hello.acknowledged, hello.outputs);

@@ -11,21 +11,27 @@ use crate::{Crew, Evidence, Position, SessionId, SessionSpec, StoredLog, Time};
 const CONFIGURED_WITHIN: Duration = Duration::from_secs(10);
 
 impl Node {
-    pub(super) fn census_answer(&self, now: Time, session: SessionId) -> CensusAnswer {
+    pub(super) fn census_answer(&mut self, now: Time, session: SessionId) -> CensusAnswer {
         CensusAnswer {
             evidence: self.evidence(session),
-            copy_epoch: self.copy_epoch(session),
+            copy_epoch: self.copy_epoch(now, session),
             has_just_started: now.since(self.started_at) < CONFIGURED_WITHIN,
         }
     }
 
-    fn copy_epoch(&self, session: SessionId) -> Option<u64> {
+    /// A copy whose epoch cannot be found out may have any.
+    fn copy_epoch(&mut self, now: Time, session: SessionId) -> Option<u64> {
         let is_copy = |spec: &SessionSpec| spec.ancestors.iter().any(|ancestor| ancestor.session == session);
         let joined = self.replicas.values().map(|it| &it.member).filter(|it| is_copy(&it.consensus.spec));
         let joined = joined
             .map(|member| member.ledger().map_or(Some(u64::MAX), |it| Some(it.ownership.recorded?.epoch)));
-        let recovered = self.recovered_replicas.values().filter(|it| is_copy(&it.metadata.spec));
-        joined.flatten().chain(recovered.map(|_| u64::MAX)).max()
+        let recovered = self.recovered_replicas.iter_mut().filter(|(_, it)| is_copy(&it.metadata.spec));
+        let recovered = recovered.map(|(&copy, it)| {
+            let site = it.metadata.spec.site;
+            it.station_facts.refresh(&mut self.host.at(now, copy), site);
+            it.station_facts.epoch(self.host.stations.at(site)).unwrap_or(u64::MAX)
+        });
+        joined.flatten().chain(recovered).max()
     }
 
     pub(super) fn evidence(&self, session: SessionId) -> Option<Evidence> {

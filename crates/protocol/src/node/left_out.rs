@@ -44,10 +44,12 @@ impl Node {
         }
     }
 
-    /// The log's end and the bases that it does not lead to, if `crew` lacks them and no operator has accepted that.
+    /// The log's end, if `crew` lacks it. That holds even after an accepted loss, since the log may have gone on beyond what
+    /// the operator was shown. Also the bases that the log does not lead to, unless their loss was accepted.
     fn ends_left_out_by(&self, crew: &Crew, session: SessionId) -> Vec<Position> {
-        let is_lacked =
-            |&end: &Position| self.evidence(session).is_some_and(|it| crew.lacks_work_of(&it.crew, end));
+        let is_lacked = |&end: &Position| {
+            self.evidence(session).is_some_and(|it| crew.has_left_out_work_of(&it.crew, end))
+        };
         let bases = self.stray_bases(session).into_iter().filter(|&it| crew.may_lack(it, crew.since.term));
         self.log_end(session).filter(is_lacked).into_iter().chain(bases).collect()
     }

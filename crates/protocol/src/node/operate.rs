@@ -16,6 +16,7 @@ impl Node {
         | Request::LogRejections { session, .. }
         | Request::LogSaving { session, .. }
         | Request::Bar { session, .. }
+        | Request::AwaitUpgrades { session, .. }
         | Request::Upgrade { session, .. }
         | Request::UpgradeFailingInputs { session, .. }) = request
         else {
@@ -96,6 +97,11 @@ impl Node {
             Request::Upgrade { session, upgrade } => return self.upgrade(now, session, upgrade, false),
             Request::UpgradeFailingInputs { session, upgrade } => {
                 return self.upgrade(now, session, upgrade, true);
+            }
+            Request::AwaitUpgrades { session, attempts } => {
+                let committed = self.replicas.get(&session).and_then(|it| it.member.ledger());
+                let has_all = committed.is_some_and(|it| it.upgrades.attempts == attempts);
+                return if has_all { Response::Done } else { Response::Pending };
             }
             Request::LogSaving { session, saving } => return self.log_saving(now, session, saving),
             Request::RememberSave(session) => return self.remember_save(now, session),

@@ -333,13 +333,15 @@ impl Recovery {
             fresh.insert(host, Some(spare).filter(|spare| spare.host() == host)?);
         }
         let latest_term = logs.values().map(|log| log.end.term).fold(self.crew.since.term, Term::max);
-        logs.retain(|host, log| !is_failed_attempt(&self.crew, &ranks, *host, log));
+        let may_lead = |host: HostId| !is_outranked_attempt(&self.crew, &ranks, host, &logs[&host]);
         let census = self.census.as_ref()?;
         let have_all_answered = census.silent(ctx, &self.crew).is_some_and(|silent| silent.is_empty());
 
-        let has_every_commit = |best: &HostId| logs.values().all(|log| log.committed <= logs[best].end);
-        let Some(best) = best_log(&self.crew, &logs).filter(has_every_commit) else {
-            // Clients give up for good on hearing this, so no host may be left that could know better.
+        let has_every_commit = |best: &HostId| {
+            logs.iter().all(|(&host, log)| !may_lead(host) || log.committed <= logs[best].end)
+        };
+        let Some(best) = best_log(&self.crew, &logs, may_lead).filter(has_every_commit) else {
+            // An operator may close the session on hearing this, so no host may be left that could know better.
             let knows_better = |(_, it): (_, &Evidence)| it.is_running || it.crew.since > self.crew.since;
             let are_all_disks_there = have_all_answered && self.hosts_lacking_a_disk(ctx).is_empty();
             return (are_all_disks_there && !census.evidence().any(knows_better)).then_some(Finding::Lost);
@@ -375,8 +377,9 @@ impl Recovery {
 type Logs = BTreeMap<HostId, HeldLog>;
 
 /// Whether the log is that of an unconfirmed recovery which no majority would join, since their logs have a higher rank.
-/// That happens when newer disks are mounted again. It counts as an empty disk, or its term would make it the best.
-fn is_failed_attempt(crew: &Crew, ranks: &BTreeMap<HostId, Rank>, host: HostId, log: &HeldLog) -> bool {
+/// That happens when newer disks are mounted again, and its term must not make it the best. The disk is whole all the
+/// same: its host may only have missed the confirmation.
+fn is_outranked_attempt(crew: &Crew, ranks: &BTreeMap<HostId, Rank>, host: HostId, log: &HeldLog) -> bool {
     let rank = ranks[&host];
     rank.end < log.end && !crew.majority(|voter| ranks.get(&voter.host()).is_none_or(|&it| it <= rank))
 }
@@ -385,10 +388,11 @@ fn is_failed_attempt(crew: &Crew, ranks: &BTreeMap<HostId, Rank>, host: HostId, 
 ///
 /// Every committed entry is on two disks. So if the most advanced log cannot be read to its end, and all of the others
 /// can, the best of those holds all that was committed.
-fn best_log(crew: &Crew, logs: &Logs) -> Option<HostId> {
+fn best_log(crew: &Crew, logs: &Logs, may_lead: impl Fn(HostId) -> bool) -> Option<HostId> {
     let most_advanced = |logs: &Logs| {
+        let leaders = logs.iter().filter(|&(&host, _)| may_lead(host));
         let (&host, _) =
-            logs.iter().max_by_key(|&(&host, log)| (log.end, !log.awaits_disk, log.has_base, host))?;
+            leaders.max_by_key(|&(&host, log)| (log.end, !log.awaits_disk, log.has_base, host))?;
         Some(host).filter(|_| crew.majority(|member| is_whole(logs, member)))
     };
     let first = most_advanced(logs)?;

@@ -57,6 +57,9 @@ impl Node {
         if let Some(Replica { source: Some(source), wake, .. }) = self.replicas.get_mut(&session) {
             *wake = now;
             source.on_record(&self.host.at(now, session), from, record, relay);
+        } else if let Some(recovered) = self.recovered_replicas.get_mut(&session) {
+            recovered.wake = now;
+            recovered.station_facts.on_answer(from, record.facts);
         }
     }
 }

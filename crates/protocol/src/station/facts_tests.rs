@@ -56,6 +56,18 @@ fn a_name_is_synced_before_the_answer_and_the_second_to_announce_it_sees_the_fir
 }
 
 #[test]
+fn a_first_note_can_be_refused_only_until_it_has_come() {
+    let rank = |index| Rank { generation: Term(0), end: at(1, index) };
+    for mark in [None, Some(rank(1))] {
+        let mut station = Station::new([(SESSION, StationRecord { mark, ..StationRecord::default() })]);
+        let request = StationRequest::RefuseFirstNote(SESSION);
+        let answer = answers(&mut station, StationInput::Operator { from: (), request });
+        assert_eq!(answer.is_some(), mark.is_some(), "a refusal must be synced before it is answered");
+        assert_eq!(station.records[&SESSION].clone().note(SESSION, rank(2)), mark.is_some());
+    }
+}
+
+#[test]
 fn a_station_vouches_only_for_the_hosts_that_have_refilled_it_once_there_is_any_sign_of_an_earlier_session() {
     let facts = Facts::of_spec(&spec());
     let stored = Some((SESSION, StationRecord { facts: facts.clone(), ..StationRecord::default() }));

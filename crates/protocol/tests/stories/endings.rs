@@ -213,3 +213,18 @@ fn a_session_that_has_given_up_its_state_is_recovered_without_its_service() {
     stage.run(6000);
     assert_eq!((stage.state(), stage.position_calls), (Some(stopped), 0));
 }
+
+/// R340.
+#[test]
+fn one_backup_of_a_closed_session_tells_no_client_that_it_was_lost() {
+    let mut stage = Stage::serving();
+    let backup = stage.hosts[0].disk.clone();
+    stage.client_away = true;
+    stage.run(3000);
+    stage.close(false);
+    stage.run_until("the deletion", |stage| (0..3).all(|host| stage.hosts[host].disk.is_retired()));
+    stage.restart_with_disks([backup, Default::default(), Default::default()]);
+    stage.run(1000);
+    let guest = stage.open(1, Start::Fresh);
+    assert_eq!(stage.final_refusal(guest).reason, DISCARDED);
+}

@@ -460,6 +460,44 @@ fn a_power_cut_does_not_delete_a_session_that_outlived_a_failed_close() {
     assert!(stage.source().is_some());
 }
 
+/// O906. No host is free to replace that follower.
+#[test]
+fn one_voters_tombstone_does_not_delete_what_the_others_acknowledged() {
+    let mut stage = Stage::without_clients();
+    stage.run(600);
+    assert_eq!(stage.operate(2, Request::Discard(stage.spec.id())), Response::Done);
+    stage.run(100);
+    stage.kill(2);
+    let client = stage.join(1);
+    stage.send_many(client, "input", 5);
+    stage.expect_exact_service(client);
+
+    stage.restart_with_disks(stage.disks());
+    stage.send(client, "after");
+    stage.expect_exact_service(client);
+}
+
+/// O907.
+#[test]
+fn a_crew_whose_work_is_given_up_saves_it() {
+    let mut story = moved_on();
+    story.stage.quit(story.present);
+    let acknowledged = story.stage.status(3).unwrap().committed;
+    REAL.into_iter().for_each(|host| story.stage.kill(host));
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    story.stage.accept_what_the_stations_miss();
+    story.return_and_send();
+    let Story { mut stage, away, .. } = story;
+    stage.settle(away);
+
+    REAL.into_iter().for_each(|host| stage.start(host));
+    stage.run_until("they retire", |stage| REAL.iter().all(|&host| stage.hosts[host].disk.is_retired()));
+    let has_saved = |host: &usize| stage.hosts[*host].set_aside.iter().any(|end| end.index >= acknowledged);
+    assert!(REAL.into_iter().filter(has_saved).count() >= 2);
+}
+
 /// The later crew deleted the session without a source, so no log records the close.
 #[test]
 fn a_former_crew_is_deleted_by_the_tombstones_of_a_later_one_that_was_discarded() {

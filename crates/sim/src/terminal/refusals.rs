@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{NO_DATA, Reason, Refusal, Role, State};
+use statite_protocol::wire::{FEW_DISKS, NO_DATA, Reason, Refusal, Role, State};
 use statite_protocol::{Crew, Ending, MemberId, Removal};
 
 use super::{ClientKind, MOST_CONNECTED, Terminal};
@@ -105,6 +105,7 @@ impl World {
             Reason::Recovering => (now < session.may_be_recovering_until, "refusals: recovering"),
             Reason::Behind => (is_waiting && now < terminal.heard_at + LATELY, "refusals: behind"),
             Reason::Suspended(why) if why == NO_DATA => (oracle.may_lose, "refusals: no data"),
+            Reason::Suspended(why) if why == FEW_DISKS => (oracle.may_lose, "refusals: lost"),
             Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.client_kind == ClientKind::Liar), "refusals: disputed")

@@ -80,6 +80,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let (mut risks, mut needs) = (Vec::new(), None);
     if awaits_confirmation(&session) {
         operator.ensure_source_lists_stations(&session).into_diagnostic()?;
+        let is_behind = matches!(
+            session.state(),
+            Some(State::BehindStations(_) | State::AwaitsHosts { .. } | State::Disputed(_))
+        );
+        ensure!(
+            !(is_behind && operator.is_being_noted(session.id())),
+            "nothing was changed, because {name} is being served by another crew, whose commits its stations are noting now. \
+             The hosts that answer have old disks. Reach the other hosts, or stop them first"
+        );
         risks = risks_of(operator, &session, &resume);
         out.say(&format!(
             "{name} was recovered from disks. Carrying on risks this:\n  {}",

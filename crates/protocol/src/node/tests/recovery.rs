@@ -401,3 +401,28 @@ fn a_log_that_is_not_damaged_is_never_passed_over_for_lack_of_a_base() {
     let finding = Asker::new(three(), false).finds([recovered(1, ahead), disk(2, at(1, 8), true)]);
     assert!(matches!(finding, Some(Finding::Lost)));
 }
+
+/// R330. Host 1's disk is empty, so the outgoing half has a majority only with host 2's. That has missed the
+/// confirmation of the crew's own recovery, or has joined an attempt from a shorter log.
+#[test]
+fn an_outranked_log_of_an_unconfirmed_recovery_does_not_lead_and_is_still_whole() {
+    let first = recovered_crew(at(0, 2), 1);
+    let joint = Crew {
+        gaps: first.gaps.clone(),
+        reformed: first.reformed,
+        confirmed: first.reformed,
+        ..joint_crew(at(1, 7))
+    };
+    for (unconfirmed, end) in [(first, at(1, 4)), (recovered_crew(at(0, 2), 5), at(5, 3))] {
+        let holds = |host, stored: &Crew, end| {
+            let (log, stored) = (held(end, true), Box::new((stored.clone(), member(host))));
+            Some(Holding::Recovered { crew: joint.clone(), log, spare: restarted(host), stored })
+        };
+        let empty = Some(Holding::Nothing { spare: restarted(1) });
+        let answers = [empty, holds(2, &unconfirmed, end), holds(3, &joint, at(1, 8))];
+        let Some(Finding::Reform(crew)) = Asker::new(joint.clone(), false).finds(answers) else {
+            panic!("it does not re-form beside a log that ends at {end}");
+        };
+        assert_eq!(crew.gaps.last().unwrap().0, at(1, 9));
+    }
+}

@@ -77,6 +77,8 @@ pub struct Host {
     /// The copy is stalled, and cannot be cut either.
     pub is_in_a_turn: bool,
     pub transfers_stalled: bool,
+    /// Where the saves end that it has made of what recoveries left out.
+    pub set_aside: Vec<Position>,
     /// What a turn costs here. A restart forgets it.
     pub turn_cost: Duration,
     /// How many milliseconds a base takes to get here once it has been cut.

@@ -171,6 +171,7 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn set_aside(&mut self, left_out: Box<LeftOut>) {
         let end = (!self.host().transfers_stalled).then_some(left_out.end);
+        self.host().set_aside.extend(end);
         self.host().disk.set_aside.extend(end);
         self.answer(Input::SetAside { session: left_out.spec.id(), end });
     }

@@ -1,0 +1,49 @@
+//! What stations have recorded of a session whose crew has not re-formed, and so has no source to ask them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::wire::{HostRequest, ToStation};
+use crate::{Action, End, Facts, SiteName, StationId, Time};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct StationFacts {
+    /// By the station's number.
+    answers: BTreeMap<u32, Facts>,
+    ask_at: Time,
+}
+
+impl StationFacts {
+    /// Call it whenever the answers are needed. Only a host in range of the site gets any.
+    pub fn refresh(&mut self, ctx: &mut Context, site: SiteName) {
+        if ctx.now < self.ask_at {
+            return;
+        }
+        self.ask_at = ctx.now + ASK_INTERVAL;
+        for number in Vec::from_iter(ctx.host.stations.at(site)) {
+            let message = ToStation { session: ctx.session, request: HostRequest::Read };
+            ctx.act(Action::SendToStation { to: StationId { site, number }, message });
+        }
+    }
+
+    pub fn on_answer(&mut self, from: StationId, facts: Facts) {
+        self.answers.insert(from.number, facts);
+    }
+
+    pub fn show_a_close(&self) -> bool {
+        self.answers.values().any(|facts| facts.end != End::Open)
+    }
+
+    /// The newest epoch that the session has owned or given up, or zero if it has owned none. `None` unless each of these
+    /// stations has its record from the founding or from a source, and not only from what hosts' disks hold.
+    pub fn epoch(&self, stations: impl Iterator<Item = u32>) -> Option<u64> {
+        let epoch = |station| {
+            let facts = self.answers.get(&station).filter(|it| it.last_rejected.is_some())?;
+            Some(facts.owner.map_or(0, |it| it.epoch))
+        };
+        stations.map(epoch).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+}
