@@ -1,31 +1,18 @@
-Open. **O920: Catching up by lines across an upgrade leaves old bytes in the successor, which then serves them.**
+Fixed. **O920: catching up by lines left old bytes in a successor, which then served them.** It answered 33,437 where the truth was 677, with no fault.
 
-**Promises:** Q6 (P6), B15 ("never silently diverges"), Q101. New in this release (lines).
+## How it showed
+The tester of storage and replay upgraded a session while a successor's base was on its way. The new version had less memory, and grew while the donor took the cut for the lines.
+On the successor, the added pages held the old version's bytes in place of zeroes. It took over, and its wrong answer was delivered. The two followers that were right then gave up their copies. That happened in 5 runs of 5.
 
-**Trigger.** Default settings, no fault. `session upgrade` lands while a successor's base is on its way (about 4 s here, at
-every early seeding of a session that uses 30% of a core; by `wants_cut_kept`, 9% is enough at 256 MiB). The new version has
-less memory than the old one had, and calls `memory.grow` while the donor takes the cut for the lines.
+## Cause
+A cut's first round shrank the kept image to the new memory's size. A later round grew it again with zeroes, and noted only the lines that differed from those.
+The receiver went straight from the old size to the last one, so it still had the old bytes. A donor that has been rebuilt from an older and smaller base does the same, with no upgrade.
 
-**Harm.** On the successor, the pages that were added during that cut hold the *old version's* bytes in place of zeroes. It
-reports hot, takes over at a planned handover, and its wrong answer is committed and delivered (624 words marked, "41574"
-answered). The correct followers then log `Diverged` and give up their copies, so the wrong state is the one that goes on.
-The sampled digest (64 KiB in 256 turns) is far too slow to catch it first.
+## Fix
+A cut notes every line that it adds below the earlier image's size (`membrane/src/cut.rs`).
 
-**Cause.** `crates/membrane/src/cut.rs:80-81`. Round 0 shrinks the kept image to the new, smaller memory. A later round grows
-it again, so the added range is zero, and `take` notes only the lines that differ *from zero*. The receiver
-(`crates/transfer/src/payload.rs:247`, `image.reshape`) goes from the old size straight to the final one, so it still has the
-old bytes there. Unlike the stream of pages, the stream of lines has no hash of the resulting memory (`send_lines`), only of
-the starting one. By my reading, a donor whose copy was rebuilt from an older, smaller base can do the same with no upgrade.
+## Cost
+Those lines are sent even if they have not changed. They are mostly zeroes, which compress well.
 
-**Runs.** 5 of 5 gave the wrong answer (and in 2 of 2 earlier variants that counted before the move, the successor logged
-`Diverged`). Control (the same upgrade, growth and lines, but upgraded before the base is cut): 3 of 3 pass.
-
-**Fix to try.** In `Cut`, remember the earlier image's length, and mark every line of a range that is added after round 0 and
-lies below it (or refuse lines if the memory has shrunk). Also end the stream with a seeded hash of the whole result.
-
-In a later run it answered 33,437 for 677.
-
-Found by the tester of storage and replay.
-
-## Test
-`audit/cases/run lines_keep_old_bytes_after_an_upgrade`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O920`, and `lines_clear_what_a_smaller_memory_grows_over_during_the_cut`, which has the rebuilt donor too. That form was not shown on real hosts.

@@ -39,6 +39,8 @@ pub struct Cut {
     stale: Vec<u32>,
     /// Where the copy has been changed, if that is wanted.
     changed: Option<Lines>,
+    /// The size of the image that is being updated.
+    earlier_len: usize,
     rounds: u32,
     token: Arc<()>,
 }
@@ -66,6 +68,7 @@ impl Cut {
     /// The same, but it writes only what differs from `earlier`, and notes where. That may be any image, even one from
     /// before an upgrade.
     pub fn update(&mut self, earlier: Image) {
+        self.earlier_len = earlier.memory.len();
         self.overwrite(earlier);
         self.changed = Some(Lines::default());
     }
@@ -78,6 +81,10 @@ impl Cut {
             none => none.insert(release::reuse(self.source.size()).map_or_else(|| Region::new(0), Ok)?),
         };
         let added = if self.rounds == 0 { 0 } else { copy.len() }..self.source.size();
+        // If the first round shrank the copy, what the earlier image held here can no longer be compared.
+        if let Some(changed) = &mut self.changed {
+            changed.add_all(copy.len()..added.end.min(self.earlier_len));
+        }
         copy.resize(added.end)?;
         for start in added.clone().step_by(PAGES_IN_STOP * PAGE) {
             take(&self.source, copy, start..added.end.min(start + PAGES_IN_STOP * PAGE), &mut self.changed);
@@ -134,7 +141,7 @@ impl Cuts {
         self.collect(cards);
         let token = Arc::new(());
         self.0.push(Watch { cut: Arc::downgrade(&token), written: Vec::new() });
-        Cut { source: source.clone(), copy: None, stale: Vec::new(), changed: None, rounds: 0, token }
+        Cut { source: source.clone(), copy: None, stale: Vec::new(), changed: None, earlier_len: 0, rounds: 0, token }
     }
 
     pub fn finish(&mut self, cards: &mut [u8], mut cut: Cut, header: Vec<u8>) -> Finish {

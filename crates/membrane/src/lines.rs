@@ -31,6 +31,15 @@ impl Lines {
         }
     }
 
+    /// Adds every line of a range of whole pages.
+    pub(crate) fn add_all(&mut self, range: Range<usize>) {
+        let words = range.start / LINE / LINES_IN_WORD..range.end / LINE / LINES_IN_WORD;
+        if !words.is_empty() {
+            self.0.resize(self.0.len().max(words.end), 0);
+            self.0[words].fill(u64::MAX);
+        }
+    }
+
     /// The addresses of the lines, in order. Neighbours are joined, up to 1 KiB.
     pub fn runs(&self) -> impl Iterator<Item = Range<usize>> {
         self.0.iter().enumerate().flat_map(|(number, &word)| {

@@ -183,6 +183,23 @@ fn lines_follow_a_memory_that_shrinks_and_grows_again() {
     assert_eq!(learner.catch_up(&mut new), 0);
 }
 
+/// The learner goes straight from the earlier size to the last, so it still has what the donor's cut dropped on the way.
+#[test]
+fn lines_clear_what_a_smaller_memory_grows_over_during_the_cut() {
+    let mut old = started(&scribbler(), Engine::default());
+    let older_base = old.image().unwrap();
+    (0..200).for_each(|_| drop(said(&mut old, 500)));
+    let upgraded = started(&app("", "(memory 1)", "(drop (memory.grow (i32.const 1)))"), Engine::default());
+    let rebuilt = restored(&scribbler(), Engine::default(), &older_base);
+    for mut donor in [rebuilt, upgraded] {
+        let mut learner = Learner::of(&old);
+        let mut cut = learner.ask(&mut donor);
+        cut.copy().unwrap();
+        (0..50).for_each(|_| drop(said(&mut donor, 500)));
+        learner.take(complete(&mut donor, cut), &donor);
+    }
+}
+
 #[test]
 fn cuts_that_overlap_or_are_abandoned_do_not_disturb_each_other() {
     let mut wasm = started(&scribbler(), Engine::Cranelift);
