@@ -11,8 +11,15 @@ The receiver went straight from the old size to the last one, so it still had th
 ## Fix
 A cut notes every line that it adds below the earlier image's size (`membrane/src/cut.rs`).
 
+Lines now also end with a hash of the whole new cut, as bases and pages already did. The hash at their start now covers the header too.
+So a host with the fix and one without it refuse each other's lines before anything has changed, and catch up by replay or by pages.
+
+These hashes show that the receiver has the donor's cut. They cannot show that the donor's own memory was right. Only replay shows that, by its outputs and its samples of the state.
+
 ## Cost
 Those lines are sent even if they have not changed. They are mostly zeroes, which compress well.
+Each round of lines takes one more pass over the memory on the donor, and then one on the receiver. The copy is that much further behind when the round ends.
 
 ## Tests
 `audit/cases/run O920`, and `lines_clear_what_a_smaller_memory_grows_over_during_the_cut`, which has the rebuilt donor too. That form was not shown on real hosts.
+`lines_that_miss_a_change_spoil_the_copy` fails without the last hash. `transfer/src/payload/tests.rs` plants damage in bases, pages and lines, and under them.

@@ -43,3 +43,20 @@ fn lines_are_refused_by_a_copy_that_is_not_the_kept_cut() {
         .unwrap_err();
     assert!(!error.spoiled && error.to_string().contains("not this copy's state"), "{error}");
 }
+
+#[test]
+fn lines_that_miss_a_change_spoil_the_copy() {
+    let (_world, donor, receiver, _) = pair(2500.0, 0.0, 1);
+    let cut = receiver.fetch_as(BaseKind::KeptCut, session(0), 0, NOW).end().0.unwrap().cut;
+    let mut copy = Base::load(session(0), POSITION, &receiver.store.bases).unwrap().image;
+    donor.run(
+        session(0),
+        Arc::new(memory(0, 1).iter().enumerate().map(|(at, byte)| byte ^ u8::from(at % PAGE == 0)).collect()),
+    );
+    *donor.apps.blind_spot.lock() = Some(7 * PAGE);
+    let manager = &receiver.transfer_manager;
+    let error = manager
+        .delta_sync_unless(session(0), HostId(0), Some(cut), &mut copy, || false, |_| true)
+        .unwrap_err();
+    assert!(error.spoiled && error.to_string().contains("differs from the donor's"), "{error}");
+}

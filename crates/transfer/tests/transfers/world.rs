@@ -60,6 +60,8 @@ pub struct Apps {
     pub memories: Mutex<BTreeMap<SessionId, Arc<Vec<u8>>>>,
     /// The sessions that have been cut, in order.
     pub cuts: Mutex<Vec<SessionId>>,
+    /// An address at which a cut fails to note a change.
+    pub blind_spot: Mutex<Option<usize>>,
 }
 
 impl Donor for Apps {
@@ -69,8 +71,11 @@ impl Donor for Apps {
         Ok(Base { position: POSITION, ledger: "ledger".into(), image: image(b"header", &memory) })
     }
 
-    fn cut_again(&self, session: SessionId, earlier: Image) -> Result<(Base, Lines), String> {
+    fn cut_again(&self, session: SessionId, mut earlier: Image) -> Result<(Base, Lines), String> {
         let base = self.cut(session, None)?;
+        if let Some(address) = *self.blind_spot.lock() {
+            earlier.memory_mut()[address] = base.image.memory()[address];
+        }
         let lines = Lines::between(earlier.memory(), base.image.memory());
         Ok((base, lines))
     }
@@ -137,6 +142,7 @@ impl World {
             sky: self.sky.clone(),
             memories: Mutex::default(),
             cuts: Mutex::default(),
+            blind_spot: Mutex::default(),
         });
         let transfer_manager = TransferManager::start(
             host,
