@@ -23,3 +23,4 @@ Each round of lines takes one more pass over the memory on the donor, and then o
 ## Tests
 `audit/cases/run O920`, and `lines_clear_what_a_smaller_memory_grows_over_during_the_cut`, which has the rebuilt donor too. That form was not shown on real hosts.
 `lines_that_miss_a_change_spoil_the_copy` fails without the last hash. `transfer/src/payload/tests.rs` plants damage in bases, pages and lines, and under them.
+`membrane/tests/catching_up.rs` compares lines with plain replay in 256 seeded schedules of growth, upgrades, failed turns and rebuilt donors. Without the fix to the cut, the 33rd fails.

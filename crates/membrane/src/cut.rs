@@ -141,7 +141,15 @@ impl Cuts {
         self.collect(cards);
         let token = Arc::new(());
         self.0.push(Watch { cut: Arc::downgrade(&token), written: Vec::new() });
-        Cut { source: source.clone(), copy: None, stale: Vec::new(), changed: None, earlier_len: 0, rounds: 0, token }
+        Cut {
+            source: source.clone(),
+            copy: None,
+            stale: Vec::new(),
+            changed: None,
+            earlier_len: 0,
+            rounds: 0,
+            token,
+        }
     }
 
     pub fn finish(&mut self, cards: &mut [u8], mut cut: Cut, header: Vec<u8>) -> Finish {

@@ -69,12 +69,21 @@ pub fn started(bundle: &Bundle, engine: Engine) -> Wasm {
     wasm
 }
 
-/// Restores from the image's bytes alone, as another host would.
-pub fn restored(bundle: &Bundle, engine: Engine, image: &Image) -> Wasm {
+/// A copy of the image's bytes.
+pub fn shipped(image: &Image) -> Image {
     let mut shipped = Image::blank(image.header().to_vec(), image.memory().len()).unwrap();
     shipped.memory_mut().copy_from_slice(image.memory());
-    Wasm::restore(&Program::load(bundle, engine).unwrap(), shipped, Box::new(SystemBindings { probe: 8 }))
-        .unwrap()
+    shipped
+}
+
+/// Restores from the image's bytes alone, as another host would.
+pub fn restored(bundle: &Bundle, engine: Engine, image: &Image) -> Wasm {
+    Wasm::restore(
+        &Program::load(bundle, engine).unwrap(),
+        shipped(image),
+        Box::new(SystemBindings { probe: 8 }),
+    )
+    .unwrap()
 }
 
 pub fn complete(wasm: &mut Wasm, mut cut: Cut) -> (Image, Option<Lines>) {
