@@ -15,6 +15,7 @@ Lines now also end with a hash of the whole new cut, as bases and pages already 
 So a host with the fix and one without it refuse each other's lines before anything has changed, and catch up by replay or by pages.
 
 These hashes show that the receiver has the donor's cut. They cannot show that the donor's own memory was right. Only replay shows that, by its outputs and its samples of the state.
+When it does, [the source no longer wins by default](../when-copies-disagree.md).
 
 ## Cost
 Those lines are sent even if they have not changed. They are mostly zeroes, which compress well.

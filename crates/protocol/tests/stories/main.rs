@@ -12,6 +12,7 @@ mod crew;
 mod crossing;
 mod damage;
 mod disputes;
+mod divergence;
 mod effects;
 mod elections;
 mod endings;

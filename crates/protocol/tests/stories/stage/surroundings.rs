@@ -202,9 +202,9 @@ impl statite_simhost::Host for Surroundings<'_> {
     }
 
     fn report(&mut self, report: JobReport) {
+        assert!(self.stage.may_diverge || !matches!(report.report, CopyReport::Diverged(_)), "{report:?}");
         let (now, host) = (Duration::from_millis(self.stage.now), self.host());
         let ends = match &report.report {
-            CopyReport::Diverged(_) => panic!("{report:?}"),
             CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } => {
                 host.reports.back().map_or(now, |&(ends, _)| ends) + usage.busy
             }

@@ -1,0 +1,87 @@
+//! When copies disagree, replay decides which is right.
+
+use statite_protocol::{App, ClientId, Event, Notice, Position};
+
+use crate::stage::{Stage, Tally};
+
+/// Every host has a base, and nothing runs until the client that is returned sends an input.
+fn at_rest() -> (Stage, usize) {
+    let mut stage = Stage::without_clients();
+    stage.may_diverge = true;
+    let client = stage.join(1);
+    while stage.hosts[..3].iter().any(|host| host.disk.start == Position::GENESIS) {
+        stage.send_many(client, "a long input, so that the log soon outgrows its base", 20);
+        stage.settle(client);
+    }
+    stage.run(1000);
+    (stage, client)
+}
+
+fn corrupt(app: &mut Tally) {
+    let stray = Event::Input { client: ClientId(1), payload: "not in the log".into() };
+    app.replay(&stray, &[], &mut Vec::new()).unwrap();
+}
+
+fn corrupt_copy(stage: &mut Stage, host: usize) {
+    let copy = stage.hosts[host].workers.copies.values_mut().next().unwrap();
+    corrupt(&mut copy.runner.machine_mut().unwrap().app);
+}
+
+fn is_corrupt(app: &Tally) -> bool {
+    let is_stray =
+        |event: &Event| matches!(event, Event::Input { payload, .. } if payload == "not in the log");
+    app.history.iter().any(|(event, _)| is_stray(event))
+}
+
+fn await_divergence(stage: &mut Stage, client: usize, hosts: &[usize]) {
+    stage.send(client, "this shows it");
+    stage.run_until("the copies disagree", |stage| {
+        hosts.iter().all(|&host| stage.noticed(host, |notice| matches!(notice, Notice::Diverged { .. })))
+    });
+}
+
+#[test]
+fn a_source_that_no_replay_agrees_with_stops_and_its_state_reaches_no_other_host() {
+    let (mut stage, client) = at_rest();
+    corrupt_copy(&mut stage, 0);
+    await_divergence(&mut stage, client, &[1, 2]);
+    stage.run(100);
+    let acknowledged = stage.processes[client].acknowledged;
+    stage.send(client, "later");
+    stage.upcoming = vec![3];
+    stage.run(10_000);
+    stage.wanted = vec![0, 3, 4];
+    stage.run(60_000);
+
+    assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
+    assert!(stage.processes[client].refusal().is_some());
+    for host in &stage.hosts[1..] {
+        let copy = host.copy().and_then(|copy| copy.runner.machine()).map(|machine| &machine.app);
+        assert!(!host.disk.bases.values().map(|(app, _)| app).chain(copy).any(is_corrupt));
+    }
+    assert!(stage.hosts[..3].iter().all(|host| !host.disk.bases.is_empty()), "a state was given up");
+}
+
+#[test]
+fn followers_whose_copies_were_wrong_find_that_out_by_replay() {
+    let (mut stage, client) = at_rest();
+    (1..3).for_each(|host| corrupt_copy(&mut stage, host));
+    await_divergence(&mut stage, client, &[1, 2]);
+    stage.send(client, "later");
+    stage.expect_exact_service(client);
+    stage.move_to(1);
+    stage.send(client, "after the move");
+    stage.expect_exact_service(client);
+}
+
+#[test]
+fn a_follower_whose_base_is_wrong_takes_the_state_of_one_that_replayed_the_entry() {
+    let (mut stage, client) = at_rest();
+    corrupt_copy(&mut stage, 1);
+    stage.hosts[1].disk.bases.values_mut().for_each(|(app, _)| corrupt(app));
+    await_divergence(&mut stage, client, &[1]);
+    stage.run(2000);
+    stage.move_to(1);
+    stage.send(client, "after the move");
+    stage.expect_exact_service(client);
+}
