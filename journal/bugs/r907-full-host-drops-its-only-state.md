@@ -1,20 +1,18 @@
-Open. **R907: A full host gives up the last copy of the old state.**
+Fixed. **R907: a host with a full disk gave up its old state before the new base had come.** If both other disks were then lost, nothing could be saved.
 
-**Promise:** Q24 ("what is left is kept and can be saved"), Q8.
+## How it showed
+A review of the code and the journal found it, as the part of [R24](r24-old-state-given-up-before-the-new.md) that was left. It then showed on real hosts in 4 runs of 5.
 
-**Faults needed:** a follower that is behind is being sent a base, and its log's disk fills. Both other disks are lost before the base has come. The space is then freed.
+## Cause
+A full host made room as soon as another member offered it a base.
 
-**Harm:** nothing can be saved. Without the full disk the old notes can.
+## Fix
+It makes room only once a sound base from its new log's start or later is on its own disk. A save can use that base even if the log never reaches it.
+A full host also no longer deletes anything in favour of a base that it has not read since it started.
 
-**Cause** (by reading, unless it says otherwise): `crates/protocol/src/member/mod.rs:478-483`.
+## Cost
+A host whose disk for bases cannot take the new base beside the old state stays without it until space is freed. It drains and reports its disk, and the session has two copies unless another host takes its place.
 
-**Runs at 193c9407:** 4 of 5. The control passed 5 of 5.
-
-**Fix to try:** give the old state up only if that makes enough room and no other host can take the place; otherwise stay out.
-
-Later, it showed in one run of two.
-
-Found by a review of the code and the journal, and then reproduced.
-
-## Test
-`audit/cases/run full_host_drops_its_only_state`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run R907`. The case used to pass by chance, if the host had not noticed its full disk or its fetch had not ended. It now waits for both.
+Two stories demanded the early deletion, and now forbid it. `on_a_full_disk_it_then_makes_room_for_the_entries_that_lead_to_that_base` shows that room is still made.

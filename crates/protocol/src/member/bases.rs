@@ -64,6 +64,14 @@ impl Bases {
         self.held(consensus).filter(|base| !self.unread.contains(base))
     }
 
+    /// Whether a sound base from the log's start or later is on disk. A save can use it even if the log never reaches it.
+    pub fn has_new(&self, consensus: &Consensus) -> bool {
+        let log = &consensus.log().outline;
+        let mut sound =
+            self.stored.iter().filter(|base| !self.suspect.contains(base) && !self.unread.contains(base));
+        sound.any(|&base| base.index >= log.start.index && log.judge(base) != Verdict::Never)
+    }
+
     pub fn note_sound(&mut self, base: Position) {
         self.unread.retain(|&it| it != base);
     }
@@ -199,10 +207,10 @@ impl Bases {
 
     /// Deletes bases of a history that was overwritten, and those that a held one has replaced.
     ///
-    /// One from before the log's start is kept until a newer one is held, unless that one needs its room. The donor may
-    /// be lost first, and it would then be the last.
+    /// One from before the log's start is kept until a newer one is held, or on a full disk until one has arrived.
+    /// The donor may be lost first, and it would then be the last.
     pub fn delete_obsolete(&mut self, ctx: &mut Context, consensus: &Consensus, needs_room: bool) {
-        let held = if needs_room { self.held(consensus) } else { self.checked(consensus) };
+        let held = self.checked(consensus);
         let may_be_last = |base: Position| {
             held.is_none() && !needs_room && base.index < consensus.log().outline.start.index
         };

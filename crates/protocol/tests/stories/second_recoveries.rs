@@ -1,6 +1,7 @@
 //! Recoveries that must not settle for a shorter log than some host has shown.
 
-use statite_protocol::wire::{FormerLog, State};
+use raft::eraftpb::MessageType;
+use statite_protocol::wire::{FormerLog, MemberMessage, PeerBody, State};
 use statite_protocol::{DiskReport, HostId, Notice, Position};
 
 use crate::stage::{Disk, Fate, Pid, Stage, is_raft};
@@ -157,7 +158,7 @@ fn a_host_keeps_its_old_state_until_it_has_been_sent_the_new() {
 }
 
 #[test]
-fn on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offer() {
+fn on_a_full_disk_it_keeps_the_old_state_until_the_new_base_has_arrived() {
     for has_donor in [false, true] {
         let (mut stage, old) = join_with_an_old_log();
         if !has_donor {
@@ -166,11 +167,28 @@ fn on_a_full_disk_it_makes_room_for_the_new_state_but_only_while_that_is_on_offe
         stage.run(3000);
         stage.report_disk(2, DiskReport::LogFailing(true));
         stage.run(3000);
-        match has_donor {
-            true => assert!(stage.hosts[2].disk.former.is_empty(), "the old state fills the disk"),
-            false => expect_old_state_on_offer(&mut stage, &old),
-        }
+        expect_old_state_on_offer(&mut stage, &old);
     }
+}
+
+#[test]
+fn on_a_full_disk_it_then_makes_room_for_the_entries_that_lead_to_that_base() {
+    let (mut stage, old) = join_with_an_old_log();
+    (stage.client_away, stage.hosts[1].transfers_stalled) = (false, false);
+    stage.expect_service();
+    stage.report_disk(2, DiskReport::LogFailing(true));
+    stage.intercept(|_, to, body| match body {
+        PeerBody::Member { message: MemberMessage::Relay(_), .. } if to == 2 => Fate::Lose,
+        _ if to == 2 && is_raft(body, MessageType::MsgAppend) => Fate::Lose,
+        _ => Fate::Deliver,
+    });
+    stage.run(100);
+    stage.hosts[2].transfers_stalled = false;
+    stage.run_until("the old state goes", |stage| stage.hosts[2].disk.former.is_empty());
+    let base = *stage.hosts[2].disk.bases.keys().last().unwrap();
+    assert!(!old.bases.contains_key(&base));
+    let alone = FormerLog { start: base, end: base, base: Some(base) };
+    assert!(stage.status(2).unwrap().former_logs.contains(&alone), "a save would not find the new base");
 }
 
 #[test]
@@ -221,7 +239,7 @@ fn it_keeps_a_base_that_its_old_log_never_reached_until_it_has_a_newer_one() {
         }
         stage.hosts.iter_mut().for_each(|host| host.transfers_stalled = false);
         stage.run_until("the old base goes", |stage| !stage.hosts[2].disk.bases.contains_key(&base));
-        assert_eq!(stage.hosts[2].disk.bases.is_empty(), is_full, "only a full disk gives it up first");
+        assert!(!stage.hosts[2].disk.bases.is_empty(), "it went before the new one came");
     }
 }
 
