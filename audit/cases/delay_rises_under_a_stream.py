@@ -6,7 +6,7 @@ It sends 300 kB a second, which is a little less than the reference workload.
 import time
 
 from forwarder import FIRST_HOST, OPERATOR
-from harness import Cluster, advisory, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, advisory, apps, case, demand, wait, wait_for
 
 RATE = 300
 
@@ -33,10 +33,9 @@ def by_220_ms():
     rise(0.22)
 
 
-@case("T15", seconds=25)
-@expected_to_fail("a move starved the stream")
+@case("T15", seconds=240)
 def moves_on_a_long_path():
-    """The round trip is 220 ms throughout. About every second move shows it, and the first that does ends the case."""
+    """The round trip is 220 ms throughout. Not every move can show it, so there are many."""
     cluster = Cluster(has_network=True)
     uplinks = [(OPERATOR, FIRST_HOST + host) for host in cluster.hosts]
     cluster.network.impose(uplinks + [link[::-1] for link in uplinks], hold_s=0.11)
@@ -47,3 +46,15 @@ def moves_on_a_long_path():
         cluster.attempt("session", "move", session, "--to", (client.source + 1) % 3)
         time.sleep(5)
         demand(client.offered - client.acknowledged < 300, f"a move starved the stream, at move {move}: {client}")
+
+
+@case("T15", seconds=15)
+def after_a_slow_first_turn():
+    """Stations are 180 ms away too. The first report leaves before any commit, and is the only one to wait for no note."""
+    cluster = Cluster(has_network=True)
+    uplinks = [(OPERATOR, FIRST_HOST + host) for host in cluster.hosts]
+    cluster.network.impose(uplinks + [link[::-1] for link in uplinks], hold_s=0.09)
+    _, client = cluster.serve("turbine", apps.spinner())
+    client.send(apps.steps(100e6))
+    client.stream(200, apps.steps(1) + bytes(992))
+    demand(wait(lambda: client.acknowledged > 800, 12), f"the client falls ever further behind: {client}")

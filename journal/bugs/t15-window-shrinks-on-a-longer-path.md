@@ -31,9 +31,6 @@ On a narrow link, a round trip that has risen to between 110 and 300 ms carries 
 Three times the path's worth of window did not help. A stream also gets as little as 12 KiB in each round trip for as long as the other way is full.
 Left to try: have reports carry the receiver's time, so that each way's queue is known by itself and nothing needs to drain. That changes the protocol.
 
-A tester found one more way. On a wide path with no loss and a steady round trip of 220 ms, about every second move leaves a stream of 200 kB a second with 55 for some 15 s, so that it falls over 10 s behind.
-The cause was not traced, and nothing has been tried. It may be that a report just after the move covers items that came by another way, and so gives one round trip far shorter than the path. Left to try: time no item that was also sent to the last source.
-
 T12's fix stays. Without it, any backlog on a link under 6 Mbit/s with a long queue is refused and moves its session, with no fault at all.
 
 ## Cost
@@ -115,3 +112,23 @@ Time no item that the last stream had sent: the parts of `fix.diff` in `stream/m
 Found by tracing a test that failed now and then.
 
 Its case is `audit/cases/run note_passes_for_a_queue move_gives_a_false_round_trip`. Line numbers above are those of `193c9407`.
+
+## Items that were held or sent again
+These two forms are fixed. A tester found their causes by tracing `by_220_ms`, which failed one run in four, and `moves_on_a_long_path`.
+
+**A wait for a note passed for a queue.** A source holds its messages to a client that is not at a station until a station has noted their commit. Only some are held, so a stream kept a quick round trip as its path,
+and took the usual one for its own queue. With stations 220 ms away, the window stayed at 52 KiB or less.
+
+- For inputs, the report of what has arrived now goes ahead of a note that takes 40 ms or more, in a copy of the last message that the client was sent (`source/input_reports.rs`).
+  The hello's echo goes with it. Without that, T12's `upwards` was refused in five runs of five.
+- For outputs, the source tells its stream how long each run was held. That time counts towards the window, and not towards the path.
+
+Commit `b38d524f` instead has each message say how long it was held. That is simpler, but changes the clients' protocol, so that every Rust client would have to be rebuilt.
+
+**A move gave a false round trip.** A client sends its unacknowledged inputs again to a new source, which has already had some from the old one. A report came after 6 ms on a path of 220, and the window fell from 256 KiB to 12.
+A client now times no input that it has sent to an earlier source. A new source does not know what the last one sent, and has no such rule. A stream of outputs kept up through 24 moves without it.
+
+**Cost.** While notes are slow, such a client gets up to twice as many messages, the added ones without outputs. A report is still held while the source says that it is congested.
+
+**Tests.** The cases `note_passes_for_a_queue`, `move_gives_a_false_round_trip`, `moves_on_a_long_path` and `after_a_slow_first_turn`.
+In `stream/tests.rs`, `a_wait_for_a_note_is_not_taken_for_a_queue` and `a_move_on_a_long_path_leaves_the_window_as_it_was`.

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use super::{Client, ClientEvent, INPUT_OVERHEAD, InputFailure};
 use crate::back_pressure::OWN_CONGESTION_BYTES;
 use crate::backlog::ITEM_OVERHEAD;
-use crate::stream::Outbound;
 use crate::timing::SEARCH_AFTER;
 use crate::wire::{END_OF_UNDONE, Emit, Reason, Received, Refusal};
 use crate::{FailedInput, HostId, Seq, Time};
@@ -88,7 +87,7 @@ impl Client {
     fn follow_source(&mut self, now: Time, from: HostId, emit: &Emit) {
         if (emit.term, emit.since) > (self.term, self.since) {
             // Whatever the source had received and not yet run is gone.
-            self.outbound = Outbound::after(self.acknowledged, self.outbound.window());
+            self.outbound.start_again(self.acknowledged);
             self.since = emit.since;
         }
         if emit.term > self.term {

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::input_reports::InputReports;
 use super::stations::Stations;
 use super::{Handover, Source};
 use crate::context::Context;
@@ -20,6 +21,8 @@ const MESSAGE_LIFE: Duration = Duration::from_secs(1);
 const PASS_ON_WITHIN: Duration = Duration::from_millis(50);
 /// An operator repeats a request sooner than this.
 const OUTCOME_LIFE: Duration = Duration::from_secs(10);
+/// A note that takes less is no reason to send a client more messages.
+const SLOW_NOTE: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(super) struct Unnoted {
@@ -28,6 +31,9 @@ pub(super) struct Unnoted {
     inherited: VecDeque<(Rank, ClientId, Emit)>,
     /// The operators' requests whose outcomes are committed.
     outcomes: Vec<(Held, Request)>,
+    reports: InputReports,
+    /// Whether the last message that was held had to wait for [`SLOW_NOTE`].
+    was_slow: bool,
 }
 
 struct Held {
@@ -37,38 +43,61 @@ struct Held {
 
 impl Unnoted {
     /// Sends or holds what has just been shown to clients, and sends what has now been noted. Without a lease, all of
-    /// that is lost.
+    /// that is lost. `on_held` is told of each message that leaves after a wait, and when that began.
     pub fn send_messages(
         &mut self,
         ctx: &mut Context,
         stations: &mut Stations,
         clients: &LocalClients,
         lease: Option<Time>,
+        mut on_held: impl FnMut(ClientId, &Emit, Time),
     ) {
         let (now, shown) = (ctx.now, std::mem::take(&mut ctx.shown));
         let Some(lease) = lease else { return self.messages.clear() };
         ctx.lease = lease;
         while self.messages.pop_front_if(|(held, ..)| now.since(held.since) > MESSAGE_LIFE).is_some() {}
-        while let Some((_, client, message)) =
+        while let Some((held, client, message)) =
             self.messages.pop_front_if(|(held, ..)| stations.is_noted(held.rank))
         {
-            ctx.reply(client, message.into());
+            self.was_slow = now.since(held.since) >= SLOW_NOTE;
+            if let Shown::Emit(emit) = &message {
+                on_held(client, emit, held.since);
+            }
+            self.send(ctx, client, message);
         }
         // Only a log that was closed serves without a confirmation. No other history can follow it.
         let Some(rank) = stations.committed() else {
             return shown.into_iter().for_each(|(client, message)| ctx.reply(client, message.into()));
         };
         for (client, message) in shown {
+            if let Shown::Emit(emit) = &message {
+                self.reports.on_made(client, emit);
+            }
             let station = clients.get(&client).and_then(|it| it.station);
             if station.is_some_and(|it| stations.lists(it)) && !stations.is_noted(rank) {
+                self.reports.retain(|it| it != client);
                 ctx.reply(client, HostMessage::ToNote { rank, message });
             } else if stations.await_note(rank) {
-                ctx.reply(client, message.into());
+                self.send(ctx, client, message);
             } else {
                 self.messages.push_back((Held { rank, since: now }, client, message));
             }
         }
         self.send_inherited(ctx, stations);
+        // With no station answering, a client must hear nothing.
+        self.reports.retain(|client| clients.contains_key(&client) && stations.all_silent(now).is_none());
+        if self.messages.front().is_some_and(|(held, ..)| self.was_slow || ctx.is_due(held.since + SLOW_NOTE))
+        {
+            self.reports.take_unsent().for_each(|(client, emit)| ctx.reply(client, HostMessage::Emit(emit)));
+        }
+    }
+
+    fn send(&mut self, ctx: &mut Context, client: ClientId, mut message: Shown) {
+        match &mut message {
+            Shown::Emit(emit) => self.reports.on_leaving(client, emit),
+            Shown::Refused { .. } => self.reports.retain(|it| it != client),
+        }
+        ctx.reply(client, message.into());
     }
 
     /// Each takes the place of this source's own first message to its client. Once that is sent, it adds nothing.

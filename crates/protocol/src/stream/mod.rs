@@ -133,7 +133,11 @@ struct Flight {
     sent: Time,
     bytes: usize,
     in_flight: InFlight,
+    /// For how long it was [held](Outbound::on_held) after it counted as sent.
+    held: Duration,
     repeated: bool,
+    /// An earlier stream has sent it too, so its report can come sooner than any round trip.
+    is_inherited: bool,
     /// It has arrived, after one that is still missing.
     is_early: bool,
     /// If it has been repeated: the probe number that went with it.
@@ -164,6 +168,8 @@ pub(crate) struct Outbound {
     lost: BTreeSet<Seq>,
     /// Items up to here have had their spare copy, or will never get one.
     spared: Seq,
+    /// The last item that an earlier stream has sent.
+    inherited: Seq,
     round_trip: Duration,
     /// When items last arrived, or the timer last ran out.
     timer_from: Time,
@@ -184,10 +190,17 @@ impl Outbound {
             path: PathDelay::new(),
             lost,
             spared: through,
+            inherited: through,
             round_trip: FIRST_ROUND_TRIP,
             timer_from: Time::ZERO,
             probe: 0,
         }
+    }
+
+    /// Begins a new stream to a receiver that has only the items up to `through`. What was sent before may still arrive.
+    pub fn start_again(&mut self, through: Seq) {
+        let inherited = self.inherited.max(self.next_unsent() - 1);
+        *self = Self { inherited, ..Self::after(through, self.window()) };
     }
 
     pub fn window(&self) -> u8 {
@@ -214,6 +227,15 @@ impl Outbound {
 
     fn restraint(&self) -> Restraint {
         self.window.restraint(self.bytes, self.bytes - self.early_bytes)
+    }
+
+    /// The run of these `numbers` was returned at the start of `wait`, and has left only at its end.
+    pub fn on_held(&mut self, numbers: Range<Seq>, wait: Range<Time>) {
+        self.path.on_held(&wait);
+        let [start, end] = [numbers.start, numbers.end].map(|it| it.beyond(self.through.next()) as usize);
+        for flight in self.flights.iter_mut().take(end).skip(start).filter(|it| it.sent == wait.start) {
+            flight.held = wait.end.since(wait.start);
+        }
     }
 
     /// The receiver may be ahead of anything sent from here, having had items by another way.
@@ -282,12 +304,17 @@ impl Outbound {
     }
 
     fn on_round_trip(&mut self, now: Time, flight: Flight, restraint: Restraint, followed_a_repair: bool) {
+        if flight.is_inherited {
+            return;
+        }
         let took = now.since(flight.sent);
         self.path.on_carried(flight.in_flight.bytes, took.max(flight.in_flight.span).max(REPORT_DELAY));
         // On a very long path the timer repeats something in each round trip, so the window never shrinks to the least.
         let is_stuck = followed_a_repair && restraint == Restraint::HeldBack;
-        self.path.on_round_trip(now, took, if is_stuck { Restraint::Starved } else { restraint });
-        self.window.on_round_trip(flight.in_flight, took, self.path.get(), followed_a_repair);
+        let restraint = if is_stuck { Restraint::Starved } else { restraint };
+        // The window must cover the time for which items are held. But that comes and goes, so it is no part of the path.
+        self.path.on_round_trip(now, took.saturating_sub(flight.held), restraint);
+        self.window.on_round_trip(flight.in_flight, took, self.path.get() + flight.held, followed_a_repair);
         if !followed_a_repair {
             self.round_trip = (self.round_trip * 7 + took.min(10 * FIRST_ROUND_TRIP)) / 8;
         }
@@ -370,7 +397,9 @@ impl Outbound {
                     sent: now,
                     bytes,
                     in_flight,
+                    held: Duration::ZERO,
                     repeated: false,
+                    is_inherited: number <= self.inherited,
                     is_early: false,
                     probe,
                     spare: false,

@@ -8,6 +8,7 @@
 //! - A stream has been left with the least window, and has long seen only late round trips. Any other that keeps a queue
 //!   drains it more often than that.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
@@ -117,6 +118,15 @@ impl PathDelay {
 
     pub fn on_probe_sent(&mut self, now: Time, number: u32) {
         self.measurement.iter_mut().for_each(|it| it.probe = Some((number, now)));
+    }
+
+    /// What was to be sent at the start of `wait` has left only at its end.
+    pub fn on_held(&mut self, wait: &Range<Time>) {
+        if let Some(Measurement { probe: Some((_, sent)), .. }) = &mut self.measurement
+            && *sent == wait.start
+        {
+            *sent = wait.end;
+        }
     }
 
     /// `last` is the number of the last probe that was sent. If the path has become longer, returns its old and new delay.

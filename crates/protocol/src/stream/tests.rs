@@ -125,3 +125,56 @@ fn a_fast_link_has_the_whole_window_after_two_round_trips() {
     let crossing = cross(1000, (12 + 64 + 256, 1022), 0);
     assert!(crossing.took_ms < 70, "{crossing:?}");
 }
+
+/// T15. The last source passes on what was on its way to it, so the next reports those items at once.
+#[test]
+fn a_move_on_a_long_path_leaves_the_window_as_it_was() {
+    let mut sender = Outbound::after(Seq(0), 99);
+    let send = |sender: &mut Outbound, ms| {
+        while sender.next_run(at(ms), 1000, true, |n| (n.0 <= 44).then_some(&[0; 1000][..])).is_some() {}
+    };
+    send(&mut sender, 0);
+    sender.start_again(Seq(0));
+    send(&mut sender, 200);
+    for count in 1..=44 {
+        sender.on_received(at(200 + 5 * count), &Received { through: Seq(count), ..Received::default() });
+    }
+    assert_eq!(sender.window(), 99);
+}
+
+/// T15. The stream has 200 kB a second on a wide path. After the first few, each item waits as long again for a note.
+#[test]
+fn a_wait_for_a_note_is_not_taken_for_a_queue() {
+    for path_ms in [120, 180, 220] {
+        let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
+        let (mut held, mut messages, mut reports) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
+        for ms in 0..5000 {
+            while let Some((_, report)) = reports.pop_front_if(|(due, _)| *due <= ms) {
+                sender.on_received(at(ms), &report);
+            }
+            let item = |n: Seq| (n.0 <= ms / 5).then_some(&[0; 1000][..]);
+            while let Some((first, run)) = sender.next_run(at(ms), 1400, true, item) {
+                held.push_back((
+                    if ms > path_ms { ms + path_ms } else { ms },
+                    ms,
+                    first,
+                    run,
+                    sender.probe(),
+                ));
+            }
+            while let Some((_, since, first, run, probe)) = held.pop_front_if(|(due, ..)| *due <= ms) {
+                sender.on_held(first..first + run.len() as u64, at(since)..at(ms));
+                messages.push_back((ms + path_ms / 2, first, run, probe));
+            }
+            while let Some((_, first, run, probe)) = messages.pop_front_if(|(due, ..)| *due <= ms) {
+                receiver.accept(at(ms), first, run, |_, _| {});
+                receiver.on_probe(at(ms), probe);
+            }
+            if at(ms) >= receiver.report_by() {
+                reports.push_back((ms + path_ms / 2, receiver.report()));
+            }
+        }
+        let behind_ms = 5 * (1000 - sender.through().0);
+        assert!(behind_ms < 2 * path_ms + 40, "{behind_ms} ms behind on a path of {path_ms} ms");
+    }
+}
