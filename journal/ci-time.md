@@ -90,3 +90,15 @@ A starved host in a real cluster loses its transfers in the same way, and begins
 It now waits for the cleaner's first pass. Its assertions are unchanged.
 
 `no_damage_makes_up_a_history_or_passes_for_a_whole_log` failed in 3 of 8 such runs, while it looked for its own marker in the log. A sector's stamp can split that, so it is now written twice.
+
+## Failures of one run in hundreds
+
+Repeating each quick test alone for a minute or two is cheap, and found what whole runs had not.
+
+- `the_log_moves_on_from_a_segment_whose_first_sector_has_gone_bad` listed a file that the cleaner then took, in 10 runs of 6,000. It then hung, since dropping the store waits for a cleaner that the test holds up. The listing now allows for that, and a failing test lets the cleaner go.
+- A test of transfers once found its address in use. Each relay drew its block of addresses at random, so it could get the one whose hosts had not yet closed their sockets. A process now takes the blocks in turn.
+
+## Property tests
+
+They drew new inputs in every run, so an old bug could fail an unrelated change. `.cargo/config.toml` now gives them all one seed. `PROPTEST_RNG_SEED=N cargo test` tries another.
+No failing input was on record when they were seeded. One that is found belongs in a test of its own.

@@ -6,6 +6,8 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use serde::{Deserialize, Serialize};
 use statite_sky::ProcessId;
@@ -130,8 +132,9 @@ impl Claim {
         const FIRST: u8 = 16;
         // Blocks from 200 on are left to programs that choose theirs by hand, as the audit does.
         const COUNT: u8 = 184;
-        // A random start keeps a new run away from what an earlier one has not finished closing.
-        let start = rand::random_range(0..COUNT);
+        // An earlier run's hosts may not have closed their sockets. So a process starts at random, and then goes round.
+        static CLAIMS: LazyLock<AtomicU32> = LazyLock::new(|| AtomicU32::new(rand::random::<u16>().into()));
+        let start = (CLAIMS.fetch_add(1, Ordering::Relaxed) % u32::from(COUNT)) as u8;
         let mut last_error = io::Error::from(io::ErrorKind::AddrInUse);
         for block in (start..COUNT).chain(0..start).map(|index| FIRST + index) {
             match UdpSocket::bind((ip_in(block, Endpoint(FIRST_TERMINAL - 1)), HOST_PORTS[0])) {

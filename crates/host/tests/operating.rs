@@ -18,11 +18,11 @@ use statite_protocol::{Entry, EntryKind, Event, HostId, Position, Recording, wir
 fn metrics_and_health_follow_what_a_host_does() {
     let mut fleet = Fleet::start_with(still_sky(3), |config| config.engine = Engine::Cranelift);
     let mut technician = fleet.open_session();
-    let source = fleet.settled().source().unwrap();
-    technician.served_by(|host| host == source);
-    let follower = HostId((source.0 + 1) % 3);
-
-    let [leading, following] = [source, follower].map(|host| fleet.get(host, "/metrics"));
+    fleet.settled();
+    let (follower, [leading, following]) = fleet.within_one_term(&mut technician, |source| {
+        let follower = HostId((source.0 + 1) % 3);
+        (follower, [source, follower].map(|host| fleet.get(host, "/metrics")))
+    });
     assert!(metric(&leading, "statite_turns_run_total") >= 200.0);
     assert_eq!(metric(&leading, r#"statite_sessions{role="source"}"#), 1.0);
     assert_eq!(metric(&following, r#"statite_sessions{role="source"}"#), 0.0);

@@ -49,8 +49,7 @@ fn a_session_survives_a_move_and_then_the_loss_of_its_source_and_that_disk() {
 
     let crew = fleet.settled().status().crew.hosts();
     let outsider = (0..5).map(HostId).find(|host| !crew.contains(host)).unwrap();
-    fleet.operator.move_session(technician.id, Some(outsider)).unwrap();
-    technician.served_by(|host| host == outsider);
+    fleet.move_to(&mut technician, outsider);
 
     fleet.settled();
     drop(fleet.take(outsider));
@@ -89,7 +88,7 @@ fn a_session_reopens_from_a_saved_base_after_every_host_has_crashed() {
 fn a_draining_host_stops_once_no_crew_needs_it() {
     let mut fleet = Fleet::start_with(still_sky(4), |config| config.drain_time *= 10);
     let mut technician = fleet.open_session();
-    let first = technician.served_by(|_| true);
+    let first = fleet.serving_source(&mut technician);
 
     let host = fleet.take(first);
     host.stopper().drain();
@@ -111,7 +110,7 @@ fn a_projection_that_is_far_behind_delta_syncs_to_the_right_state() {
 
     drop(fleet.take(laggard));
     technician.work_until("there is a backlog", |me| me.outputs.len() > 3000);
-    fleet.watcher.notices.lock().clear();
+    fleet.watcher.notices.lock().retain(|(_, notice)| matches!(notice, Notice::TookOver { .. }));
     // A quick processor would replay the whole backlog before the copy had been measured, and rightly make no delta sync.
     fleet.watcher.least_turn_times.lock().push((laggard, Duration::from_micros(400)));
     fleet.boot(laggard);
@@ -121,8 +120,7 @@ fn a_projection_that_is_far_behind_delta_syncs_to_the_right_state() {
     fleet.watcher.least_turn_times.lock().clear();
 
     fleet.settled();
-    fleet.operator.move_session(technician.id, Some(laggard)).unwrap();
-    technician.served_by(|host| host == laggard);
+    fleet.move_to(&mut technician, laggard);
     assert!(!fleet.has_noticed(|notice| matches!(notice, Notice::CopyFailed(_))));
     technician.finish();
 }

@@ -4,6 +4,7 @@
 
 mod sink;
 mod technician;
+mod terms;
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};

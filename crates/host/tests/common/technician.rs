@@ -80,17 +80,17 @@ impl Technician {
         }
     }
 
-    /// Waits until a host for which `wanted` holds has sent 200 more outputs, and returns it.
+    /// Waits until a host for which `wanted` holds serves, and then for 200 more outputs.
     #[track_caller]
-    pub fn served_by(&mut self, wanted: impl Fn(HostId) -> bool) -> HostId {
+    pub fn served_by(&mut self, wanted: impl Fn(HostId) -> bool) {
         self.work_until("the wanted host takes over", |me| me.hosts.last().is_some_and(|&host| wanted(host)));
-        let (host, enough) = (self.hosts[self.hosts.len() - 1], self.outputs.len() + 200);
+        let enough = self.outputs.len() + 200;
         self.work_until("it serves", |me| me.outputs.len() >= enough);
-        host
     }
 
     /// Asserts that every output, every effect and the final state are those of the reference run.
     pub fn finish(mut self) {
+        self.work_until("an effect is applied", |me| !me.sink.applied.lock().is_empty());
         self.stop.store(true, Relaxed);
         self.work_until("the last input is offered", |me| me.sender.is_finished());
         let last = self.session.send(FINAL_INPUT).unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use statite_protocol::{Entry, Index, Position, Stored, Write};
-use statite_store::{Disk, MemoryDisk, Settings, Store, StoreError};
+use statite_store::{Disk, File, MemoryDisk, Settings, Store, StoreError};
 
 use crate::model::{Kept, Model, batches};
 use crate::{Host, SEGMENT, at, entry, eventually, play, session};
@@ -13,7 +13,10 @@ use crate::{Host, SEGMENT, at, entry, eventually, play, session};
 pub const SECTOR: usize = 512;
 
 pub fn contents(disk: &MemoryDisk, path: &Path) -> Vec<u8> {
-    let file = disk.open(path).unwrap();
+    read_whole(&*disk.open(path).unwrap())
+}
+
+fn read_whole(file: &dyn File) -> Vec<u8> {
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     bytes
@@ -39,10 +42,14 @@ fn has_frames(sectors: &[u8]) -> bool {
 
 /// Oldest first.
 pub fn segments(disk: &MemoryDisk) -> Vec<PathBuf> {
-    let mut paths = disk.list(Path::new("log")).unwrap();
-    paths.retain(|path| contents(disk, path).starts_with(b"STATLOG"));
-    paths.sort_by_key(|path| word(&contents(disk, path), 2));
-    paths
+    let numbered = |path: PathBuf| {
+        // The cleaner may have taken the file since it was listed.
+        let bytes = read_whole(&*disk.open(&path).ok()?);
+        bytes.starts_with(b"STATLOG").then(|| (word(&bytes, 2), path))
+    };
+    let mut found = Vec::from_iter(disk.list(Path::new("log")).unwrap().into_iter().filter_map(numbered));
+    found.sort_by_key(|&(number, _)| number);
+    found.into_iter().map(|(_, path)| path).collect()
 }
 
 /// The file that holds `marker`, and where in it.

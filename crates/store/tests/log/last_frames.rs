@@ -101,7 +101,7 @@ fn so_is_a_frame_that_a_restart_found_whole_after_its_write_was_cut_short() {
 #[test]
 fn the_log_moves_on_from_a_segment_whose_first_sector_has_gone_bad() {
     let mut host = host_with(3);
-    host.disk.hold_allocations(false);
     segments(&host.disk).iter().for_each(|path| host.disk.spoil_start(path));
+    host.disk.hold_allocations(false);
     (4..40).for_each(|index| host.write(session(0), Write::Append(vec![entry(at(1, index), 300)])));
 }
