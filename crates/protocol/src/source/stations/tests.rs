@@ -104,7 +104,7 @@ fn only_a_station_that_the_source_lists_is_left_to_note_a_message() {
         let ctx = &mut site.host.at(ms(0), spec().id());
         ctx.shown.push((ClientId(1), Shown::Refused { term: Term(1), holder: Holder::default(), refusal }));
         let clients = [(ClientId(1), client)].into();
-        Unnoted::default().send_messages(ctx, &mut site.stations, &clients, Some(Time::NEVER));
+        Unnoted::default().send_messages(ctx, &mut site.stations, &clients, Some(Time::NEVER), |_, _, _| {});
         site.actions().iter().any(|it| matches!(it, Action::Reply { .. }))
     };
     let elsewhere = StationId { site: "other".parse().unwrap(), number: 1 };
