@@ -157,8 +157,15 @@ fn hand_over(
         bail!("{to} is not in range of the session's site; these are: {others}");
     }
     let (request, mut from) = (Call::Node(Request::Move { session: id, to }), None);
+    let mut agreed_in = None;
     let arrived = operator.within(wait, |operator| {
-        from = from.or_else(|| session.source().filter(|&source| operator.call(source, &request).is_ok()));
+        // Only the source that was asked knows of the request, so each new one is asked too.
+        let (term, is_open) = (Some(session.status().term), to.is_some() || from.is_none());
+        if let Some(source) = session.source().filter(|_| is_open && agreed_in != term)
+            && operator.call(source, &request).is_ok()
+        {
+            (from, agreed_in) = (from.or(Some(source)), term);
+        }
         session = operator.follow(&session)?;
         let (from, source) = (from?, session.source()?);
         to.map_or(source != from, |to| source == to).then_some(source)
