@@ -13,6 +13,7 @@ use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
 use tungstenite::Message;
 
 use crate::Shared;
+use crate::arrivals::Arrivals;
 use crate::messages::{self, Code, Fault, FromHeadset, Resume, SealText, ToHeadset};
 use crate::opening::{Headset, Opening, check_token};
 use crate::registry::Registration;
@@ -48,8 +49,7 @@ pub(crate) struct Bridge {
     /// A token that another thread is checking. Nothing more is read until it has.
     renewal: Option<Receiver<Result<Credential, Fault>>>,
     next_input: Seq,
-    /// The last output that has been written to the socket. Each ping carries it, so a pong shows that it has arrived.
-    last_output: Seq,
+    arrivals: Arrivals,
     bytes_since_ping: usize,
     digest: Digest,
     warned: bool,
@@ -105,7 +105,7 @@ impl Bridge {
             registration,
             renewal: None,
             next_input: acknowledged.next(),
-            last_output,
+            arrivals: Arrivals::after(last_output, now),
             bytes_since_ping: 0,
             digest,
             warned: false,
@@ -139,6 +139,7 @@ impl Bridge {
             self.driver.renew(checked?).map_err(|it| Code::BadToken.because(it))?;
         }
         self.read_headset(now)?;
+        self.driver.set_forwarded(self.arrivals.through(now));
         self.driver.flush();
         self.keep_alive(now)
     }
@@ -179,16 +180,17 @@ impl Bridge {
             };
             (self.heard_at, messages, bytes) = (now, messages + 1, bytes + message.len());
             if let Message::Pong(echo) = &message
-                && let Some((arrived, answer)) = echo.split_first_chunk()
+                && let Some(answer) = self.arrivals.on_pong(echo)
+                && *answer == self.ping_payload()
             {
-                self.driver.set_forwarded(self.last_output.min(Seq(u64::from_be_bytes(*arrived))));
-                if *answer == self.ping_payload() {
-                    self.driver.displace();
-                }
+                self.driver.displace();
             }
             match FromHeadset::parse(message)? {
                 Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
-                Some(FromHeadset::Confirm { through }) => self.driver.confirm(through),
+                Some(FromHeadset::Confirm { through }) => {
+                    self.arrivals.on_confirmed(through, now);
+                    self.driver.confirm(through);
+                }
                 Some(FromHeadset::Renew { token }) => self.begin_renewal(token),
                 Some(FromHeadset::Open { .. }) => {
                     return Err(Code::BadMessage.because("a connection opens only once").into());
@@ -219,7 +221,8 @@ impl Bridge {
         let is_last = matches!(&event, ClientEvent::Refused(refusal) if !refusal.can_reopen());
         let message = match event {
             ClientEvent::Output { number, payload } => {
-                (self.last_output, self.digest) = (number, self.digest.chain(&payload));
+                self.arrivals.on_written(number, Instant::now());
+                self.digest = self.digest.chain(&payload);
                 messages::output(number, self.digest, &payload)
             }
             ClientEvent::Moved { term, host } => {
@@ -268,7 +271,7 @@ impl Bridge {
 
     fn ping(&mut self) -> Result<(), End> {
         self.bytes_since_ping = 0;
-        let payload = [&self.last_output.0.to_be_bytes()[..], &self.ping_payload()].concat();
+        let payload = self.arrivals.ping(&self.ping_payload());
         blocked(self.headset.socket.write(Message::Ping(payload.into()))).map(drop)
     }
 

@@ -5,6 +5,7 @@
 //!
 //! A [`Forwarder`] may run beside it. A station includes both.
 
+mod arrivals;
 mod bridge;
 mod event_loop;
 mod forwarder;

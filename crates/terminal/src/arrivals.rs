@@ -1,0 +1,91 @@
+//! Which outputs have reached the headset itself. A close waits for that.
+//!
+//! A confirmation proves it, but a headset need not confirm. A pong shows that the outputs before its ping have reached
+//! whoever answered, which may be a proxy. So pongs count only once the headset has stopped confirming.
+
+use std::time::{Duration, Instant};
+
+use statite_client::Seq;
+
+/// Begins each ping. A client may also send pongs that answer none, with any payload.
+const TAG: &[u8] = b"statite";
+/// It is well under the time for which a close waits by default.
+const STOPPED_AFTER: Duration = Duration::from_secs(5);
+
+pub(crate) struct Arrivals {
+    /// The last output that has been written to the socket.
+    written: Seq,
+    /// The last output before a ping that has been answered.
+    answered: Seq,
+    confirmed: Seq,
+    /// Since when the headset has had outputs to confirm, and has confirmed none.
+    awaited_since: Instant,
+}
+
+impl Arrivals {
+    pub fn after(output: Seq, now: Instant) -> Self {
+        Self { written: output, answered: output, confirmed: output, awaited_since: now }
+    }
+
+    pub fn on_written(&mut self, output: Seq, now: Instant) {
+        if std::mem::replace(&mut self.written, output) == self.confirmed {
+            self.awaited_since = now;
+        }
+    }
+
+    pub fn on_confirmed(&mut self, through: Seq, now: Instant) {
+        let through = through.min(self.written);
+        if through > self.confirmed {
+            (self.confirmed, self.awaited_since) = (through, now);
+        }
+    }
+
+    /// The payload of a ping that also carries `rest`.
+    pub fn ping(&self, rest: &[u8]) -> Vec<u8> {
+        [TAG, &self.written.0.to_be_bytes(), rest].concat()
+    }
+
+    /// If it answers a [ping](Self::ping), returns what else that carried.
+    pub fn on_pong<'a>(&mut self, payload: &'a [u8]) -> Option<&'a [u8]> {
+        let (output, rest) = payload.strip_prefix(TAG)?.split_first_chunk()?;
+        self.answered = Seq(u64::from_be_bytes(*output)).min(self.written).max(self.answered);
+        Some(rest)
+    }
+
+    pub fn through(&self, now: Instant) -> Seq {
+        let has_stopped = now >= self.awaited_since + STOPPED_AFTER;
+        if has_stopped { self.answered.max(self.confirmed) } else { self.confirmed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_ten_written(now: Instant) -> Arrivals {
+        let mut arrivals = Arrivals::after(Seq(0), now);
+        (1..=10).for_each(|output| arrivals.on_written(Seq(output), now));
+        arrivals
+    }
+
+    #[test]
+    fn a_pong_that_answers_no_ping_shows_nothing() {
+        let now = Instant::now();
+        let mut arrivals = with_ten_written(now);
+        for payload in [&b"heartbeat"[..], &7u64.to_be_bytes(), b""] {
+            assert_eq!(arrivals.on_pong(payload), None);
+        }
+        assert_eq!(arrivals.through(now + STOPPED_AFTER), Seq(0));
+    }
+
+    #[test]
+    fn a_pong_counts_only_once_confirmations_have_stopped() {
+        let now = Instant::now();
+        let mut arrivals = with_ten_written(now);
+        assert_eq!(arrivals.on_pong(&arrivals.ping(b"rest")), Some(&b"rest"[..]));
+        assert_eq!(arrivals.through(now), Seq(0));
+        arrivals.on_confirmed(Seq(3), now + STOPPED_AFTER / 2);
+        assert_eq!(arrivals.through(now + STOPPED_AFTER), Seq(3));
+        assert_eq!(arrivals.through(now + STOPPED_AFTER * 2), Seq(10));
+    }
+}
