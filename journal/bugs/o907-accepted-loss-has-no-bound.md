@@ -13,7 +13,7 @@ Partly fixed. **O907: `--accept-loss` deletes the work of a crew that is still s
 Found by a review of the code and the journal, and then reproduced.
 
 ## Fix
-`resume` watches the stations' marks for 1.2 s when the recovered log is known to be behind, and refuses if they rise. A host saves a log that is given up in `left-out` before it deletes or replaces it, so what is acknowledged after the operator's look is kept.
+`resume` watches the stations' marks for 1.2 s when the recovered log is known to be behind, and refuses if another crew's rise in that time and again in the next 1.2 s. A first attempt counted any rise, and took a disputed crew's own notes for another's (`unseen_rollback`). A host saves a log that is given up in `left-out` before it deletes or replaces it, so what is acknowledged after the operator's look is kept.
 
 Still open: the request does not carry the mark that the operator was shown. A crew that commits nothing during the watch is still given up, with whatever it acknowledged since the look, though that is saved. A base that no log leads to is not saved once a loss is accepted.
 

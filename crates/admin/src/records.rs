@@ -145,13 +145,19 @@ impl Operator {
         self.ask_for_records(&self.stations_at(site), StationRequest::Record(vec![(session, facts)]))
     }
 
-    /// Whether stations go on noting new commits of the session. A crew that commits nothing meanwhile is not seen.
-    pub fn is_being_noted(&mut self, session: SessionId) -> bool {
-        let mut mark = || self.read_records(Wanted::Sessions(vec![session])).highest_mark(session);
-        mark().is_some_and(|earlier| {
-            std::thread::sleep(NOTING_TIME);
-            mark() > Some(earlier)
-        })
+    /// Whether stations go on noting new commits of another crew than the surveyed one. An idle crew is not seen.
+    pub fn is_served_elsewhere(&mut self, session: &SessionSurvey) -> bool {
+        let (id, own) = (session.id(), session.status().crew.reformed);
+        let mut read = || {
+            self.read_records(Wanted::Sessions(vec![id])).highest_mark(id).filter(|it| it.generation != own)
+        };
+        let mut mark = read();
+        // One rise may only be a station's refill from a disk that has returned.
+        mark.is_some()
+            && (0..2).all(|_| {
+                std::thread::sleep(NOTING_TIME);
+                std::mem::replace(&mut mark, read()) < mark
+            })
     }
 
     /// A host's configuration goes back with its disk. A recovered source that lists none of its site's stations would

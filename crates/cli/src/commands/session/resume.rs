@@ -85,7 +85,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             Some(State::BehindStations(_) | State::AwaitsHosts { .. } | State::Disputed(_))
         );
         ensure!(
-            !(is_behind && operator.is_being_noted(session.id())),
+            !(is_behind && operator.is_served_elsewhere(&session)),
             "nothing was changed, because {name} is being served by another crew, whose commits its stations are noting now. \
              The hosts that answer have old disks. Reach the other hosts, or stop them first"
         );
