@@ -16,7 +16,7 @@ All three are about what a caller knows of its earlier requests, so they have on
 | **Follow the requests** | Chosen. The others were reasoned about, not built |
 
 The fence says whether a call is running, and the old source's reports say when it has ended. Reports repeat, so a lost one needs no care. The successor then asks again and gets the stored answer.
-For an attempt that ends within its 5 s, the service never sees two requests at once, so it does not matter how it would have answered them. A conflict on a first attempt is believed at once.
+For an attempt that ends within its 5 s, the service never sees two requests at once, so it does not matter how it would have answered them. A bare conflict on a first attempt is believed at once.
 
 Only when an answer was lost is there doubt, and it lasts for the 5 minutes that a request may take.
 At first a plain 409 was doubted for 25 s, five times the longest call that used to work, which gave [a wrong answer](bugs/o175-plain-conflict-outlasts-the-doubt.md).
@@ -25,6 +25,19 @@ The first version let the old source fall silent after its 5 s. By reading, a ca
 
 This state belongs to the host, and not to the source or the log. A call outlasts its term, and a logged note would cost a commit for each attempt and a change of format.
 The price is that a `Retry-After` is forgotten when a source is lost, which costs the service one early call.
+
+## One rule, by when a request was sent
+That design still gave false answers in five ways (O921 to O924). The host's threads chose among their requests' answers, and the protocol then judged the survivor by what was open when it *arrived*.
+Now the host only reports how each request ends. `Attempts` notes what else may have been running when each was sent, and `attempts/verdict.rs` is the whole rule.
+
+| Option | Verdict |
+|---|---|
+| Discard every answer that overlapped another request, and ask again | A service that keeps no answers and takes over 5 s would be asked for ever. So the first request's answer is kept, and no new request goes out while later ones end |
+| Never believe an answer that says "in progress" | A stored error such as "cannot cancel: job in progress" would stop a session's effects for good. Words are believed after 5 minutes. Only 409 or 423 with `Retry-After`, the documented form, never is |
+| Keep the doubt of 25 s after a prompt 502 or 503 | It gave O924. Removed |
+| Doubt every first conflict, for gateways that repeat | Every true conflict would wait 5 minutes. A bare 409 behind such a gateway is still taken for true |
+
+These were reasoned about, not built. `attempts/schedules.rs` runs 3,000 seeded schedules against the rule that was. No message or stored format changed.
 
 ## Slow calls
 A limit that doubles hangs up on a request whose answer is on its way. That makes doubt with no fault, and a service that stops work when its caller leaves would need 5 + 10 + 20 + 40 + 60 s for a call of 60.

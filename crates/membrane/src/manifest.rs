@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeMap, fmt, path::PathBuf, time::Duration}
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use statite_protocol::Policy;
-use url::Url;
+use url::{SyntaxViolation, Url};
 
 /// An app's `statite.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -275,12 +275,30 @@ fn is_service_address(address: &str) -> bool {
     plain && !rest.is_empty() && !rest.starts_with('/') && !rest.ends_with('/')
 }
 
-/// The HTTP client is lax: it takes a port that it cannot read for the scheme's default.
-pub fn is_service_url(address: &str) -> bool {
+/// The HTTP client sends a path as it is written, so that may have any character that the client accepts.
+fn is_service_url(address: &str) -> bool {
+    let is_allowed = |violation| violation == SyntaxViolation::NonUrlCodePoint;
+    has_valid_origin(address)
+        && !origin(address).ends_with(':')
+        && !address.contains(['<', '>', '`'])
+        && is_url(address, is_allowed)
+}
+
+/// Whether calls reach the host and port that the address names. The HTTP client is lax: it takes a port that it cannot
+/// read for the scheme's default.
+pub fn has_valid_origin(address: &str) -> bool {
+    is_url(origin(address), |_| false)
+}
+
+fn origin(address: &str) -> &str {
+    address.match_indices('/').nth(2).map_or(address, |(at, _)| &address[..at])
+}
+
+fn is_url(text: &str, is_allowed: impl Fn(SyntaxViolation) -> bool) -> bool {
     let is_exact = Cell::new(true);
-    let url = Url::options().syntax_violation_callback(Some(&|_| is_exact.set(false))).parse(address);
-    let lacks_its_port = address.split('/').nth(2).is_some_and(|authority| authority.ends_with(':'));
-    url.is_ok_and(|url| url.port() != Some(0)) && is_exact.get() && !lacks_its_port
+    let note = |violation| is_exact.set(is_exact.get() && is_allowed(violation));
+    let url = Url::options().syntax_violation_callback(Some(&note)).parse(text);
+    url.is_ok_and(|url| url.port() != Some(0)) && is_exact.get()
 }
 
 #[cfg(test)]
@@ -309,7 +327,7 @@ mod tests {
             assert!(Manifest::parse(&text(bad)).expect_err(bad).to_string().contains("capabilities.service"));
             assert!(Manifest::parse_stored(&text(bad)).is_ok(), "{bad}");
         }
-        for good in ["h", "my_host:80", "[::1]:8080/a%20b", "10.0.0.7:65535/v1/a:b"] {
+        for good in ["h", "my_host:80", "[::1]:8080/a%20b", "10.0.0.7:65535/v1/a:b", "h/farms[7]", "h/a|b"] {
             assert!(Manifest::parse(&text(good)).is_ok(), "{good}");
         }
     }

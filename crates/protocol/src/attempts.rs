@@ -1,14 +1,17 @@
-//! When a call to the outside service may be made again, and whether a conflict is its real answer.
+//! When a call to the outside service may be made again, and which of its requests' answers the app is given.
 //!
-//! A service answers 409 both to a true conflict and to a key whose first request is still running. Only the caller can
-//! know that no such request exists, so this follows a session's requests across terms. A fence passes on what its
-//! sender knows, and a former source reports on its last call until that has ended. See `journal/repeated-calls.md`.
+//! An answer may only mean that another request with its key is still running (`verdict.rs`), so this follows a session's
+//! requests across terms. A fence passes on what its sender knows, and a former source reports on its last call until
+//! that has ended. See `journal/repeated-calls.md`.
+
+mod verdict;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::verdict::{Overlap, Verdict, judge};
 use crate::wire::{CallState, SlowRequests, StuckCall};
-use crate::{Call, HostId, Seq, ServiceAnswer, Term, Time};
+use crate::{Call, HostId, RequestId, Seq, ServiceAnswer, Term, Time};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 /// For a service that cannot be reached. An attempt costs it nothing.
@@ -19,10 +22,8 @@ const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
 const REPORT_WITHIN: Duration = Duration::from_secs(2);
 /// After the answer to a request was lost, a conflict is put down to that request for as long as one may run.
 pub const LONGEST_REQUEST: Duration = Duration::from_secs(300);
-/// A gateway that answers this soon has not waited for the service, which is probably down.
-const AT_ONCE: Duration = Duration::from_secs(1);
-/// It may still have passed the request on, so conflicts are doubted for this long.
-const BRIEF_DOUBT: Duration = Duration::from_secs(25);
+/// When this many answers to one effect have broken off, the next would too, so it counts as a cut one.
+const MOST_BROKEN_ANSWERS: u32 = 4;
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// What one host knows of the attempts at one session's latest call.
@@ -36,9 +37,11 @@ pub(crate) struct Attempts {
     /// With which the service last put the call off.
     status: Option<u16>,
     not_before: Time,
-    /// The term of this host's call, while that is in progress.
-    own: Option<Term>,
-    called_at: Time,
+    /// The request of this host's attempt, while that is in progress.
+    own: Option<Request>,
+    /// This host's requests that have outlasted their attempts.
+    open: BTreeMap<RequestId, Request>,
+    heard: Heard,
     /// Another host whose call is in progress, its effect, and when to stop waiting for news of it.
     other: Option<(HostId, Seq, Time)>,
     /// A request for an effect up to this one may be running, whose answer nobody has awaited since then.
@@ -46,9 +49,28 @@ pub(crate) struct Attempts {
     /// Requests that outlasted their attempt, with when they were last known to be open. `None` once all of them have
     /// ended, which is final if their term is over.
     slow: BTreeMap<(Seq, Term), Option<Ago>>,
-    has_said_running: bool,
     /// The last term at whose start earlier sources' requests were accounted for.
     term: Term,
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    call: (Seq, Term),
+    overlap: Overlap,
+    /// No other is sent until this one has ended.
+    blocks: bool,
+}
+
+/// What the service has told this term's requests for the call.
+#[derive(Default)]
+struct Heard {
+    /// The call's answer, unless a request that is still open succeeds.
+    answer: Option<ServiceAnswer>,
+    /// The status with which it has said that the key is running.
+    running: Option<u16>,
+    /// The same, if no open request explained that. A gateway has then repeated one, or it is the wording of a true error.
+    unexplained: Option<u16>,
+    broken_answers: u32,
 }
 
 /// A moment in the past, which may be from before this host's clock began.
@@ -65,13 +87,15 @@ impl Attempts {
     /// Unless a fence has said otherwise, an earlier source may have been calling any effect up to `last`.
     pub fn begin_term(&mut self, now: Time, term: Term, last: impl FnOnce() -> Seq) {
         if std::mem::replace(&mut self.term, term) != term {
+            self.heard = Heard::default();
             self.lose_track(last(), Ago(Duration::ZERO, now));
         }
     }
 
     pub fn next_at(&self) -> Time {
         let other = self.other.map_or(Time::ZERO, |(.., until)| until);
-        if self.own.is_some() { Time::NEVER } else { self.not_before.max(other) }
+        let is_blocked = self.open.values().any(|it| it.blocks && self.is_unanswered(it.call));
+        if self.own.is_some() || is_blocked { Time::NEVER } else { self.not_before.max(other) }
     }
 
     pub fn on_call(&mut self, now: Time, term: Term, call: &Call) {
@@ -81,67 +105,134 @@ impl Attempts {
         let effect = if let Call::Effect { number, .. } = *call { number } else { Seq(0) };
         if effect != self.effect || self.began.is_none() {
             (self.effect, self.began) = (effect, Some(Ago(Duration::ZERO, now)));
-            (self.failures, self.status, self.has_said_running) = Default::default();
+            (self.failures, self.status, self.heard) = Default::default();
+            self.open.values_mut().for_each(|request| request.blocks = false);
         }
         self.slow.retain(|&key, open| key.0 >= effect && (open.is_some() || key.1 != term));
-        (self.own, self.called_at) = (Some(term), now);
+        self.own = Some(Request { call: (effect, term), overlap: self.overlap(now, None), blocks: false });
     }
 
-    /// Makes a conflict into a final answer or a postponement. Any other answer is returned as it is.
-    pub fn on_answer(&mut self, now: Time, term: Term, answer: ServiceAnswer) -> ServiceAnswer {
-        let answer = match answer {
-            ServiceAnswer::Conflict { answer, status, says_running, retry_after } => {
-                self.end_requests(term);
-                match self.may_be_running(now, says_running) {
-                    true => ServiceAnswer::Postponed { status, retry_after },
-                    false => *answer,
-                }
-            }
-            other => other,
+    /// What the source of `term` is to be told, if anything: the call's answer, or that it has none yet.
+    pub fn on_answer(&mut self, now: Time, term: Term, answer: ServiceAnswer) -> Option<ServiceAnswer> {
+        let (id, request, answer) = match answer {
+            ServiceAnswer::Late(id, answer) => (Some(id), self.open.remove(&id)?, *answer),
+            answer => (None, self.own.take_if(|own| own.call.1 == term)?, answer),
         };
-        match answer {
-            ServiceAnswer::Failed => self.lose_track(self.effect, Ago(Duration::ZERO, now)),
-            ServiceAnswer::Awaited if self.own == Some(term) => {
-                self.slow.insert((self.effect, term), Some(Ago(Duration::ZERO, now)));
-            }
-            ServiceAnswer::NoneOpen => self.end_requests(term),
-            _ => {}
+        let call = request.call;
+        if let ServiceAnswer::Awaited(id) = answer {
+            self.open.insert(id, request);
+            self.slow.insert(call, Some(Ago(Duration::ZERO, now)));
         }
-        if self.own.take_if(|own| *own == term).is_none() {
-            return answer;
+        let is_last = self.requests_after(None, call).next().is_none();
+        if is_last {
+            self.slow.entry(call).and_modify(|open| *open = None);
         }
-        match answer {
-            _ if answer.is_missing() => self.back_off(now, None, LONGEST_BACKOFF),
-            ServiceAnswer::Postponed { status, retry_after } => {
-                // A gateway gives these when it stops waiting for the service.
-                if matches!(status, 408 | 502..=504) {
-                    let is_down = matches!(status, 502 | 503)
-                        && now.since(self.called_at) < AT_ONCE
-                        && !self.slow.contains_key(&(self.effect, term));
-                    let spent = if is_down { LONGEST_REQUEST - BRIEF_DOUBT } else { Duration::ZERO };
-                    self.lose_track(self.effect, Ago(spent, now));
+        if call.0 < self.effect {
+            return None;
+        }
+        let answer = self.learn_from(now, request, answer);
+        if !self.is_unanswered(call) {
+            return None;
+        }
+
+        let others = self.overlap(now, Some(term));
+        let verdict = judge(&answer, request.overlap.max(others), self.heard.running);
+        let was_handled = matches!(answer, ServiceAnswer::Effect { .. } | ServiceAnswer::Cut { .. });
+        if was_handled {
+            // It may have overtaken a request that was sent before it.
+            self.requests_after(None, call).for_each(|it| it.overlap = it.overlap.max(Overlap::Possible));
+        }
+        if was_handled || others > Overlap::None {
+            let Heard { answer: kept, running, .. } = &mut self.heard;
+            kept.take_if(|kept| judge(kept, Overlap::Possible, *running) == Verdict::Repeat);
+        }
+        let meanwhile = match answer {
+            ServiceAnswer::Effect { status, .. }
+            | ServiceAnswer::Cut { status, .. }
+            | ServiceAnswer::Conflict { status, .. } => {
+                // Otherwise a service that is always slow would never be sent a request that overlaps no other.
+                let after = id.filter(|_| verdict == Verdict::Repeat);
+                if after.is_some() || verdict != Verdict::Repeat {
+                    self.requests_after(after, call).for_each(|it| it.blocks = true);
                 }
-                self.back_off(now, Some(status), LONGEST_BACKOFF_IF_BUSY);
-                self.wait(now, retry_after.unwrap_or_default());
+                ServiceAnswer::Postponed { status, retry_after: None }
             }
-            _ => self.began = None,
+            _ => answer.clone(),
+        };
+        match verdict {
+            Verdict::Final => self.heard.answer = Some(answer),
+            Verdict::FinalOnceAllEnd => _ = self.heard.answer.get_or_insert(answer),
+            Verdict::Repeat => {}
         }
+        if let Some(answer) = self.heard.answer.take_if(|_| is_last || verdict == Verdict::Final) {
+            self.began = None;
+            return Some(if let ServiceAnswer::Conflict { answer, .. } = answer { *answer } else { answer });
+        }
+        match meanwhile {
+            ServiceAnswer::Postponed { status, .. } => {
+                self.back_off(now, Some(status), LONGEST_BACKOFF_IF_BUSY)
+            }
+            _ => self.back_off(now, None, LONGEST_BACKOFF),
+        }
+        Some(meanwhile)
+    }
+
+    /// Notes a wait that the service asks for, and whether it may still be working on a request that has ended here.
+    /// Returns the answer to judge.
+    fn learn_from(&mut self, now: Time, request: Request, answer: ServiceAnswer) -> ServiceAnswer {
+        let (may_be_running, retry_after) = match answer {
+            ServiceAnswer::Broken(start) => {
+                self.heard.broken_answers = self.heard.broken_answers.saturating_add(1);
+                let is_lost = self.heard.broken_answers < MOST_BROKEN_ANSWERS;
+                return self.learn_from(now, request, if is_lost { ServiceAnswer::Failed } else { *start });
+            }
+            ServiceAnswer::Failed | ServiceAnswer::Cut { .. } => (true, None),
+            // A gateway gives these when it stops waiting for the service, or loses its connection to it.
+            ServiceAnswer::Postponed { status, retry_after } => {
+                (matches!(status, 408 | 502..=504), retry_after)
+            }
+            ServiceAnswer::Conflict { status, says_running: true, retry_after, .. } => {
+                self.heard.running = Some(status);
+                let is_news =
+                    request.overlap < Overlap::Open && self.heard.unexplained.replace(status) != Some(status);
+                (is_news, retry_after)
+            }
+            _ => (false, None),
+        };
+        if may_be_running {
+            self.lose_track(request.call.0, Ago(Duration::ZERO, now));
+        }
+        retry_after.into_iter().for_each(|wait| self.wait(now, wait));
         answer
     }
 
-    fn may_be_running(&mut self, now: Time, says_running: bool) -> bool {
-        if self.has_said_running && !says_running {
-            // This service says so when a request is running, and has stopped saying it.
-            return false;
-        }
-        self.has_said_running = says_running;
-        let open = self.slow.iter().filter_map(|(&(effect, _), &open)| Some((effect, open?)));
-        open.chain(self.doubt)
-            .any(|(through, since)| self.effect <= through && since.age(now) < LONGEST_REQUEST)
+    fn is_unanswered(&self, (effect, term): (Seq, Term)) -> bool {
+        self.began.is_some() && effect == self.effect && term >= self.term
     }
 
-    fn end_requests(&mut self, term: Term) {
-        self.slow.iter_mut().filter(|(key, _)| key.1 == term).for_each(|(_, open)| *open = None);
+    /// This host's open requests for `call` that were sent after `id`, or all of them.
+    fn requests_after(
+        &mut self,
+        id: Option<RequestId>,
+        call: (Seq, Term),
+    ) -> impl Iterator<Item = &mut Request> {
+        let later = self.open.iter_mut().filter(move |(other, _)| Some(**other) > id);
+        later.map(|(_, request)| request).chain(&mut self.own).filter(move |request| request.call == call)
+    }
+
+    /// What may be running now with the call's key, besides the open requests of the term `except`.
+    fn overlap(&self, now: Time, except: Option<Term>) -> Overlap {
+        let is_recent = |since: Ago| since.age(now) < LONGEST_REQUEST;
+        let is_open = |(&(effect, term), open): (&(Seq, Term), &Option<Ago>)| {
+            effect == self.effect && Some(term) != except && open.is_some_and(is_recent)
+        };
+        if self.slow.iter().any(is_open) {
+            Overlap::Open
+        } else if self.doubt.is_some_and(|(through, since)| self.effect <= through && is_recent(since)) {
+            Overlap::Possible
+        } else {
+            Overlap::None
+        }
     }
 
     fn lose_track(&mut self, effect: Seq, since @ Ago(age, now): Ago) {
@@ -189,8 +280,10 @@ impl Attempts {
         }
         if self.own.is_none() {
             (self.effect, self.began) = (state.effect, state.age.map(|age| Ago(age, now)));
-            (self.failures, self.status, self.has_said_running) = (state.failures, state.status, false);
+            (self.failures, self.status) = (state.failures, state.status);
         }
+        let unexplained = state.status.filter(|_| state.effect == self.effect);
+        self.heard = Heard { unexplained, ..Heard::default() };
         self.follow(now, state, state.running.filter(|&(host, _)| host != me));
     }
 
@@ -228,5 +321,7 @@ impl Attempts {
     }
 }
 
+#[cfg(test)]
+mod schedules;
 #[cfg(test)]
 mod tests;

@@ -3,11 +3,12 @@
 use std::io::{self, Read};
 use std::time::{Duration, SystemTime};
 
+use flate2::read::MultiGzDecoder;
 use statite_protocol::{MAX_PAYLOAD, Seq, ServiceAnswer};
 use ureq::Body;
 use ureq::http::Response;
 
-use super::trim::UNKNOWN_LENGTH;
+use super::trim::{CODING, UNKNOWN_LENGTH};
 
 /// These say that the request was not handled, so it is made again and the app never sees them.
 const TRY_AGAIN: [u16; 6] = [408, 425, 429, 502, 503, 504];
@@ -38,7 +39,14 @@ pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io
     if response.headers().contains_key(UNKNOWN_LENGTH) {
         return Err(io::Error::other("the answer's Content-Length is not one number"));
     }
-    response.body_mut().as_reader().take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
+    let codings: Vec<_> = response.headers().get_all(CODING).iter().cloned().collect();
+    let sent = response.body_mut().as_reader();
+    let decoded: Box<dyn Read> = match &codings[..] {
+        [] => Box::new(sent),
+        [coding] if coding == "gzip" || coding == "x-gzip" => Box::new(MultiGzDecoder::new(sent)),
+        _ => return Err(io::Error::other("the answer's Transfer-Encoding is unknown")),
+    };
+    decoded.take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
 }
 
 pub(super) fn to_effect(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
-use statite_membrane::is_service_url;
+use statite_membrane::has_valid_origin;
 use statite_protocol::{
     Ancestor, Call, Digest, Effect, EffectKey, LONGEST_REQUEST, Seq, ServiceAnswer, ServicePosition,
     SessionId, Term, inherited_effects,
@@ -25,8 +25,6 @@ const CONNECT_TIME: Duration = Duration::from_secs(2);
 /// Each attempt that runs out of time to connect doubles it for the next, up to this. Then it begins again, since a
 /// service that has been out of reach is found sooner by short attempts.
 const LONGEST_CONNECT_TIME: Duration = Duration::from_secs(32);
-/// When this many answers to one effect have broken off, the next would too, so the app is given what there is.
-const MOST_BROKEN_ANSWERS: u32 = 4;
 
 /// Why a call has no answer that may be logged.
 #[derive(Debug, thiserror::Error)]
@@ -35,8 +33,6 @@ pub(super) enum Unanswered {
     Http(#[from] ureq::Error),
     #[error("the service answered {0}")]
     Status(StatusCode),
-    #[error("the service has not answered yet")]
-    Silent,
     #[error("the service has seen a later term")]
     Stale,
     #[error("the service's position is malformed: {0}")]
@@ -58,8 +54,6 @@ pub(super) struct ServiceClient {
     inherited_terms: Mutex<HashMap<SessionId, Term>>,
     address: String,
     agent: Mutex<Agent>,
-    /// The last effect whose answer broke off, and how often.
-    broken: Mutex<(Seq, u32)>,
     /// For the next attempt.
     connect_time: Mutex<Duration>,
 }
@@ -83,7 +77,6 @@ impl ServiceClient {
             inherited_terms,
             address: address.to_owned(),
             agent,
-            broken: Mutex::default(),
             connect_time: CONNECT_TIME.into(),
         }
     }
@@ -138,7 +131,7 @@ impl ServiceClient {
             status: StatusCode::FORBIDDEN.as_u16(),
             body: why.into(),
         };
-        if !is_service_url(&self.address) {
+        if !has_valid_origin(&self.address) {
             return Ok(refusal("the service's address is not a valid URL"));
         }
         let Some(target) = self.target(&effect.path) else {
@@ -166,18 +159,9 @@ impl ServiceClient {
             return Ok(postponed);
         }
         let mut body = Vec::new();
-        match answer::read_body(&mut response, &mut body) {
-            Err(error) if self.count_broken(number) < MOST_BROKEN_ANSWERS => {
-                Err(ureq::Error::from(error).into())
-            }
-            read => Ok(answer::to_effect(number, &response, body, read.is_err())),
-        }
-    }
-
-    fn count_broken(&self, number: Seq) -> u32 {
-        let mut broken = self.broken.lock();
-        *broken = (number, if broken.0 == number { broken.1 + 1 } else { 1 });
-        broken.1
+        let is_broken = answer::read_body(&mut response, &mut body).is_err();
+        let answer = answer::to_effect(number, &response, body, is_broken);
+        Ok(if is_broken { ServiceAnswer::Broken(answer.into()) } else { answer })
     }
 
     /// An ancestor's term has risen past `rejected`. The next attempt must not go beyond the term that the service has
@@ -207,11 +191,13 @@ impl ServiceClient {
             term: Term,
         }
 
-        if !is_service_url(&self.address) {
+        if !has_valid_origin(&self.address) {
             return Ok(ServiceAnswer::Position(None));
         }
         let request =
             self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position", self.address)));
+        // A cache's answer may be old or another session's, and would not raise the term.
+        let request = request.header("Cache-Control", "no-cache, no-store").header("Pragma", "no-cache");
         let mut response =
             request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()?;
         if let Some(postponed) = answer::postponement(&response) {

@@ -11,10 +11,12 @@ mod trim;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use statite_protocol::{BundleHash, Call, Input, ServiceAnswer, SessionId, SessionSpec, Term};
+use statite_protocol::{
+    BundleHash, Call, Input, LONGEST_REQUEST, RequestId, ServiceAnswer, SessionId, SessionSpec, Term,
+};
 use statite_store::Bundles;
 use statite_sys::Worker;
 
@@ -25,10 +27,14 @@ use crate::bundles;
 use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
 
+/// How long an attempt lasts at least, besides the time to connect.
+const FIRST_WAIT: Duration = Duration::from_secs(3);
+
 pub(crate) struct ServiceCallers {
     sessions: HashMap<SessionId, (Arc<SessionCaller>, Worker)>,
     /// Of each session's latest call.
     leases: HashMap<SessionId, LeaseEnd>,
+    last_request: RequestId,
     bundles: Bundles,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
@@ -40,15 +46,16 @@ struct SessionCaller {
     /// Holds `None` if the manifest grants no service.
     service: OnceLock<Option<Arc<ServiceClient>>>,
     /// Those of the latest call.
-    requests: Mutex<Option<Requests>>,
+    requests: Mutex<Option<Arc<Requests>>>,
+    telemetry: Arc<Telemetry>,
     /// Only the first of a run of failures is logged.
     failing: AtomicBool,
 }
 
 impl ServiceCallers {
     pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
-        let (sessions, leases) = Default::default();
-        Self { sessions, leases, bundles, telemetry, mailbox }
+        let (sessions, leases, last_request) = Default::default();
+        Self { sessions, leases, last_request, bundles, telemetry, mailbox }
     }
 
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
@@ -59,6 +66,7 @@ impl ServiceCallers {
                 bundles,
                 service: OnceLock::new(),
                 requests: None.into(),
+                telemetry: self.telemetry.clone(),
                 failing: false.into(),
             };
             (caller.into(), Worker::new("service"))
@@ -73,15 +81,7 @@ impl ServiceCallers {
     /// This host is no longer the source, so a request that is still waiting for its connection must not leave. One that has
     /// left is followed to its end, so that the next source does not take a conflict for its answer.
     pub fn end_lease(&mut self, session: SessionId) {
-        let lease = self.leases.remove(&session).inspect(LeaseEnd::make_now);
-        let Some((caller, worker)) = lease.and(self.sessions.get_mut(&session)) else { return };
-        let (caller, mailbox) = (caller.clone(), self.mailbox.clone());
-        let report = move |term, answer| mailbox.input(Input::Service { session, term, answer });
-        worker.run(move || {
-            if let Some(requests) = caller.requests.lock().take().filter(Requests::needs_report) {
-                statite_sys::spawn("requests", move || requests.outlast(report));
-            }
-        });
+        self.leases.remove(&session).inspect(LeaseEnd::make_now);
     }
 
     pub fn note_term(&self, session: SessionId, ancestor: SessionId, term: Term) {
@@ -100,51 +100,84 @@ impl ServiceCallers {
         call: Call,
         not_after: Instant,
     ) {
-        let (telemetry, mailbox) = (self.telemetry.clone(), self.mailbox.clone());
+        let mailbox = self.mailbox.clone();
         let report = move |answer| mailbox.input(Input::Service { session, term, answer });
         let Some(((caller, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
             return report(ServiceAnswer::Failed);
         };
         let (caller, not_after) = (caller.clone(), LeaseEnd::from(not_after));
         self.leases.insert(session, not_after.clone());
+        self.last_request.0 += 1;
+        let id = self.last_request;
         worker.run(move || {
-            let outcome = caller.call(&bundle, term, &call, not_after);
-            let failure = match &outcome {
-                Ok(ServiceAnswer::Postponed { status, .. }) => Some(format!("the service answered {status}")),
-                other => other.as_ref().err().cloned(),
+            caller.telemetry.metrics.calls.inc();
+            let outcome = match (caller.service(&bundle), &call) {
+                (Ok(Some(service)), _) => caller.attempt(service, id, term, call, not_after, report.clone()),
+                (Ok(None), Call::Position) => return report(ServiceAnswer::Position(None)),
+                (Ok(None), Call::Effect { .. }) => Err("the manifest grants no service".into()),
+                (Err(why), _) => Err(why),
             };
-            let was_failing = caller.failing.swap(failure.is_some(), Ordering::Relaxed);
-            if let Some(why) = failure {
-                if !was_failing {
-                    tracing::warn!(%session, %term, why, "a call to the app's service failed, and is retried until it is answered");
-                }
-                telemetry.metrics.failed_calls.inc();
+            if let Err(why) = outcome {
+                caller.note_outcome(term, Some(why));
+                report(ServiceAnswer::Unhandled);
             }
-            telemetry.metrics.calls.inc();
-            let account = |_| caller.requests.lock().as_mut().map_or(ServiceAnswer::NoneOpen, Requests::account);
-            report(outcome.unwrap_or_else(account));
         });
     }
 }
 
 impl SessionCaller {
-    fn call(
+    /// Fails only if no request was made, and has then reported nothing.
+    fn attempt(
+        self: &Arc<Self>,
+        service: &Arc<ServiceClient>,
+        id: RequestId,
+        term: Term,
+        call: Call,
+        not_after: LeaseEnd,
+        report: impl Fn(ServiceAnswer) + Send + Sync + 'static,
+    ) -> Result<(), String> {
+        let mut latest = self.requests.lock();
+        latest.take_if(|requests| !requests.are_for(term, &call));
+        let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone(), report));
+        // The wait grows with the silence, which bounds the number of requests that are open.
+        let patience = (requests.open_for() / 2).clamp(service.connect_time() + FIRST_WAIT, LONGEST_REQUEST);
+        let (caller, service) = (self.clone(), service.clone());
+        let request = move || caller.request(&service, term, &call, not_after);
+        if !requests.attempt(id, patience, request).map_err(|error| error.to_string())? {
+            self.note_outcome(term, Some("the service has not answered yet".into()));
+        }
+        Ok(())
+    }
+
+    fn request(
         &self,
-        bundle: &BundleHash,
+        service: &ServiceClient,
         term: Term,
         call: &Call,
         not_after: LeaseEnd,
-    ) -> Result<ServiceAnswer, String> {
-        match (self.service(bundle)?, call) {
-            (Some(service), _) => {
-                let mut latest = self.requests.lock();
-                latest.take_if(|requests| !requests.are_for(term, call));
-                let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone()));
-                requests.attempt(service, not_after).map_err(|why| why.to_string())
-            }
-            (None, Call::Position) => Ok(ServiceAnswer::Position(None)),
-            (None, Call::Effect { .. }) => Err("the manifest grants no service".into()),
+    ) -> ServiceAnswer {
+        let outcome = service.call(term, call, not_after);
+        let failure = match &outcome {
+            Ok(ServiceAnswer::Postponed { status, .. }) => Some(format!("the service answered {status}")),
+            Ok(ServiceAnswer::Broken(_)) => Some("the answer's body broke off or is malformed".into()),
+            other => other.as_ref().err().map(ToString::to_string),
+        };
+        self.note_outcome(term, failure);
+        outcome.unwrap_or(if gate::awaits_answer() {
+            ServiceAnswer::Failed
+        } else {
+            ServiceAnswer::Unhandled
+        })
+    }
+
+    fn note_outcome(&self, term: Term, failure: Option<String>) {
+        let was_failing = self.failing.swap(failure.is_some(), Ordering::Relaxed);
+        let Some(why) = failure else { return };
+        if !was_failing {
+            let session = self.spec.id();
+            tracing::warn!(%session, %term, why, "a call to the app's service failed, and is retried until it is answered");
         }
+        self.telemetry.metrics.failed_calls.inc();
     }
 
     /// No upgrade changes the service, so whichever version is current will do.

@@ -12,6 +12,8 @@ use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
 const NEEDED_HEADERS: [&str; 4] = ["connection", "date", "retry-after", "statite-stale-term"];
 /// Stands in for a `content-length` that is not one number. The body is then not read.
 pub(super) const UNKNOWN_LENGTH: &str = "statite-unknown-length";
+/// Names each transfer coding other than `chunked`, which is the only one that the HTTP client takes.
+pub(super) const CODING: &str = "statite-transfer-coding";
 /// The rest of a longer line is dropped.
 const LONGEST_LINE: usize = 4096;
 
@@ -88,6 +90,8 @@ struct Answer {
     /// At most two of the lengths that the head states. `None` is one that is no number.
     lengths: BTreeSet<Option<u64>>,
     seen: BTreeSet<String>,
+    /// At most two of the transfer codings other than `chunked`.
+    codings: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -146,19 +150,23 @@ impl Answer {
                 let mut words = upper.split_once("HTTP/")?.1.split_ascii_whitespace();
                 let (version, status) = (words.next()?, words.next()?);
                 self.part = Part::Headers { is_interim: status.starts_with('1'), is_chunked: false };
-                (self.lengths, self.seen) = Default::default();
-                // A later version is to be read as the latest that is known.
-                return Some(format!("HTTP/1.{} {status} ", u8::from(version != "1.0")));
+                (self.lengths, self.seen, self.codings) = Default::default();
+                // A later version is to be read as the latest that is known, and some servers send chunks under 1.0.
+                let closes = if version == "1.0" { "\r\nconnection: close" } else { "" };
+                return Some(format!("HTTP/1.1 {status} {closes}"));
             }
             Part::Headers { is_interim: true, .. } if line.is_empty() => self.part = Part::StatusLine,
-            Part::Headers { is_chunked: true, .. } if line.is_empty() => self.part = Part::ChunkSize,
-            Part::Headers { .. } if line.is_empty() => {
-                self.part = Part::Rest;
-                match Vec::from_iter(&self.lengths)[..] {
-                    [] => {}
-                    [Some(length)] => return Some(format!("content-length: {length}\r\n")),
-                    _ => return Some(format!("{UNKNOWN_LENGTH}: 1\r\n")),
-                }
+            &mut Part::Headers { is_chunked, .. } if line.is_empty() => {
+                self.part = if is_chunked { Part::ChunkSize } else { Part::Rest };
+                let framing = match Vec::from_iter(&self.lengths)[..] {
+                    _ if is_chunked => "transfer-encoding: chunked\r\n".into(),
+                    [] => String::new(),
+                    [Some(length)] => format!("content-length: {length}\r\n"),
+                    _ => format!("{UNKNOWN_LENGTH}: 1\r\n"),
+                };
+                return Some(
+                    self.codings.iter().fold(framing, |head, coding| format!("{head}{CODING}: {coding}\r\n")),
+                );
             }
             Part::Trailers if line.is_empty() => self.part = Part::Rest,
             Part::ChunkEnd => self.part = Part::ChunkSize,
@@ -176,14 +184,16 @@ impl Answer {
                     let is_kept = NEEDED_HEADERS.contains(&&*name) && self.seen.insert(name.clone());
                     return is_kept.then(|| format!("{name}: {}", value.trim()));
                 }
-                let value = value.to_ascii_lowercase();
-                let has_effect = |coding: &&str| !["", "identity"].contains(coding);
-                let mut codings: Vec<_> = value.split(',').map(str::trim).filter(has_effect).collect();
-                // No body may be chunked twice, so a second `chunked` is a proxy's repetition.
-                let mut has_chunked = *is_chunked;
-                codings.retain(|&it| it != "chunked" || !std::mem::replace(&mut has_chunked, true));
-                *is_chunked |= *codings.last()? == "chunked";
-                return Some(format!("{name}: {}", codings.join(", ")));
+                for coding in value.to_ascii_lowercase().split(',').map(str::trim) {
+                    match coding {
+                        "" | "identity" => {}
+                        // No body may be chunked twice, so a second `chunked` is a proxy's repetition.
+                        "chunked" => *is_chunked = true,
+                        _ => self.codings.push(coding.into()),
+                    }
+                }
+                self.codings.truncate(2);
+                return None;
             }
             Part::Trailers => return None,
             _ => {

@@ -6,6 +6,15 @@ use crate::Effect;
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
+const SLOW: RequestId = RequestId(1);
+
+fn late(answer: ServiceAnswer) -> ServiceAnswer {
+    ServiceAnswer::Late(SLOW, answer.into())
+}
+
+fn answer(status: u16) -> ServiceAnswer {
+    ServiceAnswer::Effect { number: Seq(1), status, body: Bytes::new() }
+}
 
 fn at(seconds: u64) -> Time {
     Time::ZERO + Duration::from_secs(seconds)
@@ -29,7 +38,7 @@ impl Attempts {
         let real = ServiceAnswer::Effect { number: Seq(number), status: 409, body: Bytes::new() };
         let answer = Box::new(real.clone());
         let conflict = ServiceAnswer::Conflict { answer, status: 409, says_running, retry_after: None };
-        self.on_answer(at(now), self.term, conflict) == real
+        self.on_answer(at(now), self.term, conflict) == Some(real)
     }
 
     fn hand_over(&self, now: u64, from: HostId, to: HostId) -> Self {
@@ -42,8 +51,9 @@ impl Attempts {
 
 #[test]
 fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
-    assert!(elected(0).believes_conflict(1, 1, true));
-    assert!(elected(0).hand_over(1, A, B).believes_conflict(1, 1, true));
+    assert!(elected(0).believes_conflict(1, 1, false));
+    assert!(elected(0).hand_over(1, A, B).believes_conflict(1, 1, false));
+    assert!(!elected(0).believes_conflict(1, 1, true), "a gateway may have repeated the request");
     assert!(!elected(1).believes_conflict(1, 1, false));
     assert!(!elected(1).hand_over(1, A, B).believes_conflict(1, 1, false));
     let postponed = |status| ServiceAnswer::Postponed { status, retry_after: None };
@@ -51,8 +61,8 @@ fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
         (ServiceAnswer::Failed, false),
         (postponed(504), false),
         (postponed(429), true),
-        (ServiceAnswer::Awaited, true),
-        (ServiceAnswer::NoneOpen, true),
+        (ServiceAnswer::Awaited(SLOW), false),
+        (ServiceAnswer::Unhandled, true),
     ] {
         let mut source = elected(0);
         source.call(1000, 1);
@@ -64,7 +74,10 @@ fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
 #[test]
 fn a_true_conflict_is_believed_in_the_end() {
     assert_eq!([299, 300].map(|now| elected(1).believes_conflict(now, 1, false)), [false, true]);
-    assert_eq!([299, 300].map(|now| elected(1).believes_conflict(now, 1, true)), [false, true]);
+    let mut first = elected(0);
+    assert!(!first.believes_conflict(0, 1, true));
+    let mut second = first.hand_over(200, A, B);
+    assert_eq!([299, 300].map(|now| second.believes_conflict(now, 1, true)), [false, true]);
     let mut source = elected(1);
     assert!(!source.believes_conflict(1, 1, true) && source.believes_conflict(2, 1, false));
 }
@@ -114,8 +127,8 @@ fn waits_double_up_to_a_limit() {
 }
 
 #[test]
-fn a_gateway_that_has_waited_leaves_a_longer_doubt_than_one_that_answers_at_once() {
-    for (answered, believed) in [(0, 25), (3, 303)] {
+fn a_gateway_may_have_passed_a_request_on_however_soon_it_answers() {
+    for (answered, believed) in [(0, 300), (3, 303)] {
         let mut source = elected(0);
         source.call(0, 1);
         source.on_answer(at(answered), Term(1), ServiceAnswer::Postponed { status: 503, retry_after: None });
@@ -131,17 +144,41 @@ fn a_slow_request_is_doubted_until_its_host_says_that_it_has_ended() {
     for is_lost in [false, true] {
         let mut first = elected(0);
         first.call(0, 1);
-        first.on_answer(at(5), Term(1), ServiceAnswer::Awaited);
+        first.on_answer(at(5), Term(1), ServiceAnswer::Awaited(SLOW));
         let mut third = first.hand_over(6, A, B).hand_over(7, B, C);
         assert!(!third.believes_conflict(200, 1, false));
 
         let overtaken = first.state(at(200), A).unwrap();
-        if is_lost {
-            first.on_answer(at(201), Term(1), ServiceAnswer::Failed);
-        }
-        first.on_answer(at(201), Term(1), ServiceAnswer::NoneOpen);
+        let end = if is_lost { ServiceAnswer::Failed } else { answer(201) };
+        first.on_answer(at(201), Term(1), late(end));
         third.on_report(at(201), A, &first.state(at(201), A).unwrap());
         third.on_report(at(201), A, &overtaken);
         assert_eq!(third.believes_conflict(202, 1, false), !is_lost);
     }
+}
+
+#[test]
+fn a_slow_requests_answer_counts_whatever_its_repeat_is_told_and_whichever_comes_first() {
+    for real in [201, 202, 303, 422] {
+        for ends in [[answer(500), late(answer(real))], [late(answer(real)), answer(500)]] {
+            let mut source = elected(0);
+            source.call(0, 1);
+            source.on_answer(at(5), Term(1), ServiceAnswer::Awaited(SLOW));
+            source.call(6, 1);
+            let told = ends.into_iter().filter_map(|end| source.on_answer(at(7), Term(1), end));
+            let answers = told.filter(|told| matches!(told, ServiceAnswer::Effect { .. }));
+            assert_eq!(Vec::from_iter(answers), [answer(real)]);
+        }
+    }
+}
+
+#[test]
+fn an_answer_whose_body_never_comes_whole_ends_as_a_cut_one() {
+    let (mut source, cut) =
+        (elected(0), ServiceAnswer::Cut { number: Seq(1), status: 201, body: "ok".into() });
+    let told = [0, 1, 2, 3].map(|now| {
+        source.call(now, 1);
+        source.on_answer(at(now), Term(1), ServiceAnswer::Broken(cut.clone().into())).unwrap()
+    });
+    assert_eq!(told, [ServiceAnswer::Failed, ServiceAnswer::Failed, ServiceAnswer::Failed, cut]);
 }

@@ -477,7 +477,8 @@ fn the_service_is_asked_its_position_one_call_at_a_time_until_it_answers() {
         !it.actions().is_empty()
     };
     let answer = |it: &mut Harness, effects: &mut Effects, now, answer| {
-        let answer = it.host.at(ms(now), SessionId::default()).attempts().on_answer(ms(now), Term(1), answer);
+        let answer =
+            it.host.at(ms(now), SessionId::default()).attempts().on_answer(ms(now), Term(1), answer).unwrap();
         effects.on_answer(ms(now), answer);
     };
     let (it, effects) = (&mut it, &mut effects);

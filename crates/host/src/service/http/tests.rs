@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Instant;
 
 use crossbeam_channel::Receiver;
-use statite_protocol::MAX_PAYLOAD;
+use statite_protocol::{MAX_PAYLOAD, RequestId};
 use ureq::config::Config;
 use ureq::unversioned::resolver::ResolvedSocketAddrs;
 use ureq::unversioned::transport::NextTimeout;
@@ -262,6 +262,7 @@ fn service_sending(answer: impl Fn(usize) -> &'static str + Copy + Send + 'stati
 fn a_malformed_answer_is_taken_if_its_meaning_is_plain() {
     for sent in [
         "HTTP/1.1 200 OK\r\nno colon\r\nContent-Length: 2\r\n\r\nok",
+        "HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n",
         "http/1.1  200  O\x01K\r\nContent-Length: +2\r\n\r\nok",
         "\u{feff}HTTP/2 200\r\nContent-Length: 2, 2\r\nConnection: \0\r\n\r\nok",
         "HTTP/1.1 200 OK\nContent-Length: x\nTransfer-Encoding: chunked\n\n 2\nok\n0\n\n",
@@ -272,17 +273,17 @@ fn a_malformed_answer_is_taken_if_its_meaning_is_plain() {
 }
 
 #[test]
-fn an_answer_whose_body_never_comes_whole_ends_as_a_cut_one() {
+fn an_answer_whose_body_does_not_come_whole_is_reported_as_broken() {
     for (sent, body) in [
         ("HTTP/1.1 201 Made\r\nContent-Length: 9\r\n\r\nok", "ok"),
         ("HTTP/1.1 201 Made\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nok", ""),
         ("HTTP/1.1 201 Made\r\nContent-Length: -1\r\n\r\nok", ""),
         ("HTTP/1.1 201 Made\r\nTransfer-Encoding: chunked\r\n\r\nnot chunks\r\n", ""),
+        ("HTTP/1.1 201 Made\r\nTransfer-Encoding: br, chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n", ""),
     ] {
         let service = service_sending(move |_| sent);
-        (1..MOST_BROKEN_ANSWERS).for_each(|_| assert!(call(&service, &effect("/")).is_err(), "{sent}"));
-        let answer = call(&service, &effect("/")).expect(sent);
-        assert_eq!(answer, ServiceAnswer::Cut { number: Seq(7), status: 201, body: body.into() });
+        let start = ServiceAnswer::Cut { number: Seq(7), status: 201, body: body.into() };
+        assert_eq!(call(&service, &effect("/")).expect(sent), ServiceAnswer::Broken(start.into()));
     }
 }
 
@@ -317,8 +318,17 @@ fn a_slow_request_is_heard_out_whatever_its_repeat_is_told() {
         thread::sleep(Duration::from_millis([300, 0][number]));
         ["HTTP/1.0 201 Made\r\n\r\n", "HTTP/1.0 500 Duplicate key\r\n\r\n"][number]
     }));
-    let mut requests = Requests::new(Term(3), effect("/"));
-    let mut attempt = || requests.attempt(&service, (Instant::now() + Duration::from_secs(60)).into());
-    assert!(matches!(attempt(), Err(Unanswered::Silent)));
-    assert_eq!(status(attempt()), 201);
+    let (report, reports) = crossbeam_channel::unbounded();
+    let requests = Requests::new(Term(3), effect("/"), move |answer| report.send(answer).unwrap());
+    for id in [1, 2] {
+        let service = service.clone();
+        let request = move || call(&service, &effect("/")).unwrap();
+        requests.attempt(RequestId(id), Duration::from_secs(5), request).unwrap();
+    }
+    let answer = |status| ServiceAnswer::Effect { number: Seq(7), status, body: "".into() };
+    let late = ServiceAnswer::Late(RequestId(1), answer(201).into());
+    assert_eq!(
+        Vec::from_iter(reports.iter().take(3)),
+        [ServiceAnswer::Awaited(RequestId(1)), answer(500), late]
+    );
 }
