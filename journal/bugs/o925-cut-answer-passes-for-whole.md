@@ -1,18 +1,16 @@
-Open. **O925: An older app takes a cut answer for whole: a regression.**
-
-**Promise:** Q65 (no call or handler is ever changed), Q61.
-
-**Faults needed:** an app that does not import `answer_is_cut`. Four connections break in mid-body, or a body is over 64 KiB.
-
-**Harm:** the app gets status 200 and `torque 12` for `torque 1250`, or 65,536 of 70,000 bytes. **bf8c219 passes the same script** (one run): it repeats the call and gets the whole body, or gives 502.
-
-**Cause** (by reading, unless it says otherwise): `crates/host/src/service/http.rs:29,170`; `crates/host/src/service/answer.rs:52-53`; `crates/protocol/src/source/effects.rs:109-111`.
-
-**Runs at 193c9407:** two forms 5 of 5 each. The control (three breaks) passed 5 of 5.
-
-**Fix to try:** give a cut body only to a module that imports `answer_is_cut`. The case `ordinary_services:a_large_answer` demands the opposite, and must change with it.
+Fixed. **O925: an app that does not import `answer_is_cut` got 200 and "torque 12" for "torque 1250".**
 
 Found by a review of the code and the journal, and then reproduced.
 
-## Test
-`audit/cases/run cut_answer_passes_for_whole`. Line numbers above are those of `193c9407`.
+## Cause
+The fix of [O153](o153-long-answer-and-expired-client.md) gave a cut body to every app.
+
+## Fix
+Such an app gets a sentence in place of the body, and 502 in place of a success. The membrane decides as it calls the handler, so this also covers upgrades, retries and restored rejections.
+The log keeps the true status, and a revision on the tape keeps earlier turns as they ran. The JavaScript runtime always imports the call, and passes it on as `cut`.
+
+## Cost
+An app that reads only the status, and does not import the call, is told 502 for a long or broken success.
+
+## Tests
+`audit/cases/run O925`. `ordinary_services:a_large_answer` demanded 200 of an app that could not tell. It now demands that of one that can.

@@ -1,21 +1,17 @@
-Open. **O927: The upgrade changes WASI under running commands, and CHANGELOG.md does not say so.**
+Partly fixed. **O927: the upgrade from `bf8c219` changed WASI under running commands.**
 
-**Promise.** Q130, Q78; CHANGELOG.md's table of changes that can break a program has no such row.
+Found by the tester of the operator's tools. One that polled its output with `POLLIN | POLLOUT` failed every input. One that closed a stream over its output went mute.
 
-**Trigger.** A command that serves under bf8c219, and the documented upgrade. No fault.
-1. It calls `poll` on standard output with `POLLIN | POLLOUT`, which is valid POSIX. The descriptor is open; commands.md gives `EBADF` only for one that is not.
-2. It wraps descriptor 1 in a stream and closes that after each answer. That is sloppy, but bf8c219 ignored the close.
+## Cause
+A revision on the tape protects only the replay of old turns. New turns of an old program get the new rules.
 
-**Harm.** 1: the call now fails, so this program fails every input and the session is suspended. 2: inputs are still acknowledged, the session shows as `serving`, and no output comes again.
-A command has no export, so `session upgrade` cannot carry its state into a mended build (by reading; not tried).
+## Fix
+A poll fails only for a descriptor that is not open, as the manual says.
 
-**Cause.** `Revision::Descriptors` protects only the replay of old turns: `Tape::has` is always true while recording (`crates/membrane/src/tape.rs:183`). See `calls/wasi/poll.rs:88` and `calls/wasi/files.rs:229`.
+The close is still open. Ignoring it for everyone would undo [O158](o158-conformance.md), and no stored state says under which release a session began.
 
-**Runs.** 4 of 4 for each. Control: 0 of 4.
+## Cost
+None.
 
-**Fix to try.** Keep the earlier rules for sessions that began under them (a flag in the converted header). At least let a poll fail only for a descriptor that is not open, and list the change.
-
-Found by the tester of the operator's tools.
-
-## Test
-`audit/cases/run upgrade_breaks_a_running_command`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O927`, from saves that `bf8c219` wrote. The close is marked as expected to fail.

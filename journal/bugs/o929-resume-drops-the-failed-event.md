@@ -1,18 +1,18 @@
-Open. **O929: `resume` drops the answer or timer on which the app failed.**
-
-**Promise:** Q100; docs/sessions.md:67. docs/app-interface.md says the opposite, so the two pages disagree.
-
-**Faults needed:** the app traps on an effect's answer or on a timer. It is upgraded to a fixed version and resumed.
-
-**Harm:** the event never reaches the app, so it never learns what became of an applied effect. `resume` says only "is serving".
-
-**Cause** (by reading, unless it says otherwise): `crates/protocol/src/machine.rs:436` uses the event up.
-
-**Runs at 193c9407:** two forms 5 of 5 each. The control passed 5 of 5.
-
-**Fix to try:** keep the event and try it again at `resume`, with a flag to drop it.
+Partly fixed. **O929: `resume` dropped the answer or timer on which the app had failed, and did not say so.**
 
 Found by a review of the code and the journal, and then reproduced.
 
-## Test
-`audit/cases/run resume_drops_the_failed_event`. Line numbers above are those of `193c9407`.
+## Cause
+Only an app with `statite_retry` had its failed events kept.
+
+## Fix
+They are kept for other apps too, and tried once more after the resumption, which `resume` says. The failed turn's tape begins with a mark for this, so earlier logs replay as they ran.
+
+An event that fails again is dropped, and is logged as a failed turn. It would be better to suspend again and drop it only on a flag, which needs a new field in the operator's request.
+An app with `statite_retry` that holds all of its inputs back still has the event dropped, and fails those inputs.
+
+## Cost
+Resuming an app that is not mended costs one more failed turn, which counts towards the next suspension.
+
+## Tests
+`audit/cases/run O929`, and `an_event_whose_turn_failed_reaches_the_next_version_unless_the_log_has_it_as_dropped`.

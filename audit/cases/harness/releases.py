@@ -20,6 +20,8 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -139,12 +141,19 @@ def write(version: str, has_javascript: bool) -> None:
     subprocess.run(["tar", "-I", "xz -9e", "-cf", archive, "--sort=name", "--numeric-owner", "-C", data, "."], check=True)
 
 
-if __name__ == "__main__":
+@contextmanager
+def recording() -> Iterator[None]:
+    """Stands in for the runner of cases while a release writes its data."""
     home = Path(tempfile.mkdtemp())
     try:
         machine.enter(home)
-        write(sys.argv[1], "--javascript" in sys.argv)
+        yield
     finally:
         for program in machine.programs:
             program.kill()
         shutil.rmtree(home, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    with recording():
+        write(sys.argv[1], "--javascript" in sys.argv)

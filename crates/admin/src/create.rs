@@ -97,6 +97,9 @@ impl Operator {
 
     /// The same without waiting. A founder answers before it has synced anything, so a restart may yet lose the session.
     pub fn begin_creating(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {
+        if new.args.len() > statite_protocol::MAX_PAYLOAD {
+            return Err(OperatorError::LongArguments(new.args.len()));
+        }
         let spec = self.choose_founders(new, |_, _| Ok(()))?;
         self.found(spec, |spec| Call::Node(Request::Found(spec)))
     }

@@ -54,6 +54,8 @@ pub enum OperatorError {
     Bind(#[from] BindError),
     #[error("this needs an operator's credential, and the one given is that of {0}")]
     NotAnOperator(Identity),
+    #[error("the arguments have {0} bytes, but an app can be given at most {most}; put the rest in an asset", most = statite_protocol::MAX_PAYLOAD)]
+    LongArguments(usize),
     #[error("host {} does not answer; check that it runs, and its address in the cluster file", .0.number())]
     Unreachable(ProcessId),
     #[error("station {0} does not answer; check that it runs, and that a host in range of its site does")]

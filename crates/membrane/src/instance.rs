@@ -7,8 +7,11 @@ use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, Wa
 
 use crate::{
     Program, abi, failure::Failure, load::names, membrane::Membrane, process::Unwinder, stack::STACK_BUDGET,
-    unfinished::Retry,
+    tape::Revision, unfinished::Retry,
 };
+
+/// A service's own 502 is repeated, so an app sees this status only in place of a success that it cannot be given.
+const BAD_GATEWAY: u16 = 502;
 
 type Handler<Params> = Option<TypedFunc<Params, ()>>;
 
@@ -27,6 +30,7 @@ pub(crate) struct Instance {
     main: Handler<()>,
     /// Only a command has one.
     unwinder: Option<Arc<Unwinder>>,
+    can_tell_cut_answers: bool,
     globals: Vec<Global>,
     depth: Global,
 }
@@ -60,6 +64,7 @@ impl Instance {
             collect: handler(store, instance, abi::COLLECT.name)?,
             main: handler(store, instance, abi::MAIN.name)?,
             unwinder: is_command.then(|| Unwinder::new(store, instance, depth)).transpose()?,
+            can_tell_cut_answers: module.imports().any(|import| import.name() == "answer_is_cut"),
             globals,
             depth,
         })
@@ -86,9 +91,15 @@ impl Instance {
                 self.call(store, &self.collect, ())
             }
             Event::Timer { id } => self.call(store, &self.timer, *id),
-            Event::Answer { effect, status, body } | Event::CutAnswer { effect, status, body } => {
-                store.data_mut().turn.is_answer_cut = matches!(event, Event::CutAnswer { .. });
-                self.call(store, &self.answer, (effect.0, u32::from(*status), body.len() as u32))
+            Event::Answer { effect, status, .. } | Event::CutAnswer { effect, status, .. } => {
+                let (Membrane { turn, tape, .. }, mut status) = (store.data_mut(), *status);
+                turn.is_answer_cut = matches!(event, Event::CutAnswer { .. });
+                if turn.is_answer_cut && !self.can_tell_cut_answers && tape.has(Revision::WholeAnswers)? {
+                    turn.payload = format!("the service answered {status}, with a body that was too long, broke off or was not kept").into();
+                    status = if status < 300 { BAD_GATEWAY } else { status };
+                }
+                let len = turn.payload.len() as u32;
+                self.call(store, &self.answer, (effect.0, u32::from(status), len))
             }
             // Both versions are called: the old one to export its data, and then the new one to import it, in place of its start.
             Event::Upgrade { .. } if store.data().turn.exported.is_some() => {
@@ -118,7 +129,7 @@ impl Instance {
                 }
                 self.call(store, &self.retry, -1)?;
                 self.handle(store, &event)?;
-                true
+                self.can_retry()
             }
             Retry::GiveUp => false,
             Retry::Step { failures } => self.call(store, &self.retry, failures.min(2) as i32)? != 0,

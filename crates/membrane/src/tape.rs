@@ -34,10 +34,23 @@ pub(crate) enum Revision {
     First = 9,
     /// Any descriptor can be closed, a poll checks its descriptors, and a path leads only through directories.
     Descriptors = 17,
+    /// An app that cannot ask whether an answer is cut is given none of such a body.
+    WholeAnswers = 18,
+    /// Only a failed turn has this, as its first byte. Its event is kept, although the app has no `statite_retry`.
+    KeptEvent = 19,
+    /// A poll of an open descriptor succeeds, even if that is open only in the other direction.
+    OpenPolls = 20,
+    /// An upgrade passes on the events that were kept after their turns failed.
+    InheritedEvents = 21,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.
 pub const FIRST_REVISION: u8 = Revision::First as u8;
+
+/// `tape` is that of a failed turn.
+pub(crate) fn keeps_event(tape: &[u8]) -> bool {
+    tape.first() == Some(&(Revision::KeptEvent as u8))
+}
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +80,7 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
     let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
     std::iter::from_fn(move || {
         while let [tag, rest @ ..] = tape
-            && (Revision::Inodes as u8..=Revision::Descriptors as u8).contains(tag)
+            && (Revision::Inodes as u8..=Revision::InheritedEvents as u8).contains(tag)
         {
             tape = if *tag == Kind::Gone as u8 { rest.get(size_of::<u64>()..)? } else { rest };
         }
@@ -117,7 +130,7 @@ impl Tape {
         self.bytes.clear();
         self.bytes.extend_from_slice(recorded);
         self.revisions.clear();
-        self.played = Some(usize::from(self.is_of_first_revision()));
+        self.played = Some(usize::from(self.is_of_first_revision() || keeps_event(recorded)));
     }
 
     pub fn is_of_first_revision(&self) -> bool {

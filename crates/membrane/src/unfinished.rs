@@ -2,7 +2,8 @@
 //!
 //! They are acknowledged with their first turn, so a failure is reported to the client by itself. And they may be
 //! waiting for a timer or an answer whose turn fails. That event is then not dropped, but given to the app again to be
-//! handled in steps, a turn for each, so that only the step at fault fails.
+//! handled in steps, a turn for each, so that only the step at fault fails. An app without `statite_retry` is given the
+//! event again in one turn.
 //!
 //! An input cannot be given again, since its client has been told that it failed. So an app whose input wakes others
 //! ends that turn first, and has the rest run as steps.
@@ -54,8 +55,18 @@ impl Unfinished {
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);
         } else if is_awaited && (self.inputs > 0 || !held_inputs) {
-            self.events.push_back(event.clone());
+            self.keep(event);
         }
+    }
+
+    pub fn keep(&mut self, event: &Event) {
+        self.events.push_back(event.clone());
+    }
+
+    /// What the app's next version takes over: the events that this one has not taken, each with a fresh attempt.
+    pub fn for_next_version(mut self, has_timers: bool) -> Self {
+        self.events.retain(|event| has_timers || !matches!(event, Event::Timer { .. }));
+        Self { events: self.events, ..Self::default() }
     }
 
     pub fn undo_failure(&mut self, event: &Event) {

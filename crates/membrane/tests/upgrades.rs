@@ -151,3 +151,35 @@ fn an_app_that_never_started_needs_neither_handler_and_the_new_version_gets_the_
     record(&mut wasm, &upgrade).unwrap();
     assert_eq!(record(&mut wasm, &start()).unwrap().said(), [7]);
 }
+
+#[test]
+fn an_event_whose_turn_failed_reaches_the_next_version_unless_the_log_has_it_as_dropped() {
+    let on_timer = |body| format!(r#"(func (export "statite_timer") (param i64) {body})"#);
+    let old = version("", &(on_timer("(drop (call $clock)) unreachable") + EXPORT));
+    let new = version("", &(on_timer("(call $say (local.get 0))") + &importing(TAKE)));
+    let timer = Event::Timer { id: 5 };
+    let ((mut source, upgrade), mut tape) = (running(&old, &new, Engine::Winch), Vec::new());
+    let trap = source.record(&timer, &mut tape, &mut Vec::new()).unwrap_err();
+    assert_eq!(running(&old, &new, Engine::Winch).0.replay_failed(&timer, &tape), Err(trap));
+
+    for (tape, handled) in [(&tape[..], vec![5]), (&tape[1..], vec![])] {
+        let (mut follower, _) = running(&old, &new, Engine::Winch);
+        follower.on_failure(&timer, tape);
+        record(&mut follower, &upgrade).unwrap();
+        let mut moved = restored(&new, Engine::Cranelift, &follower.image().unwrap());
+        let next = Event::Timer { id: moved.next_timer().unwrap().0 };
+        assert_eq!(record(&mut moved, &next).unwrap().said(), handled);
+        assert!(!moved.holds_inputs());
+    }
+
+    let [mut source, mut follower] = [(); 2].map(|()| running(&old, &new, Engine::Winch).0);
+    [&mut source, &mut follower].into_iter().for_each(|copy| copy.on_failure(&timer, &tape));
+    let mut earlier = Vec::new();
+    statite_membrane::readings(&record(&mut source, &upgrade).unwrap().tape)
+        .for_each(|it| it.append_to(&mut earlier));
+    replay(&mut follower, &upgrade, &earlier).unwrap();
+    assert!(
+        source.holds_inputs() && !follower.holds_inputs(),
+        "an earlier release's upgrade dropped the event"
+    );
+}

@@ -73,6 +73,6 @@ fn redo(app: &mut impl App, data: &Bytes) -> Option<()> {
     for (event, length) in &recording.turns {
         app.redo(event, tape.split_off(..*length as usize)?).ok()?;
     }
-    recording.notes.iter().filter_map(|note| note.discarded_event()).for_each(|event| app.discard(&event));
+    recording.notes.iter().for_each(|note| note.consume_event(app));
     Some(())
 }

@@ -10,6 +10,7 @@ use crate::{
     Capability, ImageError, Program, SystemBindings, abi,
     failure::{Failure, explain},
     membrane::{Membrane, Turn},
+    tape::Revision,
 };
 
 impl Wasm {
@@ -99,8 +100,18 @@ impl Wasm {
         }
         state.files.clear();
         state.closed = 0;
-        (state.holds_inputs, state.unfinished) = Default::default();
-        if !new.membrane().grants(Capability::Timers) {
+        let has_timers = new.membrane().grants(Capability::Timers);
+        (state.holds_inputs, state.unfinished) = (false, state.unfinished.for_next_version(has_timers));
+        if state.unfinished.is_retrying()
+            && !self
+                .membrane()
+                .tape
+                .has(Revision::InheritedEvents)
+                .map_err(|failure| explain(&failure.into(), None))?
+        {
+            state.unfinished = Default::default();
+        }
+        if !has_timers {
             state.timers = Default::default();
         }
         new.membrane().state = state;

@@ -100,6 +100,11 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             resume.bar.is_empty(),
             "clients can be barred only after a recovery, and {name} is not in one"
         );
+        if let Some(State::Suspended { event, .. }) = session.state() {
+            out.say(&format!(
+                "{name} failed on {event}. A timer, an answer or a joining is tried once more, and is dropped if it fails again"
+            ));
+        }
     } else if session.state() != Some(&State::Serving) {
         bail!("{name} cannot be resumed: {}", describe(&session));
     } else if let Some(source) = session.source().filter(|_| resume.accept_loss) {

@@ -85,7 +85,11 @@ impl Subscription {
         let ([kind], subject) = (self.field(8), u32::from_le_bytes(self.field(16)));
         let is_bad = (kind == READ && !files::can_read(membrane, subject))
             || (kind == WRITE && !files::can_write(membrane, subject));
-        if is_bad && membrane.tape.has(Revision::Descriptors)? {
+        let is_open = files::can_read(membrane, subject) || files::can_write(membrane, subject);
+        if is_bad
+            && !(is_open && membrane.tape.has(Revision::OpenPolls)?)
+            && membrane.tape.has(Revision::Descriptors)?
+        {
             return Ok(Readiness::BadDescriptor);
         }
         let bytes = match kind {
