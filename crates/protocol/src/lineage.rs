@@ -3,10 +3,12 @@
 //! Old disks can bring back a crew that the session has left. Two crews of one session can then use the same terms,
 //! so positions do not say which of them holds more. Their recoveries do: each crew lists its own.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, MemberId, Position, Rank, Term};
+use crate::{Crew, HostId, MemberId, Position, Rank, Term};
 
 /// What one host can show of a session, from its log or its tombstone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +71,16 @@ impl Crew {
     /// Whether this crew's log lacks something that `other` may have acknowledged, up to `position` in its own.
     /// Whoever holds that may hold the only copy.
     pub fn lacks_work_of(&self, other: &Self, position: Position) -> bool {
-        self.lacks(other, other.served_end().map_or(position, |end| end.min(position)))
+        self.lacks(other, other.work_through(position))
+    }
+
+    /// The same, whether or not an operator has accepted the loss.
+    pub(crate) fn has_left_out_work_of(&self, other: &Self, position: Position) -> bool {
+        self.has_left_out(other, other.work_through(position))
+    }
+
+    fn work_through(&self, position: Position) -> Position {
+        self.served_end().map_or(position, |end| end.min(position))
     }
 
     /// Whether a position may be of a history that this crew's recoveries left out, as that of a base is when logs
@@ -78,6 +89,14 @@ impl Crew {
         let is_close = self.is_close_to(it.term, term);
         let follows = |recovery| is_close && (recovery..=term).contains(&it.term);
         self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
+    }
+
+    /// Whether a confirmed recovery has left out this mark, and no operator has accepted that. Its rank does not show it.
+    pub(crate) fn has_lost_mark(&self, mark: Rank) -> bool {
+        mark.generation < self.confirmed
+            && mark.end.term >= self.exact_from
+            && self.omits(mark.generation, mark.end)
+            && !self.accepts_omitting(mark.generation, mark.generation)
     }
 
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
@@ -115,6 +134,15 @@ impl Crew {
         ended.as_ref().is_some_and(|it| it.progress.is_some()) && !other.has_recovery(self.confirmed)
     }
 
+    /// Whether the tombstone proves that this crew is closed, once these hosts have shown one. A close by force may have
+    /// reached only a minority, while the others served on. A copy is made only on this proof.
+    pub(crate) fn is_closed_by(&self, tombstone: &Tombstone, shown_by: &BTreeSet<HostId>) -> bool {
+        tombstone.ending.is_some()
+            && (tombstone.progress.is_some()
+                || tombstone.is_copy()
+                || self.majority(|voter| shown_by.contains(&voter.host())))
+    }
+
     /// Whether the close knows nothing of this crew's confirmed recovery. One by force may have been meant for this crew
     /// all the same, but an operator can repeat a close, and cannot undo a deletion.
     pub(crate) fn has_outlived_close(&self, tombstone: &Tombstone) -> bool {
@@ -138,7 +166,11 @@ impl Crew {
 
     /// Whether this crew's log has left out this position of `other`'s, with or without an operator's consent.
     pub(crate) fn has_left_out(&self, other: &Self, position: Position) -> bool {
-        let recovery = other.recovery_before(position);
+        self.omits(other.recovery_before(position), position)
+    }
+
+    /// `recovery` is the last one before `position` in the log that has it.
+    fn omits(&self, recovery: Term, position: Position) -> bool {
         !self.has_recovery(recovery) || self.gap_after(recovery).is_some_and(|(end, _)| position > end)
     }
 
@@ -148,12 +180,16 @@ impl Crew {
     /// them the terms of two histories say nothing of theirs.
     pub(crate) fn has_given_up(&self, other: &Self, position: Position) -> bool {
         let recovery = other.recovery_before(position);
-        let is_accepted = if self.has_recovery(recovery) {
+        self.accepts_omitting(recovery, other.rank().generation) && self.omits(recovery, position)
+    }
+
+    /// Whether an operator's consent covers what followed `recovery` in a log that reached `generation`.
+    fn accepts_omitting(&self, recovery: Term, generation: Term) -> bool {
+        if self.has_recovery(recovery) {
             self.gap_after(recovery).is_some_and(|(_, term)| term <= self.loss_accepted)
         } else {
-            self.loss_accepted > other.rank().generation.max(Term::FIRST_GENERATION)
-        };
-        is_accepted && self.has_left_out(other, position)
+            self.loss_accepted > generation.max(Term::FIRST_GENERATION)
+        }
     }
 
     /// Whether `writer`'s host has become a voter of this crew under an identity that its disk, on which `stored` is

@@ -202,8 +202,19 @@ fn it_follows_a_newer_crew_and_asks_everyone_in_it_afresh() {
 
 #[test]
 fn an_ending_that_one_host_reports_is_not_forgotten_for_anothers_answer() {
-    let answers = [Some(CloseRecord::Original), None].map(|ending| Some(retired(three(), ending)));
+    let progress = Some(crate::Progress::of(&crate::Ledger::default()));
+    let committed = Holding::Retired(Tombstone { progress, ..Tombstone::forced(three(), None, None) });
+    let answers = [Some(committed), Some(retired(three(), None))];
     assert!(matches!(Asker::new(three(), false).finds(answers), Some(Finding::Ended(_))));
+}
+
+#[test]
+fn a_close_that_was_never_committed_is_believed_only_from_a_majority() {
+    let forced = || Some(retired(three(), Some(CloseRecord::Original)));
+    for is_alive in [false, true] {
+        let ends = |answers| matches!(Asker::new(three(), is_alive).finds(answers), Some(Finding::Ended(_)));
+        assert!(ends([forced(), forced()]) && !ends([forced(), nothing(2)]));
+    }
 }
 
 #[test]
@@ -389,4 +400,29 @@ fn a_log_that_is_not_damaged_is_never_passed_over_for_lack_of_a_base() {
     let ahead = HeldLog { readable_after: Index(15), ..held(at(1, 20), false) };
     let finding = Asker::new(three(), false).finds([recovered(1, ahead), disk(2, at(1, 8), true)]);
     assert!(matches!(finding, Some(Finding::Lost)));
+}
+
+/// R330. Host 1's disk is empty, so the outgoing half has a majority only with host 2's. That has missed the
+/// confirmation of the crew's own recovery, or has joined an attempt from a shorter log.
+#[test]
+fn an_outranked_log_of_an_unconfirmed_recovery_does_not_lead_and_is_still_whole() {
+    let first = recovered_crew(at(0, 2), 1);
+    let joint = Crew {
+        gaps: first.gaps.clone(),
+        reformed: first.reformed,
+        confirmed: first.reformed,
+        ..joint_crew(at(1, 7))
+    };
+    for (unconfirmed, end) in [(first, at(1, 4)), (recovered_crew(at(0, 2), 5), at(5, 3))] {
+        let holds = |host, stored: &Crew, end| {
+            let (log, stored) = (held(end, true), Box::new((stored.clone(), member(host))));
+            Some(Holding::Recovered { crew: joint.clone(), log, spare: restarted(host), stored })
+        };
+        let empty = Some(Holding::Nothing { spare: restarted(1) });
+        let answers = [empty, holds(2, &unconfirmed, end), holds(3, &joint, at(1, 8))];
+        let Some(Finding::Reform(crew)) = Asker::new(joint.clone(), false).finds(answers) else {
+            panic!("it does not re-form beside a log that ends at {end}");
+        };
+        assert_eq!(crew.gaps.last().unwrap().0, at(1, 9));
+    }
 }

@@ -171,6 +171,7 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn set_aside(&mut self, left_out: Box<LeftOut>) {
         let end = (!self.host().transfers_stalled).then_some(left_out.end);
+        self.host().set_aside.extend(end);
         self.host().disk.set_aside.extend(end);
         self.answer(Input::SetAside { session: left_out.spec.id(), end });
     }
@@ -202,9 +203,9 @@ impl statite_simhost::Host for Surroundings<'_> {
     }
 
     fn report(&mut self, report: JobReport) {
+        assert!(self.stage.may_diverge || !matches!(report.report, CopyReport::Diverged(_)), "{report:?}");
         let (now, host) = (Duration::from_millis(self.stage.now), self.host());
         let ends = match &report.report {
-            CopyReport::Diverged(_) => panic!("{report:?}"),
             CopyReport::Ran { usage, .. } | CopyReport::Replayed { usage, .. } => {
                 host.reports.back().map_or(now, |&(ends, _)| ends) + usage.busy
             }
