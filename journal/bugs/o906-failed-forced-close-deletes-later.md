@@ -15,7 +15,7 @@ Found by a review of the code and the journal, and then reproduced.
 ## Fix
 `Crew::is_closed_by` decides for both recoveries and the repair of tombstones. A tombstone with no committed close behind it needs a majority of the crew, and until then counts as an empty disk. The command had the same mistake at stations: one that it reached was told to have the session deleted. Stations now record only a close, which deletes nothing, until the command has succeeded.
 
-The first attempt also asked a majority for copied tombstones, and a story of a closed session that loses its tombstones one by one failed. A copy is made only on a majority's word, so one is enough.
+The first attempt also asked a majority for copied tombstones, and a story of a closed session that loses its tombstones one by one failed. A copy is made only on a majority's word, so one is enough. It also left a session on hosts that returned after a close which every station had recorded. One tombstone is now enough once a station says that the session is discarded.
 
 ## Cost
 One more round to the stations. After a failed close, the other hosts keep their data until the close is repeated.
@@ -23,3 +23,4 @@ One more round to the stations. After a failed close, the other hosts keep their
 ## Test
 `audit/cases/run failed_forced_close_deletes_later`. Line numbers above are those of `193c9407`.
 Also `one_voters_tombstone_does_not_delete_what_the_others_acknowledged`.
+`without_stations_that_close_is_not_certain_until_they_have_returned` demanded the deletion after a failed close. It now demands that the data is kept until the close is repeated.

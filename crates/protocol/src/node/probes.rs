@@ -18,8 +18,13 @@ impl Node {
     ) {
         self.look_for_later_owner(now, from, session, &answer);
         if let Some(evidence) = &answer.evidence {
-            if let Some(tombstone) = self.superseded_by(evidence, session) {
+            // One tombstone is enough once the close is known to have succeeded.
+            let discarded = evidence.ended.clone().filter(|_| self.discarded.contains(&session));
+            if let Some(tombstone) = self.superseded_by(evidence, session).or(discarded) {
                 return self.retire(now, session, tombstone);
+            }
+            if let Some(it) = self.recovered_replicas.get_mut(&session).filter(|_| evidence.ended.is_some()) {
+                it.station_facts.refresh(&mut self.host.at(now, session), it.metadata.spec.site);
             }
             self.on_contradiction(now, from, session, evidence);
         }

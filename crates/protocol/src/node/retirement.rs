@@ -72,6 +72,7 @@ impl Node {
         ctx.need(Need::Forget(session));
         ctx.notice(Notice::Retired);
         self.contradictions.remove(&session);
+        self.discarded.remove(&session);
         self.tombstones.insert(session, tombstone);
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Node;
 use super::replica::Replica;
 use crate::wire::{FromStation, PeerBody, ToStation};
-use crate::{Action, HostId, SessionId, StationId, StationList, StationRecord, Time};
+use crate::{Action, End, HostId, SessionId, StationId, StationList, StationRecord, Time};
 
 /// How long a host is passed a station's answers after it last asked.
 const RELAY_LIFE: Duration = Duration::from_secs(2);
@@ -54,6 +54,9 @@ impl Node {
         record: StationRecord,
         relay: Option<HostId>,
     ) {
+        if record.facts.end == End::Discarded && self.identity(session).is_some() {
+            self.discarded.insert(session);
+        }
         if let Some(Replica { source: Some(source), wake, .. }) = self.replicas.get_mut(&session) {
             *wake = now;
             source.on_record(&self.host.at(now, session), from, record, relay);
