@@ -1,0 +1,66 @@
+*This is about commit `b38d524f`, which [was never released](../README.md).*
+
+Open. **T12: a client is refused with no fault if its own traffic fills a long queue on a slow link.** Promise 11 forbids that. Nothing is lost, and the refusal ends by itself.
+It could happen before, and the fix of [T4](../../bugs/t4-no-answer-behind-a-backlog.md) made it more common. It is fixed for one client on a steady link of 1 Mbit/s or more, with payloads of any size.
+
+## How it showed
+Found by a tester of the fix of T4.
+
+A client offers, or asks for, about 6 s of its link's capacity at once. Each row is one run, but for the first.
+
+| Link | Queue | Refusals before T4's fix | After it |
+|---|---|---|---|
+| 1 Mbit/s up | 2 s | None in three runs | 1 to 3 in each of four |
+| 1 Mbit/s up | 1 s | 2, with 4 handovers | 7, with 4 |
+| 4 Mbit/s up | 1 s | None, with 4 handovers | 10, with 8 |
+| 4 Mbit/s down | 1 s | 2, with 3 handovers | 6, with 3 |
+| 10 Mbit/s down | 1 s | 1 | 2 |
+| 10 Mbit/s up | 1 s | None | None |
+| 4 Mbit/s, either way | 0.1 s | None | None |
+
+## Cause
+Each end kept up to 256 KiB in flight, however slow the link. Below about 6 Mbit/s, that delayed hellos or their answers by over 350 ms.
+The client takes that for a fault, and behind its backlog no new input is served in time.
+
+## Fix
+A stream's window is now what the link has been seen to carry in its shortest round trip plus 100 ms (`protocol/src/stream/window.rs`). It starts at 12 KiB, and on a fast link is whole after two round trips.
+A handover does not start it again: the client keeps its own, and passes the source's on in its hellos.
+
+That alone left two routes, which runs with other links showed:
+
+- A source holds a client's inputs while 4 MiB of its outputs are unconfirmed. The client excused that only if it had left them unconfirmed itself, and now does so too while they keep arriving.
+- A hello that a report had overtaken made the source send its whole window again. It now does so only if the hello has no more outputs than the one before.
+
+A third route showed in virtual time. With 5% of packets lost, hellos took 400 to 840 ms on a link that was full one way only. A repeat moved the time from which the link's rate was measured, so the window grew too large.
+A small item was also repeated again while its first repeat was still in the queue. The rate is now measured from an item's first sending, and every repeat carries a probe number.
+
+Two more were [fixed later](../slow-links.md): a payload that delays a hello by itself, and repeats that filled a link which several clients shared.
+
+**Still open:**
+
+- Clients that begin their backlogs together each send 12 KiB at once. Of four on 1 Mbit/s, some were refused in two runs of ten on an overloaded machine. Before, each was refused five times.
+- Below about 0.6 Mbit/s, the refusal is due before two payloads of 64 KiB have been timed. The case `with_an_input_that_takes_five_seconds` shows it at 0.1 Mbit/s, and is expected to fail.
+- A link that suddenly becomes slower is sent one window of the old size.
+- A link that is full both ways was once refused if the session moved meanwhile, or if it lost 5% of its packets. Those runs were not repeated. In virtual time its hellos under loss now take under 200 ms at 1 and 2 Mbit/s.
+
+Not chosen: to count any acknowledgement as an answer, which is T4 again. Nor to have the source advance its echo whenever inputs arrive, since a link that is cut ahead of the queue would then go unanswered for over 2 s.
+
+## Cost
+One more byte in `Hello` and in `Emit`, in version 4 of the connections. A client's first burst of over 12 KiB takes up to two more round trips, each way. A long path can
+carry less than it did: [T15](t15-window-shrinks-on-a-longer-path.md).
+
+The pause was compared only on an overloaded machine, with debug builds at the reference rate. Over 33 handovers each, its median was 13 ms before and 15 ms after, and its p95 63 ms and 40 ms.
+
+## Tests
+In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. The two with payloads that take half a second each were refused too, and now passed ten runs of ten.
+`silences_that_a_slow_link_explains_are_no_fault` and `repeats_do_not_fill_a_link_that_many_share` have the later routes.
+
+`a_burst_fills_a_link_without_delaying_hellos_as_a_fault_would` runs in virtual time, and fails with a fixed window. `a_client_takes_both_windows_to_the_next_source` and `a_new_source_sends_as_much_at_once_as_the_last_one_did` have the handover.
+The route under loss is `a_lossy_link_gets_no_longer_a_queue`, which failed without its fix. The other routes are `a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage` and `a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees`.
+
+The stories in `batches.rs` need 64 KiB of inputs to arrive at once. Their client now sends one large input beforehand, and they expect the same batches.
+
+## Attacks
+Links of 1 to 10 Mbit/s with queues of 1 or 2 s were given 5 s of work in payloads of 1 or 8 kB, upwards, downwards and both ways: seven kinds of run. Without the fix each was refused, and at least four of them also moved the session. With it none was, in two runs of each.
+A rise in delay broke the fix, which is T15. A round trip of 150 ms from the start carried 600 kB a second, and 300 kB got through 40 ms of jitter or a tenth of the packets lost, with no refusal.
+After the third route's fix, real streams with 3% of loss and 5% of repeats, and then on 4 Mbit/s with a queue of 1 s, were not refused, even across moves.

@@ -1,0 +1,56 @@
+*This is about commit `b38d524f`, which [was never released](README.md).*
+
+# Commands on many sessions
+
+600 sessions cannot be upgraded by hand, and a shell loop neither stops well nor knows what it has missed. [sessions.md](../../docs/sessions.md) describes the commands.
+
+## Choices
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| What runs for each session | The function that the command on one session and the API call | A faster path for many | Saves and closes are full of rules against loss |
+| How a second run carries on | It asks the sessions what is left | A file of progress, or a controller in the cluster | That works from any machine, and also finds sessions that were created meanwhile |
+| How fast it starts | One alone, and one more at once for each that ends | All 32 at once, or fixed batches | A bad version hits one session, and no slow one holds up a batch |
+| What limits it | 256 MiB of state at a time on each host | One session for each site | Neighbouring sites share hosts, and small sessions need not wait |
+| A session that cannot be seen | Fails the command, after the others are done | Being left out | "All done" would be a wrong answer |
+
+Only saves need a record, since a session does not know where it was saved. A rerun that skipped every whole save in the directory would make a nightly job do nothing after its first night.
+So a finished directory is refused, an unfinished one counts for six hours, and each save that is skipped is verified first.
+
+## Times
+
+From `benches/constellation/run.py`, with 3% of the hosts dead, and sessions of 64 KiB spread unevenly over 40 sites. Each column is one run. Where there are two figures they are the median and the worst.
+After the creates, the upgrade and the drain, every session is sent an input and must count all earlier ones. None was wrong.
+
+| Seconds | 256 hosts, 80 sessions. Debug build, 12 cores of a busy machine | 1,600 hosts, 600 sessions. Release build of `071d28bc`, 32 cores |
+|---|---|---|
+| Create one, by command | 0.30, 0.42 | 0.25, 2.04 |
+| Create one, by API | 0.17, 1.99 | 0.15, 1.91 |
+| Create all, 16 at once, by command | 8.0 | 21.1 |
+| The same by API | 7.7 | 11.5 |
+| Repeat a create, by API | 0.02 | 0.02 |
+| List, by command and by API | not run; 0.18 | 0.17; 0.04 |
+| Token, by command and by API | not run; 0.01 | 0.09; 0.01 |
+| Close one, by API | 0.13, 2.10 | 0.14, 2.10 |
+| `upgrade --all` | 1.7 | 5.6 |
+| `save --all` | 3.4 | 15.2 |
+| `close --all` | 1.5 | 3.2 |
+| Drain the busiest plane | 1.9, with 17 sources | 3.5, with 86 |
+
+The links are loopback, so these leave out light time. Sessions of 256 MB were not tried. The API is faster than the commands because it keeps its sky and its connections.
+A create needs about ten round trips and four syncs, which is some 20 ms here. Most of the other 130 ms is one wait between polls, of 100 ms.
+
+A debug build of 1,600 hosts on 12 cores of a busy machine took 114 s for 600 creates. A profile of a like run gave the API's threads 5% of those cores, and the hosts and stations nearly all the rest. In such runs a create sometimes got a 503 because a founder did not answer in time.
+
+## What was tried
+
+- **A close asks the last source for its tombstone first.** A session without clients is deleted as soon as it has closed, and the command would then ask every host for it, twice. This was found by reading, and not timed by itself.
+- **Reading again only at sites that could not vouch** (`d8965f08`, reverted). A create reads all 80 stations up to four times, and this should have made that about two. With 256 hosts on a busy machine, alternating, 48 creates took 11 to 47 s with it and 5 to 6 s with an older build.
+  The two builds also differed in how they dial, so the cause is not known. The target was met without it.
+
+## Left alone
+
+- Polling every 100 ms, since the targets are met five times over and more.
+- A session that is created on the old version during `upgrade --all` is not upgraded until the next run.
+- A drain is only in a host's memory, so a host of the plane that restarts takes sessions again.
+- On a starved machine, 14 of 336 closes outlasted their 10 s, which stops the command until it is run again.
