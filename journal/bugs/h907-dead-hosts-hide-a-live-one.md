@@ -1,4 +1,4 @@
-Open. **H907: A source invites the same few dead hosts for ever, and never comes to a live one.**
+Fixed. **H907: A source invites the same few dead hosts for ever, and never comes to a live one.**
 
 **Promise:** Q20 (with a fourth host the crew repairs itself), Q22 (P17, "whichever other satellites are gone"), Q15.
 
@@ -10,7 +10,9 @@ Open. **H907: A source invites the same few dead hosts for ever, and never comes
 
 **Runs:** repair 4 of 4 with ten bystanders (1 of 2 with seven); recovery 4 of 4 with eighteen hosts in range (2 of 4 with twelve, where the cycle sometimes drifts on to the live host). Controls 0 of 5.
 
-**Fix to try:** keep avoiding a host until it answers, since `awaited()` goes on inviting it anyway; or double its time at each silence.
+**Fix:** a silent host that is not a member is passed over until it accepts or declines an invitation, for a minute at most. That is long enough to try 85 hosts. Exclusion with no end was rejected by reading: a member accepts no invitation, and a host that has set would be invited for ever.
+
+**Cost:** each such host is invited ten times a second for that minute. Each dead host still takes 0.7 s when it is first tried, and a new source tries them again.
 
 Found by the tester of recovery and stations.
 
