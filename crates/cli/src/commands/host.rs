@@ -98,13 +98,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn serve(config: &HostConfig, injects_faults: bool) -> Result<()> {
     let fault_injector = injects_faults.then(FaultInjector::attach).transpose().into_diagnostic()?;
-    let host = match &fault_injector {
+    let start = || match &fault_injector {
         Some(fault_injector) => {
             Host::start(config, fault_injector.clone()).inspect(|_| fault_injector.listening())
         }
         None => Host::start(config, Arc::new(RealEnvironment)),
     };
-    host.and_then(Host::serve).into_diagnostic()
+    Host::serve(start).into_diagnostic()
 }
 
 fn drain(args: &Drain) -> Result<ExitCode> {

@@ -8,7 +8,7 @@ use miette::{IntoDiagnostic, Result};
 use statite_cluster::read_secret;
 use statite_station::{Settings, Station};
 
-use super::terminal::{GroundArgs, announce};
+use super::terminal::{GroundArgs, announce, catch_sighup};
 use crate::cluster_files::load_cluster;
 use crate::server;
 
@@ -32,13 +32,14 @@ pub struct Args {
 }
 
 pub fn run(Args { credential: path, directory, ground }: Args) -> Result<ExitCode> {
+    let sighup = catch_sighup()?;
     let (cluster, credential) = (load_cluster(&ground.cluster)?, read_secret(&path).into_diagnostic()?);
     let settings =
         Settings { directory: directory.unwrap_or_else(|| path.with_extension("data")), bind: ground.bind() };
     server::run_with_default_log(|| {
         let station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
         let witness = station.witness();
-        ground.reload_on_sighup(cluster.clone(), move || {
+        ground.reload_on_sighup(sighup, cluster.clone(), move || {
             witness.renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
         })?;
         let terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());

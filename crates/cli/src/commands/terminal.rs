@@ -50,11 +50,12 @@ pub struct GroundArgs {
 }
 
 pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
+    let sighup = catch_sighup()?;
     let cluster = load_cluster(&ground.cluster)?;
     let site = site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
     let terminal = ground.terminal(cluster.clone(), site)?;
     server::run_with_default_log(|| {
-        ground.reload_on_sighup(cluster, || Ok(()))?;
+        ground.reload_on_sighup(sighup, cluster, || Ok(()))?;
         announce(&terminal);
         terminal.serve()
     })
@@ -63,6 +64,11 @@ pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
 pub fn announce(terminal: &Terminal) {
     let address = terminal.address();
     println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
+}
+
+/// Call this before anything slow: until then SIGHUP ends the process.
+pub fn catch_sighup() -> Result<Signals> {
+    Signals::new([SIGHUP]).into_diagnostic()
 }
 
 impl GroundArgs {
@@ -80,10 +86,11 @@ impl GroundArgs {
     /// to reload. `then` is called once the file has been read.
     pub fn reload_on_sighup(
         &self,
+        mut signals: Signals,
         cluster: Cluster,
         then: impl Fn() -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let (mut signals, path) = (Signals::new([SIGHUP]).into_diagnostic()?, self.cluster.clone());
+        let path = self.cluster.clone();
         let reload = move || -> Result<u64> {
             let file = Configuration::load(&path).into_diagnostic()?;
             let reload =
