@@ -85,19 +85,30 @@ impl Socket {
 
     /// Sends `outgoing` as packets of this size, with a DSCP mark. `quinn_udp` would overwrite one that was set on the socket.
     pub fn send_marked(&mut self, to: SocketAddr, packet_size: u16, dscp: u8) {
-        let (tos, class, is_batch) =
-            (dscp << 2, i32::from(dscp << 2), self.outgoing.len() > packet_size.into());
+        let send = |packets: &[u8]| self.try_send_marked(packets, to, packet_size, dscp);
+        let size = usize::from(packet_size);
+        if matches!(send(&self.outgoing), Err(Errno::EIO | Errno::EINVAL)) && self.outgoing.len() > size {
+            // Packets that are too large for the device give EINVAL too, but those fail singly as well.
+            let failures = self.outgoing.chunks(size).filter(|packet| send(packet).is_err()).count();
+            self.lacks_offload |= failures == 0;
+        }
+        self.outgoing.clear();
+    }
+
+    fn try_send_marked(
+        &self,
+        packets: &[u8],
+        to: SocketAddr,
+        packet_size: u16,
+        dscp: u8,
+    ) -> nix::Result<usize> {
+        let (tos, class, is_batch) = (dscp << 2, i32::from(dscp << 2), packets.len() > packet_size.into());
         let is_ipv4 = to.ip().to_canonical().is_ipv4();
         let mark = if is_ipv4 { ControlMessage::Ipv4Tos(&tos) } else { ControlMessage::Ipv6TClass(&class) };
         let control = &[mark, ControlMessage::UdpGsoSegments(&packet_size)][..1 + usize::from(is_batch)];
-        let (packets, address) = ([IoSlice::new(&self.outgoing)], SockaddrStorage::from(to));
-        if let Err(error) =
-            sendmsg(self.udp.as_raw_fd(), &packets, control, MsgFlags::empty(), Some(&address))
-        {
-            self.lacks_offload |= is_batch && error == Errno::EIO;
-            tracing::debug!(%error, %to, "packet not sent");
-        }
-        self.outgoing.clear();
+        let (packets, address) = ([IoSlice::new(packets)], SockaddrStorage::from(to));
+        sendmsg(self.udp.as_raw_fd(), &packets, control, MsgFlags::empty(), Some(&address))
+            .inspect_err(|error| tracing::debug!(%error, %to, "packet not sent"))
     }
 
     /// Makes one system call. Returns whether more may be waiting.
