@@ -26,6 +26,8 @@ const _: () = assert!(
 const MAX_PARTIAL: usize = 16;
 /// On a connection that clients share, nearly every packet ends within a message.
 const MAX_PARTIAL_IF_SHARED: usize = 64;
+/// A partial message is dropped once the numbers have moved this far, so that it is gone long before they wrap.
+const MAX_DISTANCE: u32 = 1 << 16;
 
 /// Cuts `message` into datagrams of at most `room` bytes. `room` must be at least [`LEAST_DATAGRAM_ROOM`].
 pub(crate) fn split(message: &[u8], number: u32, room: usize, mut emit: impl FnMut(Bytes)) {
@@ -95,6 +97,7 @@ impl Reassembly {
 
     fn position(&mut self, number: u32, count: usize) -> usize {
         self.partial.iter().rposition(|partial| partial.number == number).unwrap_or_else(|| {
+            self.partial.retain(|it| (number.wrapping_sub(it.number) as i32).unsigned_abs() < MAX_DISTANCE);
             if self.partial.len() == if self.is_shared { MAX_PARTIAL_IF_SHARED } else { MAX_PARTIAL } {
                 self.partial.pop_front();
             }
@@ -114,6 +117,19 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_fragment_is_not_joined_to_one_from_before_the_numbers_wrapped() {
+        let mut reassembly = Reassembly::default();
+        let mut carry = |number: u32, byte: u8, arriving: usize| {
+            let mut datagrams = Vec::new();
+            split(&[byte; 1200], number, 1100, |datagram| datagrams.push(datagram));
+            Vec::from_iter(datagrams.into_iter().take(arriving).filter_map(|it| reassembly.accept(it)))
+        };
+        assert!(carry(0, 1, 1).is_empty());
+        (1..u32::MAX).step_by(1 << 20).for_each(|number| assert_eq!(carry(number, 2, 2).len(), 1));
+        assert_eq!(carry(0, 3, 2), [vec![3; 1200]]);
+    }
 
     proptest! {
         #[test]

@@ -104,7 +104,7 @@ pub(crate) struct Link {
     outgoing: Vec<(Lane, StreamId)>,
     incoming: Vec<(StreamId, Deframer)>,
     reassembly: Reassembly,
-    datagrams_sent: u32,
+    fragmented: u32,
     empty_datagram_space: usize,
     /// The next packets go whatever the window says: they hold datagrams or a probe.
     urgent: bool,
@@ -144,7 +144,7 @@ impl Link {
             outgoing: Vec::new(),
             incoming: Vec::new(),
             reassembly: Reassembly::default(),
-            datagrams_sent: 0,
+            fragmented: 0,
             urgent: false,
             stale: false,
         }
@@ -239,9 +239,9 @@ impl Link {
                 .packer
                 .push(slot, message, room, copies, |full| taken &= datagrams.send(full, false).is_ok());
         } else {
-            self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
+            self.fragmented = self.fragmented.wrapping_add((message.len() >= room).into());
             for copy in 0..copies {
-                fragments::split(message, self.datagrams_sent, room, |datagram| {
+                fragments::split(message, self.fragmented, room, |datagram| {
                     taken &= datagrams.send(datagram, false).is_ok() || copy > 0;
                 });
             }
