@@ -12,8 +12,9 @@ use statite_store::Disk;
 pub(crate) fn cap(limits: &mut Limits, disk: &dyn Disk, [logs, bases]: [&Path; 2]) {
     let memory = rustix::system::sysinfo();
     let memory = (memory.totalram as u64).saturating_mul(memory.mem_unit.into());
+    let container = container_memory(|path| fs::read_to_string(path).ok());
     for (limit, has) in [
-        (&mut limits.memory_bytes, Some(container_memory().map_or(memory, |most| most.min(memory)))),
+        (&mut limits.memory_bytes, Some(container.map_or(memory, |most| most.min(memory)))),
         (&mut limits.log_disk_bytes, disk.capacity(logs)),
         (&mut limits.base_disk_bytes, disk.capacity(bases)),
     ] {
@@ -23,12 +24,19 @@ pub(crate) fn cap(limits: &mut Limits, disk: &dyn Disk, [logs, bases]: [&Path; 2
     }
 }
 
-/// The least limit of this process's control group and those above it.
-fn container_memory() -> Option<u64> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let group = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
-    let limit = |group| fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max")).ok();
-    group.ancestors().filter_map(|group| limit(group)?.trim().parse().ok()).min()
+/// The least limit of this process's control group and those above it, under either version of control groups.
+fn container_memory(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+    let least_of = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let file = match controllers {
+            "" => "memory.max",
+            _ if controllers.split(',').any(|it| it == "memory") => "memory.limit_in_bytes",
+            _ => return None,
+        };
+        let limit = |group| read(&Path::new("/sys/fs/cgroup").join(controllers).join(group).join(file));
+        Path::new(group).ancestors().filter_map(|group| limit(group)?.trim().parse().ok()).min()
+    };
+    read(Path::new("/proc/self/cgroup"))?.lines().filter_map(least_of).min()
 }
 
 /// Counts the cores that this process may use, and those that nothing is using.
@@ -80,6 +88,21 @@ mod tests {
         let statistics =
             "cpu  9 9 9 900 90 9\ncpu0 1 1 1 100 10 1\ncpu1 2 2 2 200 20 2\ncpu2 3 3 3 300 30 3\nctxt 5";
         assert_eq!(idle_ticks(statistics, |core| core != 1), 440);
+    }
+
+    #[test]
+    fn a_containers_limit_is_found_under_either_version_of_control_groups() {
+        for (groups, file) in [
+            ("0::/pod/app", "pod/memory.max"),
+            ("5:cpu,cpuacct:/pod\n4:memory:/pod/app\n0::/pod", "memory/pod/app/memory.limit_in_bytes"),
+            ("4:memory:/docker/1f", "memory/memory.limit_in_bytes"),
+        ] {
+            let read = |path: &Path| match path.strip_prefix("/sys/fs/cgroup") {
+                Ok(path) => (path == Path::new(file)).then(|| "4096\n".to_owned()),
+                Err(_) => Some(groups.to_owned()),
+            };
+            assert_eq!(container_memory(read), Some(4096), "{groups}");
+        }
     }
 
     #[test]
