@@ -12,7 +12,7 @@ from typing import Any
 from harness import Cluster, apps, case, demand, machine, need, wait, wait_for
 from harness.clients import Client
 from harness.histories import wait_for_an_operator
-from harness.releases import ARCHIVES, RejectingService
+from harness.releases import ARCHIVES, RejectingService, install
 
 # The first client's inputs less the app's count: inputs that failed, less other clients' and second lines.
 UNCOUNTED = {"effects": 0, "command": -1, "javascript": 0, "restored": -2, "suspended": 3}
@@ -44,14 +44,7 @@ def count_of(client: Client) -> int:
 def check_hosts(version: int) -> None:
     cluster, (old, seen) = Cluster(4, start=False, stations=0), unpacked(version)
     service = service_as_it_was(cluster, seen)
-    cluster.start(0)
-    cluster.kill(0)
-    authority = next(cluster.data(0).glob("log/*.owner")).name.split("-")[3]
-    cluster.empty(0)
-    for host in cluster.hosts:
-        shutil.copytree(old / str(host), cluster.data(host))
-        for mark in list(cluster.data(host).glob("*/*.owner")):
-            mark.rename(mark.with_name(mark.name.replace(mark.name.split("-")[3], authority)))
+    install(cluster, old)
     cluster.start(*cluster.hosts, "t0")
 
     clients = {}

@@ -19,3 +19,9 @@ Found by the tester of the operator's tools.
 
 ## Test
 `audit/cases/run upgrade_ends_a_reopened_session`. Line numbers above are those of `193c9407`.
+
+The case starts from directories that `bf8c219` wrote (`audit/cases/harness/reopened_session.py`), and is expected to fail.
+
+## Why it is still open
+No fix has been built. Changing `has_lost_close` is not enough: a host with a tombstone answers the client, and a new station believes that host,
+before either has heard of the reopened crew. Both would have to doubt a converted tombstone until the other hosts have answered.

@@ -134,11 +134,26 @@ def write(version: str, has_javascript: bool) -> None:
     seen = run_sessions(cluster, data / "saves", has_javascript)
     cluster.kill(*cluster.processes)
     (data / "seen.json").write_text(json.dumps(seen, indent=1))
-    for path in list(data.glob("*/*/*")):
+    pack(data, ARCHIVES / f"version-{version}.tar.xz")
+
+
+def pack(data: Path, archive: Path) -> None:
+    for path in list(data.rglob("*")):
         if path.suffix == ".scrap" or (path.parent.name == "log" and path.suffix == ".log" and not any(path.read_bytes()[:8])):
             path.unlink()
-    archive = ARCHIVES / f"version-{version}.tar.xz"
     subprocess.run(["tar", "-I", "xz -9e", "-cf", archive, "--sort=name", "--numeric-owner", "-C", data, "."], check=True)
+
+
+def install(cluster: Cluster, old: Path) -> None:
+    """Gives each host its directories from an archive, marked as this cluster's."""
+    cluster.start(0)
+    cluster.kill(0)
+    authority = next(cluster.data(0).glob("log/*.owner")).name.split("-")[3]
+    cluster.empty(0)
+    for host in cluster.hosts:
+        shutil.copytree(old / str(host), cluster.data(host))
+        for mark in list(cluster.data(host).glob("*/*.owner")):
+            mark.rename(mark.with_name(mark.name.replace(mark.name.split("-")[3], authority)))
 
 
 @contextmanager
