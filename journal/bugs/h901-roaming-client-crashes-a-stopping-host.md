@@ -1,4 +1,4 @@
-Open. **H901: A host panics and aborts at SIGTERM if a headset has lately gone from a plain terminal to a station.**
+Fixed. **H901: A host panics and aborts at SIGTERM if a headset has lately gone from a plain terminal to a station.**
 
 **Promises:** Q103 (SIGTERM hands over and exits), Q46 (any terminal of the site will do). The project lists no open crash.
 
@@ -11,7 +11,7 @@ That follows the route to the client's own link, which has just been removed (`t
 
 **Runs.** 3 of 3, and twice in the random load. The control passed 3 of 3.
 
-**Fix to try.** Clear `self.routes` at the start of `drop`, or have `is_connected` look only at the route.
+**Fix.** An endpoint forgets its routes before it discards its links. It costs nothing.
 
 Found by the tester who checked clients' records under faults.
 

@@ -1,4 +1,4 @@
-Open. **H914: Hosts' redials keep a narrow link full after a delay has passed.**
+Fixed. **H914: Hosts' redials keep a narrow link full after a delay has passed.**
 
 **Promise:** Q15, Q22. It is the rest of O190.
 
@@ -10,7 +10,9 @@ Open. **H914: Hosts' redials keep a narrow link full after a delay has passed.**
 
 **Runs at 193c9407:** 5 of 5. The control (the same links, no delay) passed 5 of 5.
 
-**Fix to try:** back off the interval, and lengthen the timeout with it.
+**Fix:** when a host's answer comes after its attempt was given up, the interval and the timeout double, up to 2.4 s and 3 s (`crates/net/src/endpoint/back_off.rs`). That ends with a connection, or 10 s after the last late answer. A back-off on silence was rejected by reading: every host that comes into reach, or whose link returns, would be connected late.
+
+**Cost:** after such a delay, the next dial may be up to 2.4 s away.
 
 Found by a review of the code and the journal, and then reproduced.
 

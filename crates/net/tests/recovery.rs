@@ -80,6 +80,18 @@ fn a_host_that_never_answers_is_reported_and_forgotten() {
 }
 
 #[test]
+fn a_host_that_returns_is_not_sent_what_waited_for_it_all_along() {
+    let mut pair = Pair::new(Identity::Host(A.into()), Duration::ZERO, |_| ());
+    pair.path.lose(100);
+    pair.caller.endpoint.send(B, Lane(0), numbered(0, 10)).unwrap();
+    run(pair.both(), |[caller, _]| caller.endpoint.connect(B).is_ok() && caller.was_disconnected());
+    pair.path.lose(0);
+    pair.caller.endpoint.send(B, Lane(0), numbered(1, 10)).unwrap();
+    run(pair.both(), |[_, host]| !host.messages(Lane(0)).is_empty());
+    assert_eq!(pair.host.messages(Lane(0)), [numbered(1, 10)]);
+}
+
+#[test]
 fn idle_connections_close_and_leave_no_timer() {
     let idle = |config: &mut Config| config.idle_timeout = Duration::from_millis(700);
     let mut pair = Pair::new(Identity::Host(A.into()), Duration::ZERO, idle);

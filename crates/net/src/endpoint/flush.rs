@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use quinn_proto::ConnectionHandle;
 
 use super::Endpoint;
-use super::lifecycle::{CloseReason, handshake_deadline};
+use super::lifecycle::CloseReason;
 use crate::address::Plane;
 use crate::link::Stage;
 
@@ -46,7 +46,8 @@ impl Endpoint {
         if !has_message && now < quiet_until {
             return self.links.set_deadline(handle, Some(quiet_until));
         }
-        let handshake = handshake_deadline(link);
+        let handshake = self.handshake_deadline(handle, now);
+        let link = self.links.get_mut(handle);
         if handshake.is_some_and(|deadline| deadline <= now) || !link.probe_if_due(now) {
             return self.end(handle, CloseReason::Lost, now);
         }

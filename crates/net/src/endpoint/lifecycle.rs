@@ -5,6 +5,7 @@
 //! case the path is merely long. The first attempt that is answered is used.
 
 use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -56,16 +57,6 @@ impl From<Malformed> for CloseReason {
     }
 }
 
-pub(super) fn handshake_deadline(link: &Link) -> Option<Instant> {
-    match link.stage {
-        Stage::Dialling { heard: false, .. } => Some(link.since + ANSWER_TIMEOUT),
-        Stage::Dialling { heard: true, .. } | Stage::Checking { .. } | Stage::Accepting => {
-            Some(link.since + HANDSHAKE_TIMEOUT)
-        }
-        Stage::Open(_) => None,
-    }
-}
-
 impl Endpoint {
     /// The route to a peer. If the peer is a host and is not connected, the next flush dials it.
     pub(super) fn route(&mut self, peer: Peer) -> Result<&mut Route, SendError> {
@@ -100,9 +91,14 @@ impl Endpoint {
         if now < route.dial_after {
             return Some(route.dial_after);
         }
-        route.dial_after = now + DIAL_INTERVAL;
+        if self.acceptor.is_some() && self.config.plane == Plane::Live && route.drop_stale_queues(now) {
+            self.events.push(Event::Disconnected(peer));
+        }
+        let (again, answer_timeout) =
+            (now + route.back_off.interval(now), route.back_off.answer_timeout(now));
+        route.dial_after = again;
         let answering = route.attempts.iter().map(|&handle| self.links.get(handle)).any(|link| {
-            link.stage == Stage::Dialling { host, heard: true } && now < link.since + ANSWER_TIMEOUT
+            link.stage == Stage::Dialling { host, heard: true } && now < link.since + answer_timeout
         });
         if now < route.wanted_at + KEEP_DIALLING_FOR && !answering {
             self.dial(host, now);
@@ -113,7 +109,40 @@ impl Endpoint {
             self.routes.remove(&peer);
             return None;
         }
-        Some(now + DIAL_INTERVAL)
+        Some(again)
+    }
+
+    /// A packet of a handshake has come that belongs to no connection.
+    pub(super) fn on_late_answer(&mut self, from: SocketAddr, now: Instant) {
+        let host = self.pending_dials.hosts.iter().find(|&&host| self.address_of(host) == Some(from));
+        if let Some(route) = host.map(|&host| self.peer_for(host)).and_then(|peer| self.routes.get_mut(&peer))
+        {
+            route.back_off.on_late_answer(now);
+        }
+    }
+
+    pub(super) fn handshake_deadline(&self, handle: ConnectionHandle, now: Instant) -> Option<Instant> {
+        let link = self.links.get(handle);
+        match link.stage {
+            Stage::Dialling { host, heard: false } => {
+                let route = self.routes.get(&self.peer_for(host));
+                Some(link.since + route.map_or(ANSWER_TIMEOUT, |it| it.back_off.answer_timeout(now)))
+            }
+            Stage::Dialling { heard: true, .. } | Stage::Checking { .. } | Stage::Accepting => {
+                Some(link.since + HANDSHAKE_TIMEOUT)
+            }
+            Stage::Open(_) => None,
+        }
+    }
+
+    /// The host's address as this socket reports it. An IPv6 socket reports an IPv4 peer by its mapped address.
+    fn address_of(&self, host: ProcessId) -> Option<SocketAddr> {
+        match self.config.book.address(host, self.config.plane)? {
+            SocketAddr::V4(it) if self.local_address().is_ipv6() => {
+                Some((it.ip().to_ipv6_mapped(), it.port()).into())
+            }
+            address => Some(address),
+        }
     }
 
     fn dial(&mut self, host: ProcessId, now: Instant) {
@@ -131,7 +160,7 @@ impl Endpoint {
         let Some(route) = self.routes.get(&self.peer_for(host)).filter(|it| it.current().is_some()) else {
             return;
         };
-        let address = self.config.book.address(host, self.config.plane);
+        let address = self.address_of(host);
         if route.open.iter().any(|&handle| Some(self.links.get(handle).quic.remote_address()) == address) {
             return;
         }
@@ -147,7 +176,7 @@ impl Endpoint {
         stage: Stage,
         now: Instant,
     ) -> Option<ConnectionHandle> {
-        let address = self.config.book.address(host, self.config.plane)?;
+        let address = self.address_of(host)?;
         let ack_state = Arc::new(AckState::default());
         let mut config = ClientConfig::new(tls);
         config.transport_config(self.config.quic_transport(ack_state.clone()));
@@ -182,6 +211,8 @@ impl Endpoint {
         (link.stage, link.since) = (Stage::Open(peer), now);
 
         let route = self.routes.entry(peer).or_insert_with(|| Route::new(self.config.rate, now));
+        (route.back_off, route.unsent_since) = Default::default();
+        route.dial_after = route.dial_after.min(now + DIAL_INTERVAL);
         let attempts = std::mem::take(&mut route.attempts);
         let mut replaced = route.open.clone();
         route.open.push(handle);
@@ -252,6 +283,9 @@ impl Endpoint {
         }
         let Some(route) = self.routes.get_mut(&peer) else { return };
         route.attempts.retain(|&attempt| attempt != handle);
+        if let Stage::Dialling { heard: false, .. } = stage {
+            route.back_off.on_unanswered();
+        }
         let Some(at) = route.open.iter().position(|&open| open == handle) else { return };
         route.open.remove(at);
         if at == 0 {

@@ -1,6 +1,7 @@
 //! The endpoint's public interface. The files beside this one are the steps of its loop.
 
 mod acceptor;
+mod back_off;
 mod control;
 mod duplicates;
 mod flush;
@@ -342,6 +343,8 @@ impl AsFd for Endpoint {
 impl Drop for Endpoint {
     fn drop(&mut self) {
         self.drop_waiting();
+        // Discarding a shared link looks up its clients' routes, which must not lead to links that are gone.
+        self.routes.clear();
         let now = Instant::now();
         self.links.handles().into_iter().for_each(|handle| self.discard(handle, now));
     }

@@ -4,6 +4,8 @@ use std::time::Instant;
 
 use quinn_proto::ConnectionHandle;
 
+use super::back_off::BackOff;
+use super::timing::KEEP_UNSENT_FOR;
 use crate::lanes::{Lane, Pacer, Queue};
 use crate::link::Link;
 use crate::parcels::Outbox;
@@ -16,6 +18,9 @@ pub(super) struct Route {
     /// When the owner last asked for this peer while it was not connected.
     pub wanted_at: Instant,
     pub dial_after: Instant,
+    pub back_off: BackOff,
+    /// Since when messages have been waiting for a connection.
+    pub unsent_since: Option<Instant>,
     pub pacer: Pacer,
     /// By route number, up to the highest that has been used.
     pub outboxes: Vec<Outbox>,
@@ -30,6 +35,8 @@ impl Route {
             attempts: Vec::new(),
             wanted_at: now,
             dial_after: now,
+            back_off: BackOff::default(),
+            unsent_since: None,
             pacer: Pacer::new(rate, now),
             outboxes: Vec::new(),
             queues: Vec::new(),
@@ -61,6 +68,16 @@ impl Route {
     pub fn drop_queues(&mut self) {
         self.queues.clear();
         self.outboxes.iter_mut().for_each(|it| it.waiting.clear());
+    }
+
+    /// Drops the queues if they have waited too long for a connection. Returns whether it did.
+    pub fn drop_stale_queues(&mut self, now: Instant) -> bool {
+        let is_stale = !self.is_empty() && *self.unsent_since.get_or_insert(now) + KEEP_UNSENT_FOR <= now;
+        if is_stale {
+            self.unsent_since = None;
+            self.drop_queues();
+        }
+        is_stale
     }
 
     /// Feeds the lanes to `link`. Returns when to come back, if it was pacing that held some back.

@@ -6,7 +6,7 @@ use crate::clocks::TOLERANCE;
 
 /// How often a host that does not answer is dialled again.
 pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(150);
-/// The longest round trip over which a connection can be made.
+/// How long an attempt waits for its first answer, unless answers have been coming later than that.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
 /// A connection that has not been admitted after this long is closed.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -16,6 +16,10 @@ pub(super) const STALLED_AFTER: Duration = Duration::from_secs(1);
 pub(super) const SLOW_AFTER: Duration = Duration::from_millis(300);
 /// How long dialling continues after the owner last asked for a host.
 pub(super) const KEEP_DIALLING_FOR: Duration = Duration::from_secs(1);
+/// How long one host's live messages wait for a connection to another. The protocol repeats what it still needs.
+pub(super) const KEEP_UNSENT_FOR: Duration = Duration::from_secs(2);
+/// How long dialling stays slowed after an answer that came too late.
+pub(super) const BACK_OFF_FOR: Duration = Duration::from_secs(10);
 /// A host that dials us within this time of our connecting to it was dialling simultaneously. One that dials
 /// later has lost the connection that we still hold.
 pub(super) const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(1);

@@ -48,3 +48,12 @@ fn only_a_reservation_for_founding_can_be_extended() {
     assert_eq!(members.map(|it| offers.extend(ms(20_000), it)), [true, false]);
     assert_eq!([49_999, 50_000].map(|now| offers.promised(ms(now)).count()), [1, 0]);
 }
+
+#[test]
+fn a_flood_of_probes_spoils_no_later_offer() {
+    let (mut offers, mut host, []) = offers([]);
+    let mut make = |purpose| offers.make(ms(0), &mut host, purpose, Needs::default());
+    (0..100_000).for_each(|_| _ = make(Purpose::Reforming(ONE)));
+    let later = [Purpose::Reforming(OTHER), Purpose::Joining(OTHER), Purpose::Founding].map(make);
+    assert_eq!(later.map(|it| offers.purpose(it).is_some()), [true; 3]);
+}
