@@ -41,6 +41,13 @@ void reject_next_job(JSContext *js, JSValue error) {
     set_value(js, &job->argv[VALUE], error);
 }
 
+/* Also moves the threshold on, as QuickJS does after its own collections. Otherwise the next turn would collect again. */
+void collect(JSContext *js) {
+    JS_RunGC(js->rt);
+    uint64_t threshold = (uint64_t)js->rt->malloc_state.malloc_size * 3 / 2;
+    JS_SetGCThreshold(js->rt, threshold < SIZE_MAX ? threshold : SIZE_MAX);
+}
+
 /* Has garbage collected by the time that the heap has grown by `bytes`, unless it would be sooner. */
 void collect_within(JSContext *js, size_t bytes) {
     uint64_t threshold = (uint64_t)js->rt->malloc_state.malloc_size + bytes;

@@ -32,6 +32,7 @@ enum { SEARCHED_PER_TURN = 1 << 21, SEARCHED_NEARBY = 32 };
 enum { PAGE_BYTES = 64 << 10 };
 
 /* In jobs.c. */
+void collect(JSContext *js);
 void collect_within(JSContext *js, size_t bytes);
 bool is_making_buffer(JSContext *js);
 void reject_next_job(JSContext *js, JSValue error);
@@ -479,7 +480,7 @@ int32_t statite_retry(int32_t failures) {
     return next_step != NOTHING;
 }
 
-void statite_collect(void) { JS_RunGC(JS_GetRuntime(js)); }
+void statite_collect(void) { collect(js), collect_in_time(); }
 
 void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
 
