@@ -10,6 +10,7 @@ or to test a deliberately changed contract as strictly. The verdicts come from r
 |---|---|---|
 | The eight stories and four cases of R82 and R83 became refusals to resume | A closed session can still serve again if every station forgets. Nothing showed that a returning tombstone spares what it then acknowledged | `forgotten_closes.rs`, with three ways of returning. The story about a term that has jumped is back too. Both passed at once |
 | `seeds.rs` ignored every late reopening | Promise 17 could not fail | The filter is gone |
+| `without_stations_that_close_is_not_certain_until_they_have_returned` repeats its close | It demanded that returning hosts delete a session after a forced close that had failed, which is O906 | It demands that they keep it, and that a second close deletes it |
 | `…however_a_loop_fails` allowed the inputs behind the bad one any fate | A runtime that left them all waiting would pass | They must be answered if the bad one was undone |
 
 A wrong guess on the last: that inputs wait only after a suspension. If a handler runs out of memory and leaves a flag set, its own input fails and later ones are pending. Both reports are true.
