@@ -1,4 +1,4 @@
-Open. **H902: A stalled log disk ends a busy host.**
+Fixed. **H902: A stalled log disk ends a busy host.**
 
 **Promise:** Q21, Q41 ("takes sessions again once the disk recovers").
 
@@ -10,7 +10,9 @@ Open. **H902: A stalled log disk ends a busy host.**
 
 **Runs at 193c9407:** 4 of 4. The control (40 sessions) passed 2 of 2.
 
-**Fix to try:** one budget of unsynced bytes for the host, below the store's limit.
+**Fix:** a host counts the unsynced log of all its sessions. Beyond 512 MiB its followers drop entries and its sources stop running turns.
+
+**Cost:** a quiet session then waits too, until the disk has caught up. The store's limit of 128 MiB for one batch is unchanged.
 
 Found by a review of the code and the journal, and then reproduced.
 

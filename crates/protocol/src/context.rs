@@ -130,7 +130,8 @@ impl Host {
     /// Call it just before [`drain`](Self::drain).
     pub fn time_writes(&mut self, now: Time) {
         if !self.writes.is_empty() {
-            self.sync_times.submitted(now, self.ticket);
+            let bytes = self.writes.iter().map(|(_, write)| size_on_disk(write)).sum();
+            self.sync_times.submitted(now, self.ticket, bytes);
         }
     }
 
@@ -145,6 +146,15 @@ impl Host {
             self.ticket.0 += 1;
         }
         out.append(&mut self.actions);
+    }
+}
+
+fn size_on_disk(write: &Write) -> usize {
+    const RECORD_BYTES: usize = 64;
+    match write {
+        Write::Metadata(bytes) | Write::Retire(bytes) => RECORD_BYTES + bytes.len(),
+        Write::Append(entries) => entries.iter().map(|entry| RECORD_BYTES + entry.data.len()).sum(),
+        Write::Restart(_) | Write::Skip(_) | Write::Trim(_) => RECORD_BYTES,
     }
 }
 

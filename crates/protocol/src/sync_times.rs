@@ -12,22 +12,32 @@ const GAP: Duration = Duration::from_secs(1);
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// Operators are told later than sources, since a disk that is only busy can stall.
 const HUNG_AFTER: Duration = Duration::from_secs(5);
+/// Beyond this much unsynced log in all sessions together, followers drop entries and sources stop running turns. It
+/// is half of what the store takes, which leaves room for turns that have begun and for writes that cannot wait.
+const UNSYNCED_LIMIT: usize = 512 << 20;
 
 #[derive(Default)]
 pub(crate) struct SyncTimes {
-    /// Each unsynced batch, and when it was submitted. Members bound how much they leave unsynced.
-    pending: VecDeque<(Ticket, Time)>,
+    /// Each unsynced batch, when it was submitted, and its size.
+    pending: VecDeque<(Ticket, Time, usize)>,
+    pending_bytes: usize,
     /// When the first slow sync of the latest slow period began, and when the last ended.
     slow_period: Option<(Time, Time)>,
 }
 
 impl SyncTimes {
-    pub fn submitted(&mut self, now: Time, ticket: Ticket) {
-        self.pending.push_back((ticket, now));
+    pub fn submitted(&mut self, now: Time, ticket: Ticket, bytes: usize) {
+        self.pending.push_back((ticket, now, bytes));
+        self.pending_bytes += bytes;
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.pending_bytes > UNSYNCED_LIMIT
     }
 
     pub fn synced(&mut self, now: Time, through: Ticket) {
-        while let Some((_, began)) = self.pending.pop_front_if(|(ticket, _)| *ticket <= through) {
+        while let Some((_, began, bytes)) = self.pending.pop_front_if(|(ticket, ..)| *ticket <= through) {
+            self.pending_bytes -= bytes;
             if now.since(began) > SLOW {
                 self.slow_period = Some((self.slow_period_at(began).map_or(began, |(first, _)| first), now));
             }
@@ -49,7 +59,7 @@ impl SyncTimes {
     }
 
     fn longest_wait(&self, now: Time) -> Duration {
-        self.pending.front().map_or(Duration::ZERO, |&(_, began)| now.since(began))
+        self.pending.front().map_or(Duration::ZERO, |&(_, began, _)| now.since(began))
     }
 
     fn slow_period_at(&self, time: Time) -> Option<(Time, Time)> {

@@ -30,7 +30,7 @@ impl Consensus {
         let RaftMessage { term, stamp, promised, can_rebuild, .. } = message;
         let Some(message) = translate::to_raft(from, self.me, message, self.end().index) else { return };
         let kind = message.msg_type;
-        if kind == MessageType::MsgAppend && (self.is_disk_behind() || self.held.len() > HELD_LIMIT) {
+        if kind == MessageType::MsgAppend && (self.is_disk_behind(ctx) || self.held.len() > HELD_LIMIT) {
             return;
         }
         if kind == MessageType::MsgRequestPreVote && self.takes_precedence(from, &message) {

@@ -30,14 +30,15 @@ impl Consensus {
     /// Whether too much of the log is waiting for a sync or a commit to let it out of memory.
     pub fn is_backed_up(&self, ctx: &Context) -> bool {
         self.log().recent_bytes > ctx.host.settings.log_cache_bytes + UNSYNCED_LIMIT
+            || ctx.host.sync_times.is_backed_up()
     }
 
     pub fn is_half_backed_up(&self, ctx: &Context) -> bool {
         self.log().recent_bytes > ctx.host.settings.log_cache_bytes + UNSYNCED_LIMIT / 2
     }
 
-    pub(super) fn is_disk_behind(&self) -> bool {
-        self.unsynced_bytes > UNSYNCED_LIMIT
+    pub(super) fn is_disk_behind(&self, ctx: &Context) -> bool {
+        self.unsynced_bytes > UNSYNCED_LIMIT || ctx.host.sync_times.is_backed_up()
     }
 
     pub fn trim(&mut self, ctx: &mut Context, through: Index) {
