@@ -1,18 +1,15 @@
-Open. **O945: A Rust app does not build in a folder whose path has a space.**
+Fixed. **O945: a Rust app did not build in a folder whose path has a space.**
 
-**Promise:** Q153: every command of the tutorial works as typed.
+Found by the tester of apps and SDKs. The tutorial failed with "--remap-path-prefix must contain '='".
 
-**Trigger:** `statite new notes` and `statite check --build notes`, in a folder such as `My Projects`. C and JavaScript work there.
+## Cause
+The script put paths in `RUSTFLAGS`, which Cargo splits at spaces.
 
-**Harm:** the build fails with "--remap-path-prefix must contain '=' between FROM and TO", which does not name the cause.
+## Fix
+It uses `CARGO_ENCODED_RUSTFLAGS`.
 
-**Cause:** sdk/rust/build.sh:29-30 puts absolute paths into `RUSTFLAGS`, which Cargo splits at spaces.
+## Cost
+An app gets the fix only when it is built with the new SDK.
 
-**Runs:** 3 of 3 for each form. The control passed 3 of 3.
-
-**Fix to try:** use `CARGO_ENCODED_RUSTFLAGS`.
-
-Found by the tester of apps and SDKs.
-
-## Test
-`audit/cases/run rust_app_in_a_folder_with_a_space`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O945`.

@@ -26,8 +26,11 @@ if [ ! -d "$(rustc --print target-libdir --target "$target")" ]; then
 fi
 
 # A small stack keeps bases small. Paths are remapped so that the module does not depend on who built it.
-export RUSTFLAGS="${RUSTFLAGS:-} -C link-arg=-zstack-size=262144 --remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo"
-RUSTFLAGS="$RUSTFLAGS --remap-path-prefix=$(cd "$(dirname "$0")" && pwd)=sdk"
+# They may have spaces, at which Cargo would split RUSTFLAGS.
+set -f
+encoded=$(printf '%s\037' ${RUSTFLAGS:-} -C link-arg=-zstack-size=262144 "--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo")
+sdk=$(cd "$(dirname "$0")" && pwd)
+export CARGO_ENCODED_RUSTFLAGS="$encoded--remap-path-prefix=$sdk=sdk"
 $cargo build --release --target "$target" --target-dir target $flags
 cp "target/$target/release/$(echo "$name" | tr - _).wasm" "$name.wasm"
 chmod -x "$name.wasm"
