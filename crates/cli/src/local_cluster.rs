@@ -34,11 +34,13 @@ pub struct LocalCluster<'a> {
     pub key: ClusterKey,
     pub console_url: String,
     directory: &'a Path,
+    _lock: fs::File,
 }
 
 impl<'a> LocalCluster<'a> {
     /// Returns once the hosts and stations answer, and `directory` has all that commands need to reach them.
     pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
+        let lock = lock(directory)?;
         make_room(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
         let sky = scenario.sky.build().into_diagnostic()?;
@@ -64,7 +66,7 @@ impl<'a> LocalCluster<'a> {
         file.save(&directory.join(CLUSTER_FILE)).into_diagnostic()?;
 
         let (cluster, key) = (Cluster::new(file, inner.sky.clone()), key.clone());
-        let local_cluster = Self { lab, cluster, key, console_url: console.url(), directory };
+        let local_cluster = Self { lab, cluster, key, console_url: console.url(), directory, _lock: lock };
         let mut operator = local_cluster.operator()?;
         await_answers(&mut operator, &local_cluster.cluster);
         console.serve(name, &local_cluster.lab, Some(operator))?;
@@ -142,6 +144,22 @@ const MARK_START: &str = "# Made by statite for an emulated cluster, whose keys 
 /// It names the key, since a real cluster's files can be put in the same directory later.
 fn mark(authority: &Authority) -> String {
     format!("{MARK_START}# {}\n", authority.fingerprint())
+}
+
+/// Only this tells a running cluster's files from those that one has left behind.
+fn lock(directory: &Path) -> Result<fs::File> {
+    let cannot_use = || format!("cannot write the cluster's files in {}", directory.display());
+    let opened = fs::create_dir_all(directory).and_then(|()| fs::File::open(directory));
+    let lock = opened.into_diagnostic().wrap_err_with(cannot_use)?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(fs::TryLockError::WouldBlock) => Err(miette::miette!(
+            help = "stop it, or name another directory with --dir",
+            "another emulated cluster is running there"
+        )),
+        Err(fs::TryLockError::Error(error)) => Err(error).into_diagnostic(),
+    }
+    .wrap_err_with(cannot_use)
 }
 
 /// Removes what an earlier emulated cluster has left, and fails if anything else is in the way.

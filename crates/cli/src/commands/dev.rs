@@ -25,6 +25,7 @@ use crate::scenario_args::Overrides;
 const SCENARIO: &str = include_str!("../../../../scenarios/dev.toml");
 /// Longer outputs are cut short.
 const BYTES_SHOWN: usize = 400;
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 /// Build an app and run it under a small local sky, with a handover every few seconds
 ///
@@ -103,9 +104,14 @@ fn say(kind: &str, text: &str) {
 
 /// A command reads a stream, so its lines keep their endings.
 fn send_lines(session: &Session, is_command: bool) {
-    for mut line in io::stdin().lock().split(b'\n').map_while(Result::ok) {
-        line.extend(is_command.then_some(b'\n'));
-        if let Err(error) = session.send(line) {
+    for (index, line) in io::stdin().lock().split(b'\n').map_while(Result::ok).enumerate() {
+        let input = if is_command {
+            [&line[..], b"\n"].concat()
+        } else {
+            let line = line.strip_prefix(BYTE_ORDER_MARK.as_bytes()).filter(|_| index == 0).unwrap_or(&line);
+            line.strip_suffix(b"\r").unwrap_or(line).to_vec()
+        };
+        if let Err(error) = session.send(input) {
             say("not sent", &error.to_string());
         }
     }
