@@ -1,20 +1,14 @@
-Open. **H913: A restored command is stopped for good by an unread `quit` that prints a farewell.**
+Partly fixed. **H913: an unread `quit` after a restore, or a typo, stops a command for good.** The first is fixed.
 
-## A restored command is stopped for good by an unread `quit` that prints a farewell
+## A restored command was stopped for good by an unread `quit` that prints a farewell
 
-**Promise:** Q79: "a line that fails in a later turn is dropped, and `resume` goes on with the next", so that quitting "cannot discard a database". It is kin to H7, but has none of its listed triggers: the line exits at once, and every time.
+Found by the tester of apps and SDKs. A command had an acknowledged `quit` left to read behind a sleep, and was saved and restored. The joining and every input then failed with "the app exited with status 0 after writing: Goodbye".
 
-**Trigger:** no fault. A command has an acknowledged `quit` left to read, behind a sleep. It prints "Goodbye" as it exits. The operator runs `session close --save` and `session restore`, and the sleep ends before a client has joined with its new token.
+**Cause:** a restore makes writes block until a client joins. The turn that read `quit` blocked in its write with no timer, so the rest of the line was not run on a duplicate, and the turn was committed.
 
-**Harm:** the joining and every input then fail with "the app exited with status 0 after writing: Goodbye", here 8 inputs through 3 resumptions. The original is closed, and a command cannot be upgraded. By reading, another restore helps only if a client joins before the sleep ends. Without the restore, the line is dropped and the program goes on (the control).
+**Fix:** such a line is run on a duplicate too, which has a client. It fails there, and is dropped.
 
-**Cause:** a restore makes writes block until a client joins (crates/membrane/src/wasm.rs:160). The turn that reads `quit` blocks in its write with no timer, so it is not rehearsed (crates/membrane/src/wasm/rehearsal.rs:92) and is committed.
-
-**Runs:** 3 of 3 for each form. The control passed 3 of 3.
-
-**Fix to try:** also rehearse a line that is blocked for want of a client, on a duplicate that has one. Or read no left-over line until a client has joined.
-
-Found by the tester of apps and SDKs.
+**Cost:** one copy of the program's memory for a line that is read before any client has joined, and writes.
 
 ## One typo in a statement of two lines stops the example solver for good
 

@@ -1,18 +1,17 @@
-Open. **O931: An upgrade silently abandons a JavaScript `start` or `joined` that is still waiting.**
+Fixed. **O931: an upgrade silently abandoned a JavaScript `start` or `joined` that was still waiting.**
 
-**Promises:** Q101 and Q102. javascript.md lists `start` and `joined` among the handlers, says "A handler may be `async`", and then: "An upgrade ... waits up to 0.5 s for the handlers. It is refused if any has not returned".
+Found by the tester of apps and SDKs. The handler awaited a slow service, the upgrade exited with 0, and the session served for good without what it was fetching.
 
-**Trigger:** `start` or `joined` awaits an effect, such as fetching the checklist, while the service answers 503 or is slow. The operator upgrades, with no flag.
+## Cause
+Only the handlers of inputs were known to the host.
 
-**Harm:** the upgrade exits with 0. The handler never finishes, its answer is ignored, and the new version gets neither `start` nor `joined` again. The session serves for good without its checklist, and neither the client nor the operator is told. During `input`, the same upgrade is refused (the control).
+## Fix
+The prelude keeps the promises of the other two. If one is pending after the export, the runtime calls `turn_continues`. That call in `statite_export` now refuses the upgrade, in any language, unless the operator gives `--fail-unfinished`.
 
-**Cause:** only `handle` notes a waiting handler (sdk/js/prelude.js:179-213). The promises of `start` (line 171) and `joined` (line 202) are not kept, so `exported` (line 265) and the host's count (crates/membrane/src/wasm/upgrade.rs:92) do not see them.
+Running the handler again in the new version was rejected, since it would repeat the handler's effects.
 
-**Runs:** 3 of 3 for each form. The control passed 3 of 3.
+## Cost
+An app whose `start` never returns needs `--fail-unfinished`, unless it leaves its loop unawaited. The upgrade's wait of 0.5 s is only for inputs. An app gets the fix only when it is built with the new SDK.
 
-**Fix to try:** keep those promises, and have `exported` throw while one is pending. `--fail-unfinished` must then overrule that, so it needs a host call. Or export the clients whose `joined` is unfinished, as for an app that has not loaded, and run it again.
-
-Found by the tester of apps and SDKs.
-
-## Test
-`audit/cases/run js_upgrade_abandons_a_handler`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O931`.

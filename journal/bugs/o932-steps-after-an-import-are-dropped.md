@@ -1,18 +1,15 @@
-Open. **O932: `turn_continues` is ignored in `statite_import`.**
+Fixed. **O932: `turn_continues` was ignored in `statite_import`.**
 
-**Promise:** Q101 and Q65. app-interface.md: "A turn that calls `turn_continues` is followed by the second of these". statite.h: "After this turn, and before any other event, statite_retry is called until it returns 0". `statite_import` is "in place of `statite_start`", where it works.
+Found by the tester of apps and SDKs. A new version that converted its data in steps got no step, and answered inputs from half of the data.
 
-**Trigger:** no fault. A new version in C converts its imported data in steps.
+## Cause
+Only ordinary turns looked at the request. An upgrade runs its handlers by another path.
 
-**Harm:** the upgrade exits with 0, no step runs, and inputs are answered from the half-imported state.
+## Fix
+The import's request begins the steps, which come before any event, kept ones too. A revision on the tape keeps earlier upgrades as they ran. For the export's request, see [O931](o931-js-upgrade-abandons-a-handler.md).
 
-**Cause:** only `Wasm::run` looks at `turn.continues` (crates/membrane/src/wasm.rs:281-283). An upgrade goes through `run_half`, and takes only `emitted` from its turn (crates/membrane/src/wasm/upgrade.rs:108-114).
+## Cost
+None.
 
-**Runs:** 3 of 3 for each form. The control passed 3 of 3.
-
-**Fix to try:** in `hand_over`, clear `continues` after the export, and call `continue_in_steps` on the new version if its import has set it.
-
-Found by the tester of apps and SDKs.
-
-## Test
-`audit/cases/run steps_after_an_import_are_dropped`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O932`.

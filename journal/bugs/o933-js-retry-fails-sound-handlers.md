@@ -1,18 +1,17 @@
-Open. **O933: After `resume`, a JavaScript event of over 65,536 promise jobs fails all of its sound handlers, with a false reason.**
+Fixed. **O933: after `resume`, a JavaScript event of over 65,536 promise jobs failed all of its sound handlers.**
 
-**Promise:** Q76: when a session is resumed, "every callback has run once and nothing else of the event is lost". sessions.md: "After a failure of the app, resuming loses nothing". Q75: an input's outcome is its handler's. No page mentions a limit on steps.
+Found by the tester of apps and SDKs. A timer woke 12,000 handlers and then threw. Each was reported as having run out of memory, time or stack.
 
-**Trigger:** 12,000 inputs (3 s of the customer's load, and under the limit of 16,384) wait for a batch, as javascript.md advises. Each then awaits six trivial checks. The timer's callback wakes them and then throws, by a typo in a log line. The operator resumes.
+## Cause
+A retry gives each job a turn, and took any 65,536 of them for an endless loop.
 
-**Harm:** none of the 12,000 acknowledged readings is stored. Each is reported as failed "after waiting", with "RangeError: what followed an `await` ran out of memory, time or stack", although none ran out of anything. The session is also suspended a second time. Without the typo all are stored, and with the typo and two checks too (the two controls).
+## Fix
+Steps count only after 64 passes over the queue of jobs, so many short handlers are never a loop. After 65,536 that count, the rest is tried in one turn. Only if that really runs out of something do the jobs get a `RangeError`. An event that fitted in one turn, and failed only by throwing, thus loses nothing.
 
-**Cause:** the retry gives each job a step, and after `MOST_STEPS` counts every job as having failed (sdk/js/runtime.c:17 and 457-460). Jobs run breadth first, so no handler has finished by then. By reading, an event that merely passes `turn_time` or the limit on clock readings takes the same path, and past 131,072 steps jobs are dropped.
+Counting only passes was rejected: 16,384 endless handlers would hold inputs up for a billion turns.
 
-**Runs:** 3 of 3 for each form. The control passed 3 of 3.
+## Cost
+An endless loop costs one more failed turn, which counts towards a suspension, and 64 more steps for each handler in it. An app gets the fix only when it is built with the new SDK.
 
-**Fix to try:** an endless loop is deep, not wide, so count passes over the queue and not jobs. And a first try that ran to its end, failing only for an uncaught error, is known to be no loop.
-
-Found by the tester of apps and SDKs.
-
-## Test
-`audit/cases/run js_retry_fails_sound_handlers`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O933`.

@@ -1,18 +1,15 @@
-Open. **O934: What a `queueMicrotask` callback did before it threw is lost.**
+Fixed. **O934: what a `queueMicrotask` callback did before it threw was lost.**
 
-**Promise.** Q76: after `resume`, "every callback has run once, and what one did before it threw stands". `queueMicrotask` exists, though javascript.md does not list it.
+Found by a tester who followed up others' leads. After `resume` the callback's note was gone, and no input was reported as failed.
 
-**Trigger.** A timer, or a handler that another input wakes, queues a callback that stores a note and then throws.
+## Cause
+That job has no promise, so its exception failed the turn. The retry took that for running out of something, and dropped the job.
 
-**Harm.** The session is suspended, and after `resume` the note is gone. No input is reported as failed. With `Promise.resolve().then` the note stands.
+## Fix
+An exception from any job is now an uncaught error like the others, which covers `FinalizationRegistry` too. `queueMicrotask` goes by way of a promise, so that a callback which does run out is reported.
 
-**Cause** (read). The exception comes out of the job, so `run_job` (`sdk/js/runtime.c:299`) fails the turn. The retry takes that for exhaustion, and drops the job at the second strike (`:457-460`).
+## Cost
+An app gets the fix only when it is built with the new SDK.
 
-**Runs.** Each form 3 of 3. The control passed 3 of 3.
-
-**Fix to try.** Define `queueMicrotask` in the prelude by way of a promise, or delete it.
-
-Found by a tester who followed up others' leads.
-
-## Test
-`audit/cases/run js_microtask_that_throws_is_undone`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O934`.

@@ -1,18 +1,15 @@
-Open. **O938: A JavaScript string can leave as bytes that are not UTF-8.**
+Fixed. **O938: a JavaScript string could leave as bytes that are not UTF-8.**
 
-**Promise:** Q74 and Q153. javascript.md: "Wherever bytes are taken, a string is taken as UTF-8".
+Found by the tester of apps and SDKs. The app that `statite new` makes cut a note within an emoji, and sent `ED A0 BD`. Another tester suspected the reverse of `statite.text`, which was so.
 
-**Trigger:** a string is cut within an emoji. The app that `statite new --language js` makes does that itself, with `slice(0, 100)`.
+## Cause
+QuickJS's conversions keep half of a surrogate pair, in both directions.
 
-**Harm:** the output has `ED A0 BD`, which strict decoders refuse (Python's does). `TextEncoder` gives U+FFFD. By reading, effects' bodies take the same path. In the other direction, `statite.text` turns those bytes into a lone surrogate and not U+FFFD.
+## Fix
+The runtime replaces each such half with U+FFFD, in both directions.
 
-**Cause:** sdk/js/runtime.c:169 uses `JS_ToCStringLen`, which keeps lone surrogates.
+## Cost
+One more scan of the bytes. Data that an earlier version exported with such a half is imported with U+FFFD, unless it went through `JSON.stringify`, which escapes it. An app gets the fix only when it is built with the new SDK.
 
-**Runs:** 3 of 3 for each form. The control passed 3 of 3.
-
-**Fix to try:** `host.encode(value.toWellFormed())` at sdk/js/prelude.js:67.
-
-Found by the tester of apps and SDKs.
-
-## Test
-`audit/cases/run js_output_is_not_utf8`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O938`.

@@ -1,18 +1,15 @@
-Open. **O941: A manifest with tabs or quoted keys builds a JavaScript app without its grants.**
+Fixed. **O941: a manifest with tabs or quoted keys built a JavaScript app without its grants.**
 
-**Promise:** Q148 and Q74: the manifest is TOML, and the module imports the calls that it grants.
+Found by the tester of apps and SDKs. Each input that set a timer failed with advice to grant `timers`, which the author had done.
 
-**Trigger:** `statite.toml` is indented or aligned with tabs, or has quoted keys.
+## Cause
+The build script read TOML with `grep`.
 
-**Harm:** `statite check --build` succeeds with no warning, but the module lacks `timers` and `log` (and, by reading, `service` and `probe`). Each input that sets a timer fails with "grant `timers` in statite.toml, and build again", which the author has done. `console.log` is dropped in silence.
+## Fix
+`statite` gives the build command what it has parsed, in `STATITE_GRANTS`. When the script is run by hand, it uses Python's TOML parser.
 
-**Cause:** sdk/js/build.sh:23 reads the TOML with a `grep` that knows only spaces and bare keys.
+## Cost
+A build by hand needs Python 3.11, or that variable. An app gets the fix only when it is built with the new SDK.
 
-**Runs:** 3 of 3 for each form. The control passed 3 of 3.
-
-**Fix to try:** have `statite` pass the parsed grants to the build command in an environment variable. Keep the `grep`, with `[[:space:]]` and quotes, for builds by hand.
-
-Found by the tester of apps and SDKs.
-
-## Test
-`audit/cases/run js_build_misreads_the_manifest`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run O941`.

@@ -18,15 +18,19 @@ fetch() {
 }
 [ "$name" != --fetch ] || { fetch; exit; }
 
+# `statite` says what the manifest grants. A build by hand needs Python 3.11 to read that.
+[ -n "${STATITE_GRANTS+set}" ] || STATITE_GRANTS=$(python3 -c 'import sys, tomllib
+print(*(name for name, value in tomllib.load(sys.stdin.buffer).get("capabilities", {}).items() if value))' <statite.toml)
 grants=
 for capability in log probe service timers; do
-    if grep -Eq "^([^#]*[ .,{])?$capability *= *(true|[\"'])" statite.toml; then
-        grants="$grants -DGRANTS_$capability"
-    fi
+    case " $STATITE_GRANTS " in *" $capability "*) grants="$grants -DGRANTS_$capability" ;; esac
 done
 
 compile() {
     fetch
+    # QuickJS's `continue` jumps past the place where a `for` loop makes the next pass's variables. This copy's does not.
+    sed -e 's|pos_body = s->cur_func->byte_code.size;|& break_entry.label_cont = new_label(s);|' \
+        -e 's|/\* XXX: check continue case \*/|emit_label(s, break_entry.label_cont);|' $quickjs/quickjs.c >target/quickjs.c
     od -An -v -td1 "$sdk/prelude.js" | sed 's/[0-9][0-9]*/&,/g' >target/prelude.inc
     sh "$sdk/../c/build.sh" "$1" "$sdk/runtime.c" $grants -Itarget -I$quickjs -DNDEBUG -D_GNU_SOURCE \
         -D_WASI_EMULATED_SIGNAL "$sdk/jobs.c" $quickjs/dtoa.c $quickjs/libregexp.c $quickjs/libunicode.c

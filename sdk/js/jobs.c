@@ -7,6 +7,13 @@ enum { RESOLVE, REJECT, HANDLER, IS_REJECTED, VALUE };
 
 static JSJobEntry *next_job(JSContext *js) { return list_entry(js->rt->job_list.next, JSJobEntry, link); }
 
+uint32_t count_jobs(JSContext *js) {
+    uint32_t count = 0;
+    struct list_head *each;
+    list_for_each(each, &js->rt->job_list) count++;
+    return count;
+}
+
 /* The call of an async function that `handler` continues, if it does. */
 static JSAsyncFunctionData *awaiting(JSValueConst handler) {
     JSClassID class = JS_GetClassID(handler);

@@ -8,8 +8,8 @@
     "there is no such asset",
   ];
   const NANOSECONDS_PER_MS = 1e6;
-  // As in browsers. It keeps deadlines within 64 bits.
-  const LONGEST_DELAY_MS = 2 ** 31 - 1;
+  // 200 years, which keeps deadlines within 64 bits.
+  const LONGEST_DELAY_MS = 200 * 365 * 86400e3;
   // A timer that repeats would otherwise keep inputs waiting for ever, on a load that never ends.
   const LONGEST_LOAD_MS = 30e3;
   // An interval ends once it has failed this often in a row, or it would suspend the session at every resumption.
@@ -42,6 +42,8 @@
   // What the handler of an input or a joining has returned, in its own turn.
   let returned;
   let isClientsTurn = false;
+  // What `start` and `joined` have returned, if it may not have settled. The host knows only of inputs' handlers.
+  let otherHandlers = [];
   let app;
   // The exports of main.js, once it has loaded.
   let loaded;
@@ -123,6 +125,12 @@
   const logAt = (level) => (...values) => host.log?.(level, bytes(values.map(show).join(" ")));
   globalThis.console = { error: logAt(0), warn: logAt(1), info: logAt(2), log: logAt(2), debug: logAt(3) };
 
+  // QuickJS's own makes a job with no promise, which a retry could not reject.
+  globalThis.queueMicrotask = (callback) => {
+    if (typeof callback !== "function") throw new TypeError("not a function");
+    Promise.resolve().then(() => void callback());
+  };
+
   // A callback's result is dropped. To wait for it would be one more promise, whose rejection the app could not handle.
   globalThis.setTimeout = (callback, delay, ...args) => schedule(++lastTimer, delay, () => void callback(...args));
   globalThis.setInterval = (callback, delay, ...args) => {
@@ -166,9 +174,18 @@
     return app;
   }
 
+  const isPending = (promise) => !host.is_fulfilled(promise) && !host.is_rejected(promise);
+
+  function watched(result) {
+    if (typeof result?.then !== "function") return result;
+    const promise = Promise.resolve(result);
+    otherHandlers = [...otherHandlers, promise].filter(isPending);
+    return promise;
+  }
+
   function start(args) {
     untold = { args, clients: [] };
-    return load().then((main) => main.start?.(args));
+    return load().then((main) => watched(main.start?.(args)));
   }
 
   function end(ticket, failure) {
@@ -199,7 +216,7 @@
   function joined(client) {
     isClientsTurn = true;
     untold?.clients.push(client);
-    app.then((main) => (returned = main.joined?.(client)));
+    app.then((main) => (returned = watched(main.joined?.(client))));
   }
 
   function endFirstTurn() {
@@ -282,6 +299,9 @@
     import: importData,
     export: exportData,
     exported,
+    get hasOtherHandlers() {
+      return otherHandlers.some(isPending);
+    },
     get data() {
       return data;
     },
@@ -291,6 +311,8 @@
     timer,
     // Nothing waits for an answer that an earlier version asked for.
     answer: (effect, status, body, cut) => take(effects, effect)?.(body ? { status, body, cut } : Promise.reject(exhausted)),
+    // A job that has no promise, such as a `FinalizationRegistry`'s callback.
+    threw: (reason) => Promise.reject(reason),
     rejected: (promise, reason) => unhandled.set(promise, reason),
     handled(promise) {
       if (unhandled.delete(promise) && rejectedTicks.has(promise)) rejectedTicks.get(promise).failures = MOST_FAILED_TICKS - 1;

@@ -13,8 +13,9 @@ static const char prelude[] = {
 /* A little less than the stack that sdk/c/build.sh gives a module. */
 enum { STACK_BYTES = 224 << 10 };
 
-/* A retry that takes more steps than this is taken for a loop, which would keep inputs waiting for ever. */
-enum { MOST_STEPS = 1 << 16 };
+/* An endless loop in a retry would keep inputs waiting for ever. So after this many steps, the rest must fit in one turn.
+ * Many handlers side by side are no loop, so steps count only after so many passes over the queue of jobs. */
+enum { MOST_STEPS = 1 << 16, UNCOUNTED_PASSES = 64 };
 
 /* The reserve is in small blocks, so that most of it can be had again after it has been used. */
 enum { RESERVE_BLOCKS = 128, RESERVE_BLOCK_BYTES = 1 << 10 };
@@ -37,6 +38,7 @@ void collect_within(JSContext *js, size_t bytes);
 bool is_making_buffer(JSContext *js);
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
+uint32_t count_jobs(JSContext *js);
 JSValueConst result_of_next_job(JSContext *js);
 void reject_promise(JSContext *js, JSValue promise, JSValue error);
 JSPromiseHook date_promise;
@@ -54,7 +56,7 @@ static enum {
     RUN_ONE_JOB,
     SUSPEND,
 } next_step;
-static uint32_t steps;
+static uint32_t steps, passes, jobs_left_in_pass;
 /* The promise of the function that the last step has dropped, if it has. */
 static JSValue dropped;
 /* What the prelude returned: one function for each event. */
@@ -130,6 +132,26 @@ static char *read_asset(const char *name, size_t *len) {
     return bytes;
 }
 
+/* Resolves every `.` and `..`, where QuickJS resolves only those at the start. Each module thus has one name. */
+static char *name_module(JSContext *js, const char *importer, const char *path, void *unused) {
+    const char *slash = strrchr(importer, '/');
+    size_t len = path[0] == '.' && slash ? slash + 1 - importer : 0;
+    char *name = memcpy(allocate(len + strlen(path) + 1), importer, len);
+    for (size_t part; *path; path += part + (path[part] == '/')) {
+        part = strcspn(path, "/");
+        bool has_parent = len && (len < 3 || memcmp(name, "../", 3) != 0);
+        if (part == 2 && !memcmp(path, "..", 2) && has_parent) {
+            while (--len && name[len - 1] != '/') continue;
+        } else if (part > 1 || (part == 1 && *path != '.')) {
+            memcpy(name + len, path, part);
+            len += part;
+            name[len++] = '/';
+        }
+    }
+    name[len ? len - 1 : 0] = 0;
+    return name;
+}
+
 static JSModuleDef *load_module(JSContext *js, const char *name, void *unused) {
     size_t len;
     char *source = read_asset(name, &len);
@@ -164,6 +186,19 @@ static int64_t number(JSValueConst value) {
     return number;
 }
 
+/* QuickJS reads and writes half of a surrogate pair as three bytes, which UTF-8 forbids. Returns NULL if there is none. */
+static uint8_t *find_surrogate(uint8_t *at, const uint8_t *end) {
+    for (; end - at >= 3 && (at = memchr(at, 0xed, end - at - 2)); at++) {
+        if ((at[1] & 0xe0) == 0xa0 && (at[2] & 0xc0) == 0x80) return at;
+    }
+    return NULL;
+}
+
+static void replace_surrogates(Bytes text) {
+    static const uint8_t replacement[] = {0xef, 0xbf, 0xbd};
+    for (uint8_t *at = text.at; (at = find_surrogate(at, text.at + text.len));) memcpy(at, replacement, sizeof replacement);
+}
+
 /* Takes a string. */
 HOST_CALL(encode) {
     size_t len;
@@ -171,12 +206,18 @@ HOST_CALL(encode) {
     if (!text) return JS_EXCEPTION;
     JSValue encoded = JS_NewUint8ArrayCopy(js, (const uint8_t *)text, len);
     JS_FreeCString(js, text);
+    if (len && !JS_IsException(encoded)) replace_surrogates(bytes(encoded));
     return encoded;
 }
 
 HOST_CALL(decode) {
     Bytes text = bytes(argv[0]);
-    return JS_NewStringLen(js, (const char *)text.at, text.len);
+    if (!find_surrogate(text.at, text.at + text.len)) return JS_NewStringLen(js, (const char *)text.at, text.len);
+    text.at = memcpy(allocate(text.len), text.at, text.len);
+    replace_surrogates(text);
+    JSValue decoded = JS_NewStringLen(js, (const char *)text.at, text.len);
+    js_free(js, text.at);
+    return decoded;
 }
 
 /* Takes a string. */
@@ -297,7 +338,7 @@ static JSValue get(const char *name) { return checked(JS_GetPropertyStr(js, hand
 static bool run_job(void) {
     JSContext *failed;
     int ran = JS_ExecutePendingJob(JS_GetRuntime(js), &failed);
-    if (ran < 0) checked(JS_EXCEPTION);
+    if (ran < 0) call("threw", 1, (JSValue[]){JS_GetException(js)});
     return ran;
 }
 
@@ -414,7 +455,7 @@ static void create_engine(void) {
     JSRuntime *runtime = JS_NewRuntime2(&heap, NULL);
     if (!runtime || !(js = JS_NewContext(runtime))) abort();
     JS_SetMaxStackSize(runtime, STACK_BYTES);
-    JS_SetModuleLoaderFunc(runtime, NULL, load_module, NULL);
+    JS_SetModuleLoaderFunc(runtime, name_module, load_module, NULL);
     JS_SetPromiseHook(runtime, date_promise, &turns);
     JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
     JSValue host = checked(JS_NewObject(js));
@@ -444,6 +485,7 @@ void statite_export(void) {
     while (JS_PromiseState(js, data) == JS_PROMISE_PENDING && run_job()) continue;
     bool is_ready = JS_PromiseState(js, data) == JS_PROMISE_FULFILLED;
     call("exported", 1, (JSValue[]){is_ready ? JS_PromiseResult(js, data) : JS_UNDEFINED});
+    if (JS_ToBool(js, get("hasOtherHandlers"))) statite_turn_continues();
 }
 
 /* A job that has failed once gets an exception in its place. If it fails on that too, it is dropped, and its promise
@@ -455,8 +497,15 @@ static void run_one_job(uint32_t failures) {
         return;
     }
     if (!JS_IsJobPending(JS_GetRuntime(js))) return end_event(), fill_reserve();
-    uint32_t strikes = failures + ++steps / MOST_STEPS;
     if (!failures) fill_reserve();
+    if (!jobs_left_in_pass) jobs_left_in_pass = count_jobs(js), passes++;
+    jobs_left_in_pass--;
+    if (passes > UNCOUNTED_PASSES && ++steps == MOST_STEPS) {
+        if (failures) return;
+        while (run_job()) continue;
+        return;
+    }
+    uint32_t strikes = failures + steps / MOST_STEPS;
     if (strikes == 1) call("ranOut", 0, NULL), reject_next_job(js, get("exhausted"));
     if (strikes > 1) dropped = JS_DupValue(js, result_of_next_job(js)), cancel_next_job(js);
     run_job();
@@ -474,7 +523,7 @@ int32_t statite_retry(int32_t failures) {
     if (next_step == RUN_JOBS && !failures) return run_jobs(), next_step != NOTHING;
     free_reserve();
     if (failures < 0) call("retry", 0, NULL);
-    if (failures < 0 || next_step == RUN_JOBS) next_step = RUN_ONE_JOB, steps = 0;
+    if (failures < 0 || next_step == RUN_JOBS) next_step = RUN_ONE_JOB, steps = passes = jobs_left_in_pass = 0;
     else if (next_step == RUN_ONE_JOB) run_one_job(failures);
     else if (next_step == SUSPEND) suspend(failures);
     return next_step != NOTHING;

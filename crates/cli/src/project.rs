@@ -9,8 +9,13 @@ use statite_membrane::Bundle;
 pub fn build(project: &Path) -> miette::Result<()> {
     let (directory, manifest) = Bundle::read_manifest(project).into_diagnostic()?;
     let Some(command) = manifest.build else { return Ok(()) };
-    let shell =
-        Command::new("sh").args(["-c", &command]).current_dir(directory).stdout(std::io::stderr()).status();
+    let grants: Vec<_> = manifest.capabilities.granted().map(|capability| capability.to_string()).collect();
+    let shell = Command::new("sh")
+        .args(["-c", &command])
+        .env("STATITE_GRANTS", grants.join(" "))
+        .current_dir(directory)
+        .stdout(std::io::stderr())
+        .status();
     let status = shell.into_diagnostic().wrap_err("cannot start `sh` to build the app")?;
     if !status.success() {
         bail!("the app's build command `{command}` failed ({status}); its own messages are above");

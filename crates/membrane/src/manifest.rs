@@ -171,6 +171,13 @@ impl fmt::Display for Capability {
 }
 
 impl Capabilities {
+    pub fn granted(&self) -> impl Iterator<Item = Capability> {
+        use Capability::*;
+        [Clock, WallClock, Random, Timers, Output, Log, Probe, Assets, Service]
+            .into_iter()
+            .filter(|&it| self.grants(it))
+    }
+
     pub fn grants(&self, capability: Capability) -> bool {
         match capability {
             Capability::Clock => self.clock,

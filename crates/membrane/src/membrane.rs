@@ -2,6 +2,7 @@
 
 use std::{
     cmp::Ordering,
+    collections::BTreeSet,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -39,6 +40,8 @@ pub(crate) struct Membrane {
     pub reading: Reading,
     /// Those for which outputs are kept, if the host has said. Only recording reads it.
     pub clients: Option<Vec<ClientId>>,
+    /// The tickets of the unfinished inputs, if the host has said. Only recording depends on it.
+    pub tickets: Option<BTreeSet<(ClientId, u64)>>,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
     line: Vec<u8>,
@@ -73,6 +76,7 @@ pub(crate) struct Spent {
     emissions: usize,
     emitted_bytes: usize,
     logged_bytes: usize,
+    endings: u32,
 }
 
 impl Membrane {
@@ -89,6 +93,7 @@ impl Membrane {
             machine_lacks_memory: false,
             reading: Reading::Nothing,
             clients: None,
+            tickets: None,
             bindings,
             line: Vec::new(),
             line_level: LogLevel::Info,
@@ -205,15 +210,33 @@ impl Membrane {
         }
         self.turn.input_from = None;
         self.state.unfinished.inputs += 1;
+        if let Some(tickets) = &mut self.tickets {
+            tickets.insert((client, ticket));
+        }
         self.turn.emitted.push(Emission::Handling(Handling::Continues { client, ticket }));
         Ok(Ok(()))
     }
 
-    pub fn input_ended(&mut self, client: ClientId, ticket: u64, failure: Option<String>) {
-        if let Some(fewer) = self.state.unfinished.inputs.checked_sub(1) {
-            self.state.unfinished.inputs = fewer;
+    pub fn input_ended(
+        &mut self,
+        client: ClientId,
+        ticket: u64,
+        failure: Option<String>,
+    ) -> Result<(), Failure> {
+        let fewer = self.state.unfinished.inputs.checked_sub(1);
+        // The ticket may be an earlier version's, or have been ended already.
+        let correction = self.tickets.as_mut().and_then(|tickets| {
+            let (was_open, left) = (tickets.remove(&(client, ticket)), tickets.len() as u32);
+            fewer.map_or(was_open, |fewer| fewer != left).then_some(left)
+        });
+        self.turn.spent.endings = self.turn.spent.endings.wrapping_add(1);
+        if let Some(left) =
+            self.tape.optional(Kind::Unfinished, self.turn.spent.endings, correction)?.or(fewer)
+        {
+            self.state.unfinished.inputs = left;
             self.turn.emitted.push(Emission::Handling(Handling::Ended { client, ticket, failure }));
         }
+        Ok(())
     }
 
     pub fn export(&mut self, part: &[u8]) -> Result<(), Declined> {

@@ -15,6 +15,8 @@ pub(crate) enum Kind {
     Random = 4,
     /// An output was for this client, and nobody will get it. Other outputs have no item.
     Gone = 16,
+    /// So many inputs are unfinished after the app has ended one. There is no item if that is one fewer than before.
+    Unfinished = 15,
 }
 
 /// A change in what an app sees, made since logs were first kept. A turn that depends on one has it as an item of one
@@ -42,6 +44,10 @@ pub(crate) enum Revision {
     OpenPolls = 20,
     /// An upgrade passes on the events that were kept after their turns failed.
     InheritedEvents = 21,
+    /// An import can continue in steps.
+    StepsAfterImport = 22,
+    /// A poll waits for the turn in which a line that is left over can be read.
+    PolledLines = 23,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.
@@ -80,16 +86,17 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
     let kinds = [Kind::Clock, Kind::WallClock, Kind::Probe, Kind::Random];
     std::iter::from_fn(move || {
         while let [tag, rest @ ..] = tape
-            && (Revision::Inodes as u8..=Revision::InheritedEvents as u8).contains(tag)
+            && (Revision::Inodes as u8..=u8::MAX).contains(tag)
         {
-            tape = if *tag == Kind::Gone as u8 { rest.get(size_of::<u64>()..)? } else { rest };
+            let has_number = [Kind::Gone as u8, Kind::Unfinished as u8].contains(tag);
+            tape = if has_number { rest.get(size_of::<u64>()..)? } else { rest };
         }
         let [tag] = take(&mut tape)?;
         let reading = match kinds.into_iter().find(|&kind| kind as u8 == tag)? {
             Kind::Clock => Reading::Clock,
             Kind::WallClock => Reading::WallClock,
             Kind::Probe => Reading::Probe,
-            Kind::Gone => return None,
+            Kind::Gone | Kind::Unfinished => return None,
             Kind::Random => {
                 let length = u32::from_le_bytes(take(&mut tape)?) as usize;
                 return tape.split_off(..length).map(Reading::Random);
@@ -181,14 +188,26 @@ impl Tape {
     /// `is_gone` counts only while recording. It is the same for a client throughout a turn.
     pub fn is_gone(&mut self, client: ClientId, is_gone: bool) -> Result<bool, Failure> {
         let number = u64::from(client.0);
-        let is_gone = self.played.map_or(is_gone, |played| {
-            let item = self.bytes.get(played..).and_then(|rest| rest.strip_prefix(&[Kind::Gone as u8]));
-            item.is_some_and(|item| item.starts_with(&number.to_le_bytes()))
-        });
+        let is_gone = self.is_next(Kind::Gone, &number.to_le_bytes()).unwrap_or(is_gone);
         if is_gone {
             self.number(Kind::Gone, || number)?;
         }
         Ok(is_gone)
+    }
+
+    /// `value` counts only while recording. An item is told from one of a later call by `call`.
+    pub fn optional(&mut self, kind: Kind, call: u32, value: Option<u32>) -> Result<Option<u32>, Failure> {
+        if !self.is_next(kind, &call.to_le_bytes()).unwrap_or(value.is_some()) {
+            return Ok(None);
+        }
+        let item = self.number(kind, || u64::from(value.unwrap_or_default()) << 32 | u64::from(call))?;
+        Ok(Some((item >> 32) as u32))
+    }
+
+    /// `None` while recording.
+    fn is_next(&self, kind: Kind, start: &[u8]) -> Option<bool> {
+        let item = self.bytes.get(self.played?..).and_then(|rest| rest.strip_prefix(&[kind as u8]));
+        Some(item.is_some_and(|item| item.starts_with(start)))
     }
 
     /// Always true while recording.

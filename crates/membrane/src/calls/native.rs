@@ -159,6 +159,10 @@ fn input_continues(mut caller: Caller, client: u32, ticket: u64) -> Result<i32> 
 fn input_ended(mut caller: Caller, client: u32, ticket: u64, at: u32, len: u32) -> Result<()> {
     let (guest, membrane) = reading(&mut caller);
     let failure = String::from_utf8_lossy(guest.read(at, len.min(LONGEST_ABORT_MESSAGE))?);
-    membrane.input_ended(ClientId(client), ticket, (len > 0).then(|| failure.replace(char::is_control, " ")));
+    membrane.input_ended(
+        ClientId(client),
+        ticket,
+        (len > 0).then(|| failure.replace(char::is_control, " ")),
+    )?;
     Ok(())
 }

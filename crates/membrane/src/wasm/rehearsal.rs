@@ -89,12 +89,20 @@ impl Wasm {
         let limit = self.program.outline.summary.max_memory as usize;
         let (held, most_bytes) = (self.memory_held(), limit.min(self.memory_len() + growth));
         let membrane = self.membrane();
-        if membrane.reading != Reading::TookSome || membrane.state.timers.earliest().is_none() {
+        if membrane.reading != Reading::TookSome
+            || (membrane.process().has_client && membrane.state.timers.earliest().is_none())
+        {
             return None;
         }
         membrane.reserve_memory(held + most_bytes).ok()?;
         let skipped = Arc::<AtomicU64>::default();
         let bindings = Silent { most_bytes: most_bytes as u64, skipped: skipped.clone() };
-        Some((Self::restore(&self.program, self.image().ok()?, Box::new(bindings)).ok()?, skipped))
+        let mut duplicate = Self::restore(&self.program, self.image().ok()?, Box::new(bindings)).ok()?;
+        // A write that waits for the first client goes on as it will once one has joined.
+        let membrane = duplicate.membrane();
+        if !std::mem::replace(&mut membrane.process().has_client, true) {
+            membrane.resume_at(membrane.state.clock);
+        }
+        Some((duplicate, skipped))
     }
 }

@@ -98,6 +98,13 @@ impl Wasm {
                  them reported as failed, although the new version may have some or all of their work"
             )));
         }
+        if mem::take(&mut turn.continues) && !may_fail_inputs {
+            return Err(Trap::new(
+                "the app has unfinished work, such as its start or a client's joining; try again, or give \
+                 --fail-unfinished to abandon that work"
+                    .to_owned(),
+            ));
+        }
         state.files.clear();
         state.closed = 0;
         let has_timers = new.membrane().grants(Capability::Timers);
@@ -115,15 +122,25 @@ impl Wasm {
             state.timers = Default::default();
         }
         new.membrane().state = state;
+        new.membrane().tickets = Some(Default::default());
         trade_bindings_and_tape(self, new);
         let imported = new.run_half(bundle, Turn { payload: data.into(), ..turn }).and_then(|turn| {
-            new.membrane().tape.finish().map(|()| turn).map_err(|failure| explain(&failure.into(), None))
+            new.end_import(&turn).map(|()| turn).map_err(|failure| explain(&failure.into(), None))
         });
         *emitted = imported
             .inspect_err(|_| trade_bindings_and_tape(self, new))
             .map_err(during("importing"))?
             .emitted;
         Ok(())
+    }
+
+    fn end_import(&mut self, turn: &Turn) -> Result<(), Failure> {
+        let has_steps = turn.continues && self.instances[self.running as usize].can_retry();
+        let membrane = self.membrane();
+        if has_steps && membrane.tape.has(Revision::StepsAfterImport)? {
+            membrane.state.unfinished.continue_in_steps();
+        }
+        membrane.tape.finish()
     }
 
     /// Each half has the time that its version's start has.

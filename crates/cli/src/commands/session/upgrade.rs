@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, default_value = ".")]
     app: String,
     /// Go ahead even if the app has not finished with some inputs. They are reported as failed, although the new version
-    /// may have some or all of their work
+    /// may have some or all of their work. An unfinished start or joining is abandoned
     #[arg(long)]
     fail_unfinished: bool,
     /// How long to wait for the outcome

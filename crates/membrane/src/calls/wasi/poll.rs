@@ -29,9 +29,14 @@ const ABSOLUTE: u8 = 1;
 struct Subscription([u8; SUBSCRIPTION_BYTES]);
 
 enum Readiness {
-    Ready { errno: i32, bytes: usize },
+    Ready {
+        errno: i32,
+        bytes: usize,
+    },
     At(u64),
     Waiting,
+    /// A line is left over, and gets a turn of its own. If that fails the line is dropped, so it cannot be promised yet.
+    NextTurn,
     BadDescriptor,
 }
 
@@ -50,17 +55,22 @@ pub(super) fn poll_oneoff(mut caller: Caller, at: u32, events: u32, count: u32, 
 fn attempt(caller: &mut Caller, at: u32, events_at: u32, count: u32) -> Result<Poll<u32>> {
     let (guest, membrane) = reading(caller);
     let (subscriptions, _) = guest.read(at, count * SUBSCRIPTION_BYTES as u32)?.as_chunks();
-    let (mut events, mut deadline) = (Vec::new(), None);
+    let (mut events, mut deadline, mut awaits_line) = (Vec::new(), None, false);
     for subscription in subscriptions.iter().copied().map(Subscription) {
         match subscription.readiness(membrane)? {
             Readiness::Ready { errno, bytes } => events.push(subscription.event(errno, bytes)),
             Readiness::At(time) => deadline = Some(time.min(deadline.unwrap_or(time))),
             Readiness::Waiting => {}
+            Readiness::NextTurn => awaits_line = true,
             Readiness::BadDescriptor => {
                 membrane.process().polling_since = None;
                 return Ok(Poll::Ready(0));
             }
         }
+    }
+    if awaits_line {
+        membrane.block_on_stdin();
+        return Ok(Poll::Pending);
     }
     if events.is_empty() {
         // A turn that has used up its room for output has asked for the next at once.
@@ -96,7 +106,11 @@ impl Subscription {
             CLOCK => return self.timeout(membrane, subject),
             READ if subject == STDIN => {
                 membrane.reading = Reading::AskedForMore;
-                membrane.process().stdin.len()
+                let unread = membrane.process().stdin.len();
+                if unread > 0 && membrane.turn.readable == 0 && membrane.tape.has(Revision::PolledLines)? {
+                    return Ok(Readiness::NextTurn);
+                }
+                unread
             }
             WRITE if streams::reaches_clients(membrane, subject) => membrane.room_for_output(),
             // Assets and the log never block.
