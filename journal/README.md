@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 describes the code at the commits that it names, in [the words of that time](#old-names). [docs/](../docs) describes the code as it is,
 and [docs/results](../docs/results/README.md) has the latest figures.
 
-[bugs/](bugs/README.md) has one file for each bug, fixed or open.
+[bugs/](bugs/README.md) has one file for each bug, fixed or open. [leads.md](leads.md) has what is only suspected, and [unreleased/](unreleased/README.md) the work that was set aside.
 
 ## Authority and safety
 

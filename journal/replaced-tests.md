@@ -74,3 +74,7 @@ The move of the simulated hosts into `simhost` and the rewritten lease model wer
 | The transfer tests run three at a time (`90efe35e`) | No fault, timeout or assertion changed. They lose only the load that they happened to put on each other |
 | The lease model | It keeps five terms, stepwise elections and all six flaws, and adds others |
 | Promise 17 in the simulator, and the cases of R4, R29, R141 and H42 | Stricter. Replay is excused only in proportion to the state, and those cases now decide |
+
+## R72's close
+
+The last step of `power_cut_after_the_copy_had_a_rejection` is now a case of its own, which is expected to fail: see [O1103](bugs/o1103-former-owner-does-not-close.md). Nobody else has checked that split.

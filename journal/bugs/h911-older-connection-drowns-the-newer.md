@@ -1,4 +1,4 @@
-Open. **H911: At a station, a newer connection with the same token can be shut out by the older one (hang).**
+Fixed. **H911: At a station, a newer connection with the same token can be shut out by the older one (hang).**
 
 - **Promise:** Q49 (the newer takes over), Q46, Q15, Q20.
 - **Trigger:** both connections are on one of the station's threads, and the newer has the lower place in its slab. That holds whenever a headset that connected earlier has left. The newer's first hello must also go unanswered: the older is sending inputs, or a packet is lost, or the source is changing.
@@ -12,3 +12,6 @@ Found by the tester of clients and connectors.
 
 ## Test
 `audit/cases/run older_connection_drowns_the_newer`. Line numbers above are those of `193c9407`.
+
+## Fix
+Both forms of the case have passed since the clients' hellos were changed for [H425](h425-twins-in-step.md). That this change is the one that mended them is inferred, and was not tried alone. No cost is known.

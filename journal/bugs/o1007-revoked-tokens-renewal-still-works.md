@@ -1,0 +1,9 @@
+Open. **O1007: a revoked token's renewal still works.**
+
+An independent tester of the operator's tools showed it on real processes at `193c9407`. The report and its case were lost before they were committed.
+
+## Cause
+Not on record.
+
+## Test
+None. The next step is to reproduce it.

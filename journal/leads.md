@@ -1,0 +1,24 @@
+# Leads, and tests to mend
+
+Testers noticed these while reading the fixes that followed `193c9407`. None has been reproduced unless it says so.
+
+## Leads
+- A restarted member forgets that its replay disagreed with the source, since `Divergences` starts empty. An objection also expires if the objector is cut off.
+- `Divergences::note` keeps the first source after a second divergence. A lagging follower bars the source that it last followed, and not the entry's author.
+- Seen once: after a power cut between a restore's founding and its first note, the copy stayed `unconfirmed` and repeats were refused. Call `interrupt_and_repeat(True, (0, 1, 2), True)` in O914's case.
+- Behind a proxy that answers pings, a stall of over 5 s may still let a close discard outputs (O937).
+- A 409 that says "in progress" may pass for a true conflict if it is the fourth answer whose body breaks off. Four broken 200s give 502 while the work may still run.
+- A planned move with 64 effects or 4 MiB of outputs waiting may pause for a round trip to the ground (`station_outage.rs`).
+- `apply` accepts duplicate addresses. `keys new` overwrites files once `cluster.key` has been moved away. A cell may miss a revocation.
+- [The unreleased work](unreleased/README.md) found K370, O450, O453, O532, T280, T300, T421 and T552, whose causes may be in today's code too. None has been run against it.
+
+## Tests that became less strict
+Testers who had not written the changes judged these from the diffs.
+
+- The cases of O926 and O927 restore a recorded save, and no longer restart hosts on the earlier release's disks.
+- `cut_answer_passes_for_whole` passes if no answer comes in 20 s.
+- `move_to` in the hosts' tests asks again in each term, which could hide a move to the wrong host.
+- After a quick 503, a true conflict now waits 300 s, and not 25.
+- `told_of_loss` no longer matches a final `lost`. `that_reached_one_station` can return before its power cut. No test shows progress on a disk that is too full for two bases.
+
+O902's `both_stations_are_up` once passed on overloaded cores, although the bug is open.
