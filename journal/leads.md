@@ -22,3 +22,19 @@ Testers who had not written the changes judged these from the diffs.
 - `told_of_loss` no longer matches a final `lost`. `that_reached_one_station` can return before its power cut. No test shows progress on a disk that is too full for two bases.
 
 O902's `both_stations_are_up` once passed on overloaded cores, although the bug is open.
+
+## Noticed while fixing, by reading
+- A suspended machine keeps its lease. Both `clock.rs` and `service/gate.rs` need `CLOCK_BOOTTIME`.
+- `member/consensus/writes.rs` drops a committed change of crew that Raft rejects. Whether that can be reached is not known.
+- `authority retire` does not check that a majority took its last version.
+- A failed save of left-out entries leaves files that would block every retry. A single batch of over 128 MiB still ends a host.
+- The example units lack `RequiresMountsFor`, `LimitNOFILE`, `StartLimitIntervalSec=0` and `OOMPolicy=continue`.
+
+## Fixes that are in the history, and not in the code
+Take each with `git cherry-pick`.
+
+| Commit | For | What it lacks |
+|---|---|---|
+| `883e7dbb` | H908, H909, H910, S903, T905 | A full run of CI. `js_client_changes_station:the_first_is_killed` failed in its only run, on overloaded cores |
+| `8f158778` | H905 | Its documents, the removal of its mark, and a run of the older cases |
+| `7a111bf1` | R901, O902 to O904, H904, H916: a station that has lost its record has no say, and stations catch up | Any test run at all |

@@ -78,3 +78,7 @@ The move of the simulated hosts into `simhost` and the rewritten lease model wer
 ## R72's close
 
 The last step of `power_cut_after_the_copy_had_a_rejection` is now a case of its own, which is expected to fail: see [O1103](bugs/o1103-former-owner-does-not-close.md). Nobody else has checked that split.
+
+## O915's set-up
+
+Its case runs from directories that `bf8c219` wrote, and no longer from that binary. Its demand and its waits after the upgrade are the same. Nobody else has checked that.

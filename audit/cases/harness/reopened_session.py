@@ -11,7 +11,7 @@ import shutil
 import time
 from pathlib import Path
 
-from . import apps, machine
+from . import machine
 from .cluster import Cluster
 from .histories import back_up, carry_on_from_the_backups
 from .outcomes import wait_for
