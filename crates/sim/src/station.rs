@@ -1,8 +1,11 @@
 //! The site's two stations: what reaches them, and what the oracle is told of their disks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use statite_protocol::{HostId, Input, StationAction, StationId, StationInput, Time};
+use statite_protocol::{
+    HostId, Input, SessionId, StationAction, StationId, StationInput, StationRecord, Time,
+};
 use statite_simhost::{Alarm, SimulatedStation, StationDisk};
 use statite_sky::CellId;
 
@@ -48,6 +51,20 @@ impl World {
         }
     }
 
+    fn station_numbers(&self) -> BTreeSet<u32> {
+        self.stations.iter().map(|it| it.number).collect()
+    }
+
+    /// Every station's record begins before the session is founded.
+    pub(crate) fn announce(&mut self, session: SessionId) {
+        let stations = self.station_numbers();
+        for station in &mut self.stations {
+            let record = StationRecord { stations: stations.clone(), ..StationRecord::default() };
+            station.process.disk.insert(session, record);
+            station.process.start();
+        }
+    }
+
     pub(crate) fn on_station_event(&mut self, number: usize, event: StationEvent) -> Checked {
         let (now, station) = (self.agenda.now(), &mut self.stations[number]);
         if station.frozen_until > now {
@@ -55,12 +72,13 @@ impl World {
             return Ok(());
         }
         trace!(self, Everything, "station {} <- {event:?}", number + 1);
-        let station = &mut self.stations[number];
+        let (listed, station) = (self.station_numbers(), &mut self.stations[number]);
         match event {
             StationEvent::Sync if !station.alarm.rings(now) => return Ok(()),
             StationEvent::Sync => {}
             StationEvent::Look => {
                 self.agenda.after(LOOK_EVERY, Event::Station { station: number, event });
+                station.process.handle(Time::at(now), StationInput::Site { own: station.number, listed });
                 let hosts = self.network.in_range().iter().map(|&host| (host.in_cell(CellId(0)), host));
                 station.process.handle(Time::at(now), StationInput::InReach(hosts.collect()));
             }

@@ -48,6 +48,13 @@ impl Stage {
         self.announce_stations();
     }
 
+    /// Every station's record begins before the session is founded.
+    pub(super) fn announce_session(&mut self) {
+        let record =
+            StationRecord { stations: self.station_list.at(self.spec.site).collect(), ..Default::default() };
+        self.restart_stations_with(vec![[(self.spec.id(), record)].into(); self.stations.len()]);
+    }
+
     fn announce_stations(&mut self) {
         let now = self.time();
         for node in self.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
@@ -157,6 +164,9 @@ impl Stage {
         for station in (0..self.stations.len()).filter(|_| self.now % 1000 == 1) {
             let hosts = (0..6).filter(|&host| self.reaches(host, station) && self.hosts[host].node.is_some());
             let hosts = hosts.map(|host| (HostId(host as u32).in_cell(Default::default()), host)).collect();
+            let (own, listed) =
+                (self.station_id(station).number, self.station_list.at(self.spec.site).collect());
+            self.stations[station].inbox.push_back(StationInput::Site { own, listed });
             self.stations[station].inbox.push_back(StationInput::InReach(hosts));
         }
         for (station, ground) in self.stations.iter_mut().enumerate().filter(|(_, it)| !it.frozen) {
