@@ -51,11 +51,12 @@ pub struct GroundArgs {
 }
 
 pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
+    let sighup = catch_sighup()?;
     let cluster = load_cluster(&ground.cluster)?;
     let site = site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
     let terminal = ground.terminal(cluster.clone(), site)?;
     server::run_with_default_log(|| {
-        ground.reload_on_sighup(cluster, || Ok(()))?;
+        ground.reload_on_sighup(sighup, cluster, || Ok(()))?;
         announce(&terminal);
         terminal.serve()
     })
@@ -67,6 +68,11 @@ pub fn announce(terminal: &Terminal) {
         format!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
     // Standard output may be full, or never be read.
     std::thread::spawn(move || writeln!(io::stdout(), "{line}"));
+}
+
+/// Call this before anything slow: until then SIGHUP ends the process.
+pub fn catch_sighup() -> Result<Signals> {
+    Signals::new([SIGHUP]).into_diagnostic()
 }
 
 impl GroundArgs {
@@ -84,10 +90,11 @@ impl GroundArgs {
     /// to reload. `then` is called once the file has been read.
     pub fn reload_on_sighup(
         &self,
+        mut signals: Signals,
         cluster: Cluster,
         then: impl Fn() -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let (mut signals, path) = (Signals::new([SIGHUP]).into_diagnostic()?, self.cluster.clone());
+        let path = self.cluster.clone();
         let reload = move || -> Result<u64> {
             let file = Configuration::load(&path).into_diagnostic()?;
             let reload =
