@@ -73,3 +73,11 @@ The move of the simulated hosts into `simhost` and the rewritten lease model wer
 | The transfer tests run three at a time (`90efe35e`) | No fault, timeout or assertion changed. They lose only the load that they happened to put on each other |
 | The lease model | It keeps five terms, stepwise elections and all six flaws, and adds others |
 | Promise 17 in the simulator, and the cases of R4, R29, R141 and H42 | Stricter. Replay is excused only in proportion to the state, and those cases now decide |
+
+## A station that has lost its record (R901)
+
+| Test | Change |
+|---|---|
+| The cases of H916 and H917, `stations_are_added:in_place_of_one_that_is_gone`, and the stories `a_power_cut_of_everything_needs_no_client_bystander_or_service` and `a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_revoked` | With an emptied, damaged or revoked station they demanded a recovery with no operator, which is R901. They now demand the wait, and then service after a word that accepts no loss |
+| The simulator's demand that a session reopens | It allows that wait while a station that lost its disk has no whole record |
+| The stories, the simulator and the station's unit tests | A session is announced to its stations first, as `create` does |

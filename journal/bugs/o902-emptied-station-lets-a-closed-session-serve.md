@@ -1,4 +1,4 @@
-Open. **O902: One emptied station lets a force-closed session serve beside its restored copy.**
+Partly fixed. **O902: One emptied station lets a force-closed session serve beside its restored copy.**
 
 ## One emptied station lets a force-closed session serve beside its restored copy
 
@@ -57,6 +57,12 @@ A note is acknowledged, and the session is closed from another machine. That is 
 **Fix to try.** In `gap_hiding_a_save`, count a silent host as a gap unless every station answers, or one that answers covers that host (`Records::covers`).
 
 Found by a tester who followed up others' leads.
+
+## Fix
+A source relies on an emptied station only after giving it the facts of a whole one, and stations copy each other's records after every start.
+The cost is that an emptied station serves nothing while the other is down.
+
+A station on an old disk still notes before it has finished copying. That form has no case.
 
 ## Test
 `audit/cases/run emptied_station_lets_a_closed_session_serve emptied_station_forgets_an_owner emptied_station_forgets_a_save`. Line numbers above are those of `193c9407`.

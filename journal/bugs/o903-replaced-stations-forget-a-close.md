@@ -1,4 +1,4 @@
-Open. **O903: Replacing or revoking a site's stations lets a closed session serve beside its copy.**
+Partly fixed. **O903: Replacing or revoking a site's stations lets a closed session serve beside its copy.**
 
 **Promise.** Q88, Q99. stations.md admits that "whatever only it had noted is forgotten", which arguably covers the second form. In the first, both had the close, and each replacement ran beside a station that had it.
 
@@ -14,6 +14,10 @@ With no station left, everything counts as noted (`crates/protocol/src/source/st
 **Fix to try.** Have `add-stations` copy every record from the site's other stations. Refuse to revoke a site's last station without a flag.
 
 Found by a tester who followed up others' leads.
+
+## Fix
+A new station copies the others' records, and a site whose stations are all revoked shows nothing. Both cases pass.
+`revoke station` does not check that the copying has ended.
 
 ## Test
 `audit/cases/run replaced_stations_forget_a_close`. Line numbers above are those of `193c9407`.

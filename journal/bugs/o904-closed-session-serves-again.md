@@ -1,4 +1,4 @@
-Open. **O904: A closed session serves again.**
+Partly fixed. **O904: A closed session serves again.**
 
 **Promise:** Q88, Q99.
 
@@ -13,6 +13,9 @@ Open. **O904: A closed session serves again.**
 **Fix to try:** `any` to `all`; exit with 1 from a close until every station has it; no whole coverage without `init`.
 
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+The first form now waits for an operator, by the fix of R901. The second is open.
 
 ## Test
 `audit/cases/run closed_session_serves_again`. Line numbers above are those of `193c9407`.

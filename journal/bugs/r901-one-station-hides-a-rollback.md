@@ -1,4 +1,4 @@
-Open. **R901: One station's fault, or none, hides a rollback.**
+Partly fixed. **R901: One station's fault, or none, hides a rollback.**
 
 **Promise:** Q1, Q5, Q7, Q25, Q30, B12.
 
@@ -17,6 +17,12 @@ Open. **R901: One station's fault, or none, hides a rollback.**
 **Fix to try:** `any` to `all` closes only the emptied forms. Also count a station revoked since the last note as `Missing`, sync before showing, and require `init`. The old-disk form needs two stations to note.
 
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+A recovery asks for the operator's word unless every station that any record lists has a whole record. Only an announcement, or a refill by a source with its lease, makes one whole.
+The cost is that a power cut which also harms a station's disk needs that word.
+
+Three forms are open, and no fix for them was tried: a station's disk that is old, one that was once not mounted, and a mark that was shown before its sync.
 
 ## Test
 `audit/cases/run one_station_hides_a_rollback`. Line numbers above are those of `193c9407`.

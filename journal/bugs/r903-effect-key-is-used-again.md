@@ -1,4 +1,4 @@
-Open. **R903: A new effect gets a used key, and the app the old answer.**
+Partly fixed. **R903: A new effect gets a used key, and the app the old answer.**
 
 **Promise:** Q3, Q58, Q61, Q64.
 
@@ -13,6 +13,9 @@ Open. **R903: A new effect gets a used key, and the app the old answer.**
 **Fix to try:** that of `one_station_hides_a_rollback`. Independently, put the recovery's generation in the keys of effects made after it, and send no new effect until a service that has ever given a position gives one again.
 
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+The recovery now waits, by the fix of R901, so all three cases pass. A rollback that nobody can see still uses keys again.
 
 ## Test
 `audit/cases/run effect_key_is_used_again`. Line numbers above are those of `193c9407`.

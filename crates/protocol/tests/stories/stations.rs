@@ -1,7 +1,7 @@
 //! Stations note what is shown, and grant recoveries.
 
 use statite_protocol::wire::{PeerBody, Request, Response, Resume, State};
-use statite_protocol::{ClientId, Notice, Term};
+use statite_protocol::{ClientId, End, Facts, Notice, SessionId, StationRecord, Term};
 
 use crate::stage::{Disk, Fate, Stage};
 
