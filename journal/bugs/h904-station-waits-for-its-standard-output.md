@@ -1,4 +1,4 @@
-Fixed. **H904: A station hangs or aborts on its standard output.**
+Open, with a fix that has not been tested. **H904: A station hangs or aborts on its standard output.**
 
 - **Promise broken.** `monitoring.md:50`: the host never waits for its output, and nor does a station or a terminal.
 - **Cause.** `println!` at `crates/cli/src/commands/terminal.rs:65`, which `station.rs:45` calls before `terminal.serve()`.

@@ -1,4 +1,4 @@
-Fixed. **H916: A station does not start if its records give a read error.**
+Open, with a fix that has not been tested. **H916: A station does not start if its records give a read error.**
 
 - **Promise broken.** `stations.md:44,51`: a damaged disk is safe to start on, and the station works all the same. Nothing is lost, and the error names the file, but the site's recoveries wait for an operator.
 - **Cause.** `crates/station/src/records/mod.rs:27` returns any error of `fs::read`. Only wrong bytes count as damage.

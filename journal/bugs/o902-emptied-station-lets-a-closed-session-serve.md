@@ -1,4 +1,4 @@
-Partly fixed. **O902: One emptied station lets a force-closed session serve beside its restored copy.**
+Open, with a fix that has not been tested. **O902: One emptied station lets a force-closed session serve beside its restored copy.**
 
 ## One emptied station lets a force-closed session serve beside its restored copy
 

@@ -1,4 +1,4 @@
-Partly fixed. **O903: Replacing or revoking a site's stations lets a closed session serve beside its copy.**
+Open, with a fix that has not been tested. **O903: Replacing or revoking a site's stations lets a closed session serve beside its copy.**
 
 **Promise.** Q88, Q99. stations.md admits that "whatever only it had noted is forgotten", which arguably covers the second form. In the first, both had the close, and each replacement ran beside a station that had it.
 
@@ -16,7 +16,7 @@ With no station left, everything counts as noted (`crates/protocol/src/source/st
 Found by a tester who followed up others' leads.
 
 ## Fix
-A new station copies the others' records, and a site whose stations are all revoked shows nothing. Both cases pass.
+A new station copies the others' records, and a site whose stations are all revoked shows nothing.
 `revoke station` does not check that the copying has ended.
 
 ## Test

@@ -1,4 +1,4 @@
-Partly fixed. **O904: A closed session serves again.**
+Open, with a fix that has not been tested. **O904: A closed session serves again.**
 
 **Promise:** Q88, Q99.
 

@@ -1,4 +1,4 @@
-Partly fixed. **R901: One station's fault, or none, hides a rollback.**
+Open, with a fix that has not been tested. **R901: One station's fault, or none, hides a rollback.**
 
 **Promise:** Q1, Q5, Q7, Q25, Q30, B12.
 

@@ -1,4 +1,4 @@
-Partly fixed. **R903: A new effect gets a used key, and the app the old answer.**
+Open, with a fix that has not been tested. **R903: A new effect gets a used key, and the app the old answer.**
 
 **Promise:** Q3, Q58, Q61, Q64.
 
@@ -15,7 +15,7 @@ Partly fixed. **R903: A new effect gets a used key, and the app the old answer.*
 Found by a review of the code and the journal, and then reproduced.
 
 ## Fix
-The recovery now waits, by the fix of R901, so all three cases pass. A rollback that nobody can see still uses keys again.
+The recovery now waits, by the fix of R901. A rollback that nobody can see still uses keys again.
 
 ## Test
 `audit/cases/run effect_key_is_used_again`. Line numbers above are those of `193c9407`.
