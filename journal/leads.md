@@ -38,3 +38,8 @@ Take each with `git cherry-pick`.
 | `883e7dbb` | H908, H909, H910, S903, T905 | A full run of CI. `js_client_changes_station:the_first_is_killed` failed in its only run, on overloaded cores |
 | `8f158778` | H905 | Its documents, the removal of its mark, and a run of the older cases |
 | `7a111bf1` | R901, O902 to O904, H904, H916: a station that has lost its record has no say, and stations catch up | Any test run at all |
+
+## CI does not pass yet
+The full run at `d418f10e` passed every step but the cases. These two failed:
+- H909's `at_128_kbit` is marked as expected to fail, and passed by chance. `883e7dbb` has the fix that removes the mark.
+- T906's `control` could not be set up, with 889 of 908 inputs acknowledged. That has not been traced.
