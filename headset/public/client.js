@@ -135,9 +135,11 @@ export class Session {
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
         }
     }
+    isStationSilent(now) {
+        return now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
+    }
     doubtsStation(now) {
-        const isSilent = now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
-        return isSilent || this.isStationRefused || this.cutOffSince !== undefined;
+        return this.isStationSilent(now) || this.isStationRefused || this.cutOffSince !== undefined;
     }
     watchStation(now) {
         if (!this.doubtsStation(now))
@@ -152,6 +154,8 @@ export class Session {
         spare.onopen = () => {
             if (!this.doubtsStation(performance.now()))
                 return this.dropSpare();
+            if (this.isStationSilent(performance.now()))
+                this.allowLongerSilence();
             this.spare = undefined;
             this.leaveStation();
             this.adopt(spare, now);
@@ -177,8 +181,7 @@ export class Session {
             return this.reconnect();
         }
         if (now - this.heardAt >= this.allowedSilence) {
-            if (this.stage === "served")
-                this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+            this.allowLongerSilence();
             return this.reconnect();
         }
         if (!this.isRefused && this.unservedSince === undefined) {
@@ -189,6 +192,12 @@ export class Session {
             this.remindedAt = now;
             this.control({ type: "confirm", through: this.position.outputs });
         }
+    }
+    allowLongerSilence() {
+        if (this.stage !== "served")
+            return;
+        this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+        this.silentAt = performance.now();
     }
     onHeard() {
         [this.heardAt, this.allowedOpening] = [performance.now(), REFUSE_MS];
@@ -365,6 +374,8 @@ export class Session {
         while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
             if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
+                return;
+            if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW)
                 return;
             const frame = new Uint8Array(8 + payload.length);
             new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));

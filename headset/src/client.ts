@@ -152,7 +152,7 @@ export class Session {
   private stage: "opening" | "served" | "delivering" = "opening";
   private allowedSilence = REFUSE_MS;
   private allowedOpening = REFUSE_MS;
-  /** When a silence of `REFUSE_MS` or more was last seen. */
+  /** When a silence of `REFUSE_MS` or more was last seen, or the allowed silence last grew. */
   private silentAt = -Infinity;
   private remindedAt = 0;
   /** The wait for service began with a silence of the present connection, so its next message can end it. */
@@ -241,9 +241,12 @@ export class Session {
     }
   }
 
+  private isStationSilent(now: number): boolean {
+    return now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
+  }
+
   private doubtsStation(now: number): boolean {
-    const isSilent = now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
-    return isSilent || this.isStationRefused || this.cutOffSince !== undefined;
+    return this.isStationSilent(now) || this.isStationRefused || this.cutOffSince !== undefined;
   }
 
   /** The present connection is kept until the next station answers, since that one may be the one that is down. */
@@ -257,6 +260,7 @@ export class Session {
     spare.onerror = spare.onclose = () => this.dropSpare();
     spare.onopen = () => {
       if (!this.doubtsStation(performance.now())) return this.dropSpare();
+      if (this.isStationSilent(performance.now())) this.allowLongerSilence();
       this.spare = undefined;
       this.leaveStation();
       this.adopt(spare, now);
@@ -284,7 +288,7 @@ export class Session {
       return this.reconnect();
     }
     if (now - this.heardAt >= this.allowedSilence) {
-      if (this.stage === "served") this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+      this.allowLongerSilence();
       return this.reconnect();
     }
     if (!this.isRefused && this.unservedSince === undefined) {
@@ -296,6 +300,13 @@ export class Session {
       this.remindedAt = now;
       this.control({ type: "confirm", through: this.position.outputs });
     }
+  }
+
+  /** A connection is being left for its silence. If that hid its first output, the next one needs more time for it. */
+  private allowLongerSilence(): void {
+    if (this.stage !== "served") return;
+    this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+    this.silentAt = performance.now();
   }
 
   private onHeard(): void {
@@ -480,6 +491,7 @@ export class Session {
     while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
       if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES) return;
+      if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW) return;
       const frame = new Uint8Array(8 + payload.length);
       new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
       frame.set(payload, 8);

@@ -1,4 +1,4 @@
-Open. **H910: A large input on a slow uplink never gets through, and blocks all later ones.**
+Fixed. **H910: A large input on a slow uplink never gets through, and blocks all later ones.**
 
 - **Promise broken.** An input within the size limit, on a link that carries bytes all the time, is saved. The terminal treats that link as silent.
 - **Cause.** `crates/terminal/src/bridge.rs:176-180` sets `heard_at` only for a whole message. Pongs wait behind the input, so `:252` ends the connection after 10 s. The headset sends the input again from its start. Unlike T12, it does not end.
@@ -6,6 +6,11 @@ Open. **H910: A large input on a slow uplink never gets through, and blocks all 
 - **Right result.** Any bytes that are read count as hearing the headset.
 
 Found by a check against outside specifications and public reports.
+
+## Fix
+The terminal counts bytes beneath the WebSocket library (`crates/terminal/src/metered.rs`). Any byte counts as hearing the headset.
+
+**Cost.** A token's holder can keep its connection by sending single bytes, as it already could by sending pongs.
 
 ## Test
 `audit/cases/run large_input_on_a_slow_uplink`. Line numbers above are those of `193c9407`.

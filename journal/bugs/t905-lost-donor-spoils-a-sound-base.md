@@ -1,4 +1,4 @@
-Open. **T905: Losing the donor of a delta sync by pages makes a voter disown its sound base, and the session stops.**
+Fixed. **T905: Losing the donor of a delta sync by pages makes a voter disown its sound base, and the session stops.**
 
 **Promises:** Q20 (one fault costs at most 2 s), Q15 (P11), B4. Not T11: no base was in transit, and all three had one.
 
@@ -21,6 +21,11 @@ Control (the same kill once the sync has ended): 4 of 4 pass, with a gap of 0.03
 Later, it could not be set up once beside other cases, and showed the bug when run alone.
 
 Found by the tester of storage and replay.
+
+## Fix
+A copy that fails during any delta sync, by lines or by pages, is dropped, and its base is still trusted. A delta sync changes only memory.
+
+**Cost.** None is known.
 
 ## Test
 `audit/cases/run lost_donor_spoils_a_sound_base`. Line numbers above are those of `193c9407`.

@@ -33,7 +33,6 @@ const _: () = assert!(ALIVE_INTERVAL.as_micros() < SILENCE_LIMIT.as_micros());
 const PING_AFTER_BYTES: usize = 32 << 10;
 /// A headset with a backlog must not keep the others of its loop waiting.
 const MESSAGES_PER_TICK: usize = 256;
-const BYTES_PER_TICK: usize = 128 << 10;
 /// How often to look whether a renewed token has been checked.
 const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_millis(1);
 
@@ -168,17 +167,14 @@ impl Bridge {
     }
 
     fn read_headset(&mut self, now: Instant) -> Result<(), End> {
-        let (mut messages, mut bytes) = (0, 0);
-        while self.is_ready
-            && self.renewal.is_none()
-            && messages < MESSAGES_PER_TICK
-            && bytes < BYTES_PER_TICK
-        {
+        self.headset.socket.get_mut().renew_allowance();
+        let mut messages = 0;
+        while self.is_ready && self.renewal.is_none() && messages < MESSAGES_PER_TICK {
             let Some(message) = blocked(self.headset.socket.read())? else {
-                self.is_ready = false;
+                self.is_ready = self.headset.socket.get_ref().has_spent_allowance();
                 break;
             };
-            (self.heard_at, messages, bytes) = (now, messages + 1, bytes + message.len());
+            messages += 1;
             if let Message::Pong(echo) = &message
                 && let Some(answer) = self.arrivals.on_pong(echo)
                 && *answer == self.ping_payload()
@@ -197,6 +193,9 @@ impl Bridge {
                 }
                 Some(FromHeadset::Unknown) | None => {}
             }
+        }
+        if self.headset.socket.get_ref().has_read() {
+            self.heard_at = now;
         }
         Ok(())
     }

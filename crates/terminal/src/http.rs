@@ -12,6 +12,7 @@ use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::server::create_response;
 use tungstenite::protocol::{Role, WebSocketConfig};
 
+use crate::metered::MeteredStream;
 use crate::{Shared, opening, origin};
 
 const SOCKET_PATH: &str = "/v1/session";
@@ -101,6 +102,7 @@ fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Arc<Shared>
         .max_message_size(limit)
         .max_frame_size(limit)
         .max_write_buffer_size(MAX_UNREAD);
+    let stream = MeteredStream::new(stream);
     opening::admit(WebSocket::from_partially_read(stream, early, Role::Server, Some(config)), slot, shared);
     Ok(())
 }

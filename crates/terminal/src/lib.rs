@@ -11,6 +11,7 @@ mod event_loop;
 mod forwarder;
 mod http;
 mod messages;
+mod metered;
 mod opening;
 mod origin;
 mod registry;

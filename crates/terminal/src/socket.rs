@@ -1,7 +1,6 @@
 //! A headset's WebSocket, which never blocks, and how its connection ends.
 
 use std::io::ErrorKind;
-use std::net::TcpStream;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
@@ -9,10 +8,11 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use tungstenite::{Message, WebSocket};
 
 use crate::messages::{Code, Fault, ToHeadset};
+use crate::metered::MeteredStream;
 
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 
-pub(crate) type Socket = WebSocket<TcpStream>;
+pub(crate) type Socket = WebSocket<MeteredStream>;
 
 pub(crate) enum End {
     /// The connection is gone, or the headset has been sent its final message.
@@ -51,6 +51,7 @@ pub(crate) fn blocked<T>(result: tungstenite::Result<T>) -> Result<Option<T>, En
 /// Waits for a message on a socket that is in no event loop.
 pub(crate) fn read_by(socket: &mut Socket, deadline: Instant) -> Result<Message, End> {
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+        socket.get_mut().renew_allowance();
         if let Some(message) = blocked(socket.read())? {
             return Ok(message);
         }
