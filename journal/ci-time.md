@@ -102,3 +102,9 @@ Repeating each quick test alone for a minute or two is cheap, and found what who
 
 They drew new inputs in every run, so an old bug could fail an unrelated change. `.cargo/config.toml` now gives them all one seed. `PROPTEST_RNG_SEED=N cargo test` tries another.
 No failing input was on record when they were seeded. One that is found belongs in a test of its own.
+
+## The cases now run alone, and CI takes about 25 minutes
+Beside `cargo test`, and with more cases started than there were cores, cases failed by chance. They now run last, and only as many as their declared cores allow.
+
+T906's control still failed once in its set-up. It measures the source's best speed and then loads it to 45% of that. Beside other cases the source found itself too slow after 8 s, and moved the session, as it should.
+That case and T905's now declare 16 cores. Their load, timing and demands are unchanged.
