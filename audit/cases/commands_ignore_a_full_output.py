@@ -1,0 +1,41 @@
+"""A command whose output goes to a full disk has not run, and must exit with 2."""
+
+import subprocess
+
+from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine
+
+
+def redirect(commands, is_full):
+    cluster, disk = Cluster(), machine.new_directory("reports")
+    cluster.create("job", apps.echo())
+    machine.mount(disk, 1)
+    if is_full:
+        disks.fill(disk)
+    for words in commands:
+        with open(disk / "output", "w") as output:
+            done = subprocess.run([machine.statite(), *words, "--cluster", cluster.file], stdout=output, stderr=subprocess.PIPE)
+        written = (disk / "output").stat().st_size
+        demand(
+            done.returncode == (0 if written else 2),
+            f"`{' '.join(words)}` wrote {written} bytes and exited with {done.returncode}: {done.stderr[:200]}",
+        )
+
+
+TOKEN, LIST = ["token", "job"], ["session", "list", "--json"]
+
+
+@case("H1186")
+@expected_to_fail("exited with 101")
+def token_panics():
+    redirect([TOKEN], is_full=True)
+
+
+@case("H1186")
+@expected_to_fail("wrote 0 bytes and exited with 0")
+def list_claims_success():
+    redirect([LIST], is_full=True)
+
+
+@case("H1186")
+def control():
+    redirect([TOKEN, LIST], is_full=False)

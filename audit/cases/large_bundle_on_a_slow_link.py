@@ -1,0 +1,43 @@
+"""An app with large assets must cross an operator's slow link, as a base of that size does.
+
+Bases and logs go in parts of 1 MiB. A bundle goes in one call, and no call may take over 30 s.
+"""
+
+import os
+
+from forwarder import FIRST_HOST, OPERATOR
+from harness import Cluster, apps, case, changes, demand, expected_to_fail, one_line, wait
+
+# That takes 34 s.
+MIB, MBIT, WITHIN_S = 12, 3, 52
+
+
+def close_and_save(is_in_the_bundle):
+    cluster = Cluster(has_network=True, tables="[protocol]\nleast_log_mib = 1\nlog_budget_mib = 1")
+    app = apps.notes(2 if is_in_the_bundle else MIB + 1)
+    if is_in_the_bundle:
+        (app / "assets/manual").write_bytes(os.urandom(MIB << 20))
+        changes.edit(app / "statite.toml", "output = true", 'output = true\nassets = "assets"')
+    session, client = cluster.serve("notes", app)
+    client.must_be_served(apps.note("a note"))
+    has_base = lambda host: any((cluster.data(host) / "bases").glob("*.base"))
+    while not is_in_the_bundle and not wait(lambda: all(map(has_base, cluster.hosts)), 0.02):
+        client.must_be_served(bytes(60_000))
+
+    cluster.network.impose([(FIRST_HOST + host, OPERATOR) for host in cluster.hosts], mbit=MBIT, queue_s=0.1)
+    command = cluster.operate_in_background("session", "close", session, "--save", cluster.directory / "saved")
+    wait(lambda: command.poll() is not None, WITHIN_S)
+    said = one_line((cluster.directory / "operator.log").read_text())
+    demand(command.poll() == 0, f"there is no save after {WITHIN_S} s, and the session is {cluster.state(session)}: {said}")
+
+
+@case("H1182", seconds=60)
+@expected_to_fail("there is no save")
+def in_its_assets():
+    close_and_save(is_in_the_bundle=True)
+
+
+@case("H1182", seconds=55)
+def control():
+    """As many bytes, in its state."""
+    close_and_save(is_in_the_bundle=False)

@@ -1,0 +1,15 @@
+Open. **O1173: restoring a suspended session drops its kept answer, although nobody has resumed it.**
+
+**Promise.** docs/app-interface.md: an answer whose turn fails is kept, and "is tried once more when the session is resumed". docs/sessions.md: it is dropped if it fails again, "so upgrade a faulty app first".
+
+**Trigger.** An app without `statite_retry` traps on an effect's answer, and is suspended. The operator runs `session close --save` and `session restore`, and then upgrades to a mended version and resumes.
+
+**Harm.** The service has applied the effect, and no version gets its answer. Every command succeeds, and none warns. The save still has the answer, but each restore of it runs the faulty version first. In O929 an operator at least chooses to resume, and is warned.
+
+**Cause.** `BaseMetadata::into_restored` leaves the suspension behind, while the kept event stays in the app's state. So the restored session retries it at once in the faulty version. That one failure suspends nothing, and `Retry::GiveUp` drops the event. By the code, a kept timer goes the same way.
+
+**Runs.** 3 of 3. The control, with no restore, passed 3 of 3.
+
+Found by the tester of apps, SDKs and clients.
+
+    audit/cases/run restore_drops_a_kept_answer
