@@ -6,7 +6,7 @@ Its bulk port is shut, as by a firewall that has only the first port open. It st
 import itertools
 
 from forwarder import FIRST_HOST
-from harness import Cluster, apps, case, demand, expected_to_fail, sky_of, sleep_until, wait, wait_for
+from harness import Cluster, apps, case, demand, expected_to_fail, sky_of, sleep_until, wait_for
 
 SHUT, HEALTHY, SETS_AT_S = 3, 4, 25
 

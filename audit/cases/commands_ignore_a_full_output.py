@@ -13,7 +13,8 @@ def redirect(commands, is_full):
         disks.fill(disk)
     for words in commands:
         with open(disk / "output", "w") as output:
-            done = subprocess.run([machine.statite(), *words, "--cluster", cluster.file], stdout=output, stderr=subprocess.PIPE)
+            command = [machine.statite(), *words, "--cluster", cluster.file]
+            done = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, check=False)
         written = (disk / "output").stat().st_size
         demand(
             done.returncode == (0 if written else 2),
