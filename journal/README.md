@@ -105,6 +105,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 
 | Decision | Outcome |
 |---|---|
+| [What the fixes cost](cost-of-the-fixes.md) | About 1 ms more pause on the farm |
 | [The time that CI takes](ci-time.md) | Its steps overlap, and cases start by what they use |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
