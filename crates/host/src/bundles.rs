@@ -163,6 +163,11 @@ impl Progress {
             if Some(hash) == next || self.missing.contains(&hash) || !listed.contains(&hash) {
                 match read(&dependencies.bundles, &hash) {
                     Some(it) => self.read_at = now + Duration::from_secs(it.bytes().len() as u64 >> 20),
+                    None if !self.missing.contains(&hash)
+                        && dependencies
+                            .bundles
+                            .get(&hash)
+                            .is_err_and(|it| statite_store::is_shortage(&it)) => {}
                     None => _ = missing.insert(hash),
                 }
             }

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Instant;
 use std::{fs, thread};
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use statite_protocol::{Cores, Limits};
 use statite_store::Disk;
@@ -22,6 +23,18 @@ pub(crate) fn cap(limits: &mut Limits, disk: &dyn Disk, [logs, bases]: [&Path; 2
             *limit = has.unwrap_or(u64::MAX);
         }
     }
+}
+
+/// The usual soft limit of 1,024 is too few for a host with hundreds of sessions.
+pub(crate) fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+pub(crate) fn open_file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// The least limit of this process's control group and those above it, under either version of control groups.

@@ -45,3 +45,9 @@ impl<T> At<T> for io::Result<T> {
         self.map_err(|source| StoreError::Disk { path: path.to_owned(), source })
     }
 }
+
+/// Whether the process or the machine has run out of descriptors or memory. That says nothing of the file.
+pub fn is_shortage(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}

@@ -27,7 +27,7 @@ pub use disk::{
     Disk, File, FilePool, FileReader, MemoryDisk, PendingCalls, RealDisk, Urgency, is_unwanted, replace_file,
 };
 use error::At;
-pub use error::{StoreError, with_retries};
+pub use error::{StoreError, is_shortage, with_retries};
 pub use log::{
     Damage, LOG_VERSION, Log, LogBuilder, LogEvent, MAX_BACKLOG_BYTES, MAX_BATCH_BYTES, Refused, SessionFacts,
 };

@@ -2,6 +2,7 @@
 //! service holds up nobody else.
 
 mod answer;
+mod budget;
 mod gate;
 mod http;
 mod requests;
@@ -20,12 +21,13 @@ use statite_protocol::{
 use statite_store::Bundles;
 use statite_sys::Worker;
 
+use self::budget::RequestBudget;
 use self::gate::LeaseEnd;
 use self::http::ServiceClient;
 use self::requests::Requests;
-use crate::bundles;
 use crate::mail::Mailbox;
 use crate::telemetry::Telemetry;
+use crate::{bundles, machine};
 
 /// How long an attempt lasts at least, besides the time to connect.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
@@ -35,6 +37,7 @@ pub(crate) struct ServiceCallers {
     /// Of each session's latest call.
     leases: HashMap<SessionId, LeaseEnd>,
     last_request: RequestId,
+    budget: Arc<RequestBudget>,
     bundles: Bundles,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
@@ -47,6 +50,7 @@ struct SessionCaller {
     service: OnceLock<Option<Arc<ServiceClient>>>,
     /// Those of the latest call.
     requests: Mutex<Option<Arc<Requests>>>,
+    budget: Arc<RequestBudget>,
     telemetry: Arc<Telemetry>,
     /// Only the first of a run of failures is logged.
     failing: AtomicBool,
@@ -55,7 +59,8 @@ struct SessionCaller {
 impl ServiceCallers {
     pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
         let (sessions, leases, last_request) = Default::default();
-        Self { sessions, leases, last_request, bundles, telemetry, mailbox }
+        let budget = RequestBudget::new(machine::open_file_limit());
+        Self { sessions, leases, last_request, budget, bundles, telemetry, mailbox }
     }
 
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
@@ -66,6 +71,7 @@ impl ServiceCallers {
                 bundles,
                 service: OnceLock::new(),
                 requests: None.into(),
+                budget: self.budget.clone(),
                 telemetry: self.telemetry.clone(),
                 failing: false.into(),
             };
@@ -136,13 +142,18 @@ impl SessionCaller {
         not_after: LeaseEnd,
         report: impl Fn(ServiceAnswer) + Send + Sync + 'static,
     ) -> Result<(), String> {
+        let permit =
+            self.budget.permit(self.spec.id()).ok_or("this host has too many unanswered requests open")?;
         let mut latest = self.requests.lock();
         latest.take_if(|requests| !requests.are_for(term, &call));
         let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone(), report));
         // The wait grows with the silence, which bounds the number of requests that are open.
         let patience = (requests.open_for() / 2).clamp(service.connect_time() + FIRST_WAIT, LONGEST_REQUEST);
         let (caller, service) = (self.clone(), service.clone());
-        let request = move || caller.request(&service, term, &call, not_after);
+        let request = move || {
+            let _permit = permit;
+            caller.request(&service, term, &call, not_after)
+        };
         if !requests.attempt(id, patience, request).map_err(|error| error.to_string())? {
             self.note_outcome(term, Some("the service has not answered yet".into()));
         }
