@@ -6,7 +6,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use statite_protocol::{Entry, HostId, Position, SessionId, Stored, StoredLog};
-use statite_store::{Disk, FileReader, is_unwanted, parse_base_name, replace_file};
+use statite_store::{Disk, FilePool, FileReader, is_unwanted, parse_base_name, replace_file};
 
 use crate::log::Convert;
 use crate::{MigrationError, at, base, convert, invalid, swap};
@@ -17,6 +17,8 @@ pub fn migrate(disk: &dyn Disk, host: HostId, log: &Path, bases: &Path) -> Resul
     let making_room = |step: &dyn Fn() -> Result<(), MigrationError>| match step() {
         Err(error) if error.is_lack_of_room() => [log, bases]
             .into_iter()
+            // The shared pool may not exist, or be another user's.
+            .inspect(|it| _ = delete_unwanted(disk, &FilePool::shared_by(it)))
             .try_for_each(|it| delete_unwanted(disk, it).map_err(at(it)))
             .and_then(|()| step()),
         outcome => outcome,
@@ -75,7 +77,12 @@ fn migrate_names(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
 }
 
 fn delete_unwanted(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
-    disk.list(directory)?.iter().filter(|path| is_unwanted(path)).try_for_each(|path| disk.remove(path))
+    disk.list(directory)?.iter().filter(|path| is_unwanted(path)).try_for_each(|path| {
+        match disk.remove(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    })
 }
 
 struct Records {
