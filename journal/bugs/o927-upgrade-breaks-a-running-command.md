@@ -9,6 +9,7 @@ A revision on the tape protects only the replay of old turns. New turns of an ol
 A poll fails only for a descriptor that is not open, as the manual says.
 
 The close is still open. Ignoring it for everyone would undo [O158](o158-conformance.md), and no stored state says under which release a session began.
+Two more ways were considered, and not built. Marking new sessions as strict would change WASI under the sessions of `193c9407` instead. Noting an ignored close during replay would make copies differ, since one that starts from a later base never sees it.
 
 ## Cost
 None.

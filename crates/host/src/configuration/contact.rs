@@ -5,12 +5,14 @@
 //! lasting keys while it is in touch, and only a signature by one of those brings it back in touch.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use statite_cluster::gossip::{Challenge, Proof};
 use statite_net::{HostId, LastingKey, LastingPublicKey};
+
+use crate::clock::Clock;
 
 /// How long one comparison keeps a host in touch.
 const VALID_FOR: Duration = Duration::from_secs(60);
@@ -45,6 +47,9 @@ pub(super) struct Contact {
     proven: BTreeSet<HostId>,
     in_touch_until: Instant,
     polled_at: Instant,
+    /// An `Instant` does not show that the machine was suspended.
+    clock: Clock,
+    suspended_at_poll: Duration,
 }
 
 impl Contact {
@@ -62,6 +67,8 @@ impl Contact {
             proven,
             in_touch_until: now,
             polled_at: now,
+            clock: Clock::start(SystemTime::UNIX_EPOCH),
+            suspended_at_poll: Duration::ZERO,
         }
     }
 
@@ -152,6 +159,7 @@ impl Contact {
             self.in_touch_until = now;
         }
         self.polled_at = self.polled_at.max(now);
+        self.suspended_at_poll = self.clock.suspended();
         if self.proven.iter().any(|&it| has_caught_up_with(it)) {
             self.in_touch_until = self.nonce_made_at + VALID_FOR;
         }
@@ -168,6 +176,7 @@ impl Contact {
 
     fn was_frozen(&self, now: Instant) -> bool {
         self.polled_at + FROZEN_AFTER <= now
+            || self.suspended_at_poll + FROZEN_AFTER <= self.clock.suspended()
     }
 }
 
@@ -229,6 +238,14 @@ mod tests {
         host.on_proof(peer.id, peer.answer(&host.challenge()), now);
         host.poll(now, |_| false);
         assert!(!host.is_in_touch(now) && compare(&mut host, &peer, now));
+    }
+
+    #[test]
+    fn a_suspension_counts_as_a_freeze() {
+        let now = Instant::now();
+        let [mut host, _] = pair(now);
+        host.clock = host.clock.after_suspension(2 * FROZEN_AFTER);
+        assert!(!host.is_in_touch(now));
     }
 
     #[test]

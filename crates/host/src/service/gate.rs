@@ -6,35 +6,37 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use statite_protocol::Time;
 use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, Transport,
 };
 
 use super::trim::Trimmed;
+use crate::clock::Clock;
 
 /// When the lease that covers one call ends. A fence brings that forward.
 #[derive(Clone, Debug)]
-pub(super) struct LeaseEnd(Arc<Mutex<Instant>>);
-
-impl From<Instant> for LeaseEnd {
-    fn from(end: Instant) -> Self {
-        Self(Arc::new(Mutex::new(end)))
-    }
+pub(crate) struct LeaseEnd {
+    clock: Clock,
+    end: Arc<Mutex<Time>>,
 }
 
 impl LeaseEnd {
+    pub fn at(end: Time, clock: Clock) -> Self {
+        Self { clock, end: Arc::new(Mutex::new(end)) }
+    }
+
     pub fn make_now(&self) {
-        let mut end = self.0.lock();
-        *end = Instant::now().min(*end);
+        *self.end.lock() = Time::ZERO;
     }
 
     fn has_come(&self) -> bool {
-        let end = self.0.lock();
-        Instant::now() >= *end
+        let end = self.end.lock();
+        self.clock.now() >= *end
     }
 }
 

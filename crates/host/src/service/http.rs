@@ -56,6 +56,19 @@ pub(super) struct ServiceClient {
     agent: Mutex<Agent>,
     /// For the next attempt.
     connect_time: Mutex<Duration>,
+    /// The latest effect whose key the service has refused for having no quotes. A lease may end between two requests.
+    needs_quotes: Mutex<Option<Seq>>,
+    cache: Mutex<Cache>,
+}
+
+/// What is known of a cache that answers for the service's position although it is asked not to.
+#[derive(Clone, Copy, PartialEq)]
+enum Cache {
+    Unseen,
+    /// By a query that differs each time.
+    Bypassed,
+    /// The service does not know its path when that has a query.
+    Unavoidable,
 }
 
 impl ServiceClient {
@@ -78,6 +91,8 @@ impl ServiceClient {
             address: address.to_owned(),
             agent,
             connect_time: CONNECT_TIME.into(),
+            needs_quotes: None.into(),
+            cache: Cache::Unseen.into(),
         }
     }
 
@@ -124,7 +139,25 @@ impl ServiceClient {
         request.config().timeout_connect(Some(connect_time)).build()
     }
 
+    /// Every key goes out without quotes first, since the service may have applied its effect in that form.
     fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
+        if *self.needs_quotes.lock() != Some(number) {
+            let answer = self.post_with("", term, number, effect)?;
+            if !answer::refuses_plain_key(&answer) {
+                return Ok(answer);
+            }
+            *self.needs_quotes.lock() = Some(number);
+        }
+        self.post_with("\"", term, number, effect)
+    }
+
+    fn post_with(
+        &self,
+        quote: &str,
+        term: Term,
+        number: Seq,
+        effect: &Effect,
+    ) -> Result<ServiceAnswer, Unanswered> {
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
         let refusal = |why: &'static str| ServiceAnswer::Substitute {
             number,
@@ -141,7 +174,7 @@ impl ServiceClient {
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let request = self.with_timeouts(self.agent.lock().post(target));
         let mut response = request
-            .header("Idempotency-Key", format!("{session}/{key}"))
+            .header("Idempotency-Key", format!("{quote}{session}/{key}{quote}"))
             .header("Statite-Session", session.to_string())
             .header("Statite-Effect", key.0)
             .header("Statite-Term", term.0)
@@ -184,6 +217,39 @@ impl ServiceClient {
     }
 
     fn position(&self, session: SessionId, term: Term) -> Result<ServiceAnswer, Unanswered> {
+        if !has_valid_origin(&self.address) {
+            return Ok(ServiceAnswer::Position(None));
+        }
+        loop {
+            let cache = *self.cache.lock();
+            let response = self.ask_for_position(session, term, cache)?;
+            let is_cached = response.headers().contains_key("Age");
+            let answer = self.read_position(response)?;
+            *self.cache.lock() = match (cache, &answer) {
+                (Cache::Unseen, ServiceAnswer::Position(Some(_))) if is_cached => Cache::Bypassed,
+                (Cache::Bypassed, ServiceAnswer::Position(None)) => Cache::Unavoidable,
+                _ => return Ok(answer),
+            };
+        }
+    }
+
+    fn ask_for_position(
+        &self,
+        session: SessionId,
+        term: Term,
+        cache: Cache,
+    ) -> Result<Response<Body>, ureq::Error> {
+        let mut address = format!("{}/.statite/position", self.address);
+        if cache == Cache::Bypassed {
+            address += &format!("?nonce={:016x}", rand::random::<u64>());
+        }
+        let request = self.with_timeouts(self.agent.lock().get(address));
+        // A cache's answer may be old or another session's, and would not raise the term.
+        let request = request.header("Cache-Control", "no-cache, no-store").header("Pragma", "no-cache");
+        request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()
+    }
+
+    fn read_position(&self, mut response: Response<Body>) -> Result<ServiceAnswer, Unanswered> {
         #[derive(Deserialize)]
         struct Stated {
             effects: Seq,
@@ -191,15 +257,6 @@ impl ServiceClient {
             term: Term,
         }
 
-        if !has_valid_origin(&self.address) {
-            return Ok(ServiceAnswer::Position(None));
-        }
-        let request =
-            self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position", self.address)));
-        // A cache's answer may be old or another session's, and would not raise the term.
-        let request = request.header("Cache-Control", "no-cache, no-store").header("Pragma", "no-cache");
-        let mut response =
-            request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()?;
         if let Some(postponed) = answer::postponement(&response) {
             return Ok(postponed);
         }

@@ -12,7 +12,7 @@ mod trim;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use statite_protocol::{
@@ -22,7 +22,7 @@ use statite_store::Bundles;
 use statite_sys::Worker;
 
 use self::budget::RequestBudget;
-use self::gate::LeaseEnd;
+pub(crate) use self::gate::LeaseEnd;
 use self::http::ServiceClient;
 use self::requests::Requests;
 use crate::mail::Mailbox;
@@ -104,14 +104,14 @@ impl ServiceCallers {
         bundle: Option<BundleHash>,
         term: Term,
         call: Call,
-        not_after: Instant,
+        not_after: LeaseEnd,
     ) {
         let mailbox = self.mailbox.clone();
         let report = move |answer| mailbox.input(Input::Service { session, term, answer });
         let Some(((caller, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
             return report(ServiceAnswer::Failed);
         };
-        let (caller, not_after) = (caller.clone(), LeaseEnd::from(not_after));
+        let caller = caller.clone();
         self.leases.insert(session, not_after.clone());
         self.last_request.0 += 1;
         let id = self.last_request;

@@ -9,7 +9,7 @@ use ureq::Error;
 use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
 
 /// The first of each is kept, besides the length and a `transfer-encoding` that has any effect.
-const NEEDED_HEADERS: [&str; 4] = ["connection", "date", "retry-after", "statite-stale-term"];
+const NEEDED_HEADERS: [&str; 5] = ["age", "connection", "date", "retry-after", "statite-stale-term"];
 /// Stands in for a `content-length` that is not one number. The body is then not read.
 pub(super) const UNKNOWN_LENGTH: &str = "statite-unknown-length";
 /// Names each transfer coding other than `chunked`, which is the only one that the HTTP client takes.

@@ -1,18 +1,25 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::thread;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use crossbeam_channel::Receiver;
-use statite_protocol::{MAX_PAYLOAD, RequestId};
+use statite_protocol::{MAX_PAYLOAD, RequestId, Time};
 use ureq::config::Config;
 use ureq::unversioned::resolver::ResolvedSocketAddrs;
 use ureq::unversioned::transport::NextTimeout;
 
 use super::*;
+use crate::clock::Clock;
 use crate::service::requests::Requests;
 
 const SESSION: SessionId = SessionId([0xab; 16]);
+
+impl From<Instant> for LeaseEnd {
+    fn from(end: Instant) -> Self {
+        Self::at(Time::at(end.saturating_duration_since(Instant::now())), Clock::start(SystemTime::now()))
+    }
+}
 
 /// Accepts one connection and gives these answers in turn. Each request comes back in lower case.
 fn service_answering(answers: &[(&str, &str)]) -> (ServiceClient, Receiver<String>) {
@@ -102,6 +109,46 @@ fn nothing_leaves_after_the_lease_but_the_connection_is_kept() {
     assert!(requests.recv().unwrap().contains("/timely"));
     assert!(service.call(Term(3), &effect("/late"), Instant::now()).is_err());
     assert!(!requests.recv().unwrap().contains("/late"));
+}
+
+#[test]
+fn a_lease_runs_out_while_the_machine_is_suspended() {
+    let (service, _requests) = service_answering(&[("200 OK", "")]);
+    let (clock, length) = (Clock::start(SystemTime::now()), Duration::from_secs(2));
+    let lease = LeaseEnd::at(clock.now() + length / 2, clock.after_suspension(length));
+    assert!(service.call(Term(3), &effect("/late"), lease).is_err());
+}
+
+#[test]
+fn a_key_is_quoted_only_after_the_service_has_refused_that_very_key_for_its_form() {
+    let refusal = ("400 Bad", "Idempotency-Key must be a quoted string");
+    let reused = ("400 Bad", "Invalid: this Idempotency-Key has been used");
+    let (service, requests) =
+        service_answering(&[refusal, ("503 Busy", ""), ("200 OK", ""), reused, refusal, refusal]);
+    let numbered =
+        |number| Call::Effect { number: Seq(number), effect: Effect { path: "/".into(), body: "".into() } };
+    assert!(matches!(call(&service, &numbered(1)), Ok(ServiceAnswer::Postponed { .. })));
+    assert_eq!([1, 2, 3].map(|number| status(call(&service, &numbered(number)))), [200, 400, 400]);
+    let quoted = requests.try_iter().map(|it| it.contains(&format!("idempotency-key: \"{SESSION}/")));
+    assert_eq!(Vec::from_iter(quoted), [false, true, true, false, false, true]);
+}
+
+#[test]
+fn a_position_from_a_cache_is_asked_for_again_at_a_new_address() {
+    let cached = ("200 OK\r\nAge: 0", r#"{"effects": 3, "digest": "0", "term": 1}"#);
+    let own = ("200 OK\r\nAge: 0", r#"{"effects": 1, "digest": "0", "term": 3}"#);
+    let (service, requests) = service_answering(&[cached, own, own, ("404 None", ""), cached, cached]);
+    let effects = || match call(&service, &Call::Position) {
+        Ok(ServiceAnswer::Position(Some(position))) => position.effects.0,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([effects(), effects(), effects(), effects()], [1, 1, 3, 3]);
+    let paths = Vec::from_iter(requests.try_iter().map(|it| it.split(' ').nth(1).unwrap().to_owned()));
+    assert_eq!(
+        Vec::from_iter(paths.iter().map(|it| it.contains('?'))),
+        [false, true, true, true, false, false]
+    );
+    assert_ne!(paths[1], paths[2]);
 }
 
 #[derive(Debug)]
