@@ -22,7 +22,7 @@ At first they passed on every version. Six cases could then no longer be set up.
 That was also worse for users: a change that two hosts of five had taken got the majority's next `apply` refused.
 So a station passes on a version only once a command has told it to, which `apply` and `revoke` do on success, and `retire` always. It also passes on whatever it starts with, which saves storing that fact.
 
-Making a confirmation need a station was rejected, since revoking dead stations would then never be confirmed.
+Making a confirmation need a station was rejected, since revoking dead stations would then never be confirmed. Since [S901](bugs/s901-confirmed-change-is-dropped.md) a bare majority needs one, which also narrows the first point below.
 
 ## Left alone
 - An old disk still costs a confirmed change if every other host and station that has it is silent. So does an emptied one, if the only neighbours that answer have never known it, or have been emptied too. Both look exactly like histories in which the command must work.

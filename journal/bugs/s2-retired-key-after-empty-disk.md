@@ -1,4 +1,4 @@
-Open. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach only each other, still accept the old key.
+Open. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach no other host and no station, still accept the old key.
 
 ## How it showed
 
@@ -95,20 +95,18 @@ Six retirements without `--force`, each amid 30 revocations with the old key, lo
 One that stopped after its announcement, to list another's change, said that nothing was changed, although the old key's next revocation then exited with 1. The new key's was confirmed, and a second `retire` kept both.
 `once_its_retirement_is_announced_the_old_key_has_no_change_confirmed` failed in a build whose hosts ignored the announcement.
 
-## A retired key's operator can save a session
+## A retired key's operator saved a session, with both stations up
 
-**Promise:** Q116, Q117. Its other forms were not tried.
+Found by a review of the code and the journal. Two hosts were down during `retire --force`, and returned with their old credentials while the other three were down. This form is fixed.
 
-**Faults needed:** hosts 3 and 4 are down during `retire --force`, and return with their old credentials while the other three are down. Both stations are up throughout.
+**Cause.** The stations refused those hosts during the handshake. Anybody can end a handshake, so the hosts learnt nothing.
 
-**Harm:** 12 s after they start, `session save` with an operator's credential of the retired key exits with 0.
+**Fix.** A station calls such a host again from an endpoint that accepts only retired keys, and sends it the stamp of its configuration (`station/src/retirement.rs`).
+A host that knows the stamp's key as an added one then serves nobody until it has a new credential. Sending the whole configuration would be simpler, but would give it to the retired key's holder.
+Serving the older key's operators only after hearing from a majority or a station was rejected: the holder can pose as a station, and most hosts of a large constellation hear from neither.
 
-**Cause** (by reading, unless it says otherwise): not traced in the code. By docs/changing-a-cluster.md, one known peer is enough for a host to serve operators, and stations help only hosts with credentials of the new key.
+**Left,** by reading: a host that missed `add` too cannot recognise the station. A station that began with an empty disk and the new cluster file has only the old key's fingerprint, and cannot make the call. A host that restarts forgets, until the next call.
 
-**Runs at 193c9407:** 5 of 5. The control (the others are up) passed 5 of 5.
+**Cost.** Up to two more handshakes a second from each station, for each such host in range. While two keys are trusted, one station can shut out the hosts in its range that have not been renewed.
 
-**Fix to try:** while two keys are trusted, serve the older key's operators only after hearing from a majority or a station.
-
-Found by a review of the code and the journal, and then reproduced.
-
-Its case is `audit/cases/run retired_key_reads_a_session`. Line numbers above are those of `193c9407`.
+**Test.** `audit/cases/run retired_key_reads_a_session`.

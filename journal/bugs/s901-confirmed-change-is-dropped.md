@@ -1,38 +1,26 @@
-Open. **S901: A confirmed revocation or site is dropped.**
+Partly fixed. **S901: a confirmed revocation or site was dropped, after one old disk or two empty ones.** Every form that was reproduced is fixed.
 
-## A confirmed revocation or site is dropped
+Found by a review of the code and the journal. Two hosts of three confirmed a change while the stations were down. One fell silent, the other lost the change, and a rival `apply` or `retire` then exited with 0.
+A tester who followed up others' leads found that stations which learnt the change later did not hand it on.
 
-**Promise:** Q108, Q110, Q115.
+## Cause
+Two bare majorities may share one disk. Stations were meant to cover for it, but commands ignored silent stations, both in confirming a change and in looking for earlier ones.
+A station passed on only the version that it had at its start or at a command's call.
 
-**Faults needed:** host 2 and both stations are down during the change, which exits with 0 and does not mention the stations. The stations return. Host 0 is down; host 1 returns with an old disk, or hosts 1 and 2 with empty ones. A second operator runs `retire --force --other-changes keep`, or `revoke` and `apply`.
+## Fix
+- A bare majority confirms a change only once a station has stored it. A station reports only a version that is on its disk, and repeats a write that failed.
+- A bare majority changes the layout or retires a key only if every station answers.
+- A station also passes on a version that a host already had when they connected, or that it was still fetching at the command's call.
 
-**Harm:** the second command also exits with 0. With every host back, the revocation or the site is gone. The documents excuse only an old disk, and say that an emptied host does not count.
+Counting no restarted host until it has caught up was rejected [as before](../majorities-and-lost-disks.md): after a power cut with one dead host, nobody could count again.
 
-**Cause** (by reading, unless it says otherwise): `crates/host/src/configuration/catch_up.rs:26,42-49` reads `counts` from the disk; `:91-93` takes two emptied neighbours for a first start; `crates/cli/src/commands/cluster/change.rs:364-367` ignores silent stations.
+## What is left
+By reading: a cluster that lists no station still depends on one disk. So a change can also be lost with two disks, if it was confirmed while every station was down and all other hosts that have it are silent.
+Nothing makes a command wait until a host has taken what a station offers it. That takes a round trip, and the command has by then waited seconds for the silent hosts.
 
-**Runs at 193c9407:** four forms 5 of 5 each. The control passed 5 of 5.
+## Cost
+With one host of three down, `apply` and `revoke` exit with 1 unless a station answers. A change of the layout and `retire` are then refused while any station is silent.
 
-**Fix to try:** catch up at every start, make a first start explicit, and exit with 1 unless a station has the change.
-
-Found by a review of the code and the journal, and then reproduced.
-
-## Stations that have a confirmed change do not hand it on
-
-**Promise.** Q110, Q108. changing-a-cluster.md: an old disk "can cost a confirmed change only if every other host and every station that has the change is silent".
-Unlike in `confirmed_change_is_dropped`, both stations have stored the change, and are up.
-
-**Trigger.** Host 2 and the stations are down for an `apply` that exits with 0. The stations return and store it. Later host 0 is down, host 1 has an old disk, and host 2 returns.
-
-**Harm.** After 10 s both hosts still have the old version. A rival `apply` also exits with 0, under the same number. With every host back, one of the two confirmed sites is gone (the first in 1 run, the second in 3).
-A form with a revoked client was tried once, and that client was not served.
-
-**Cause.** A station announces only the stamp that it had at its start or at an operator's call (`crates/station/src/dish.rs:102,178`; `crates/terminal/src/uplink.rs:104-114`).
-
-**Runs.** 4 of 4. The control, which restarts the stations once more, passed 3 of 3: the hosts catch up, and the rival is refused.
-
-**Fix to try.** Spread whatever is stored, as a restart already does. Or at least what is learnt from the first hosts after a start or a silence.
-
-Found by a tester who followed up others' leads.
-
-## Test
-`audit/cases/run confirmed_change_is_dropped station_keeps_a_change_to_itself`. Line numbers above are those of `193c9407`.
+## Tests
+`audit/cases/run S901`. The first `apply` of `station_keeps_a_change_to_itself` would now be refused. So all three hosts take it, and two return on old disks. The demand is the same.
+`confirmed_change_is_dropped` repeats its command with the stations that it asks for, or else it would end before its demand.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp, TooFew};
-use statite_net::{CellId, Certificate, HostAddress, ProcessId};
+use statite_net::{CellId, Certificate, HostAddress, ProcessId, StationId};
 
 use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, Survey, done};
 
@@ -38,9 +38,9 @@ impl Operator {
     }
 
     /// Has every station that answers pass the operator's configuration on to hosts that lack it, now or later. One that has
-    /// more gives that to `hosts`, and the operator learns it from them.
-    pub fn spread_through_stations(&mut self, hosts: &[ProcessId]) {
-        let mut stations = Vec::from_iter(self.cluster.file.stations());
+    /// more gives that to `hosts`, and the operator learns it from them. Returns whether any has stored it.
+    pub fn spread_through_stations(&mut self, hosts: &[ProcessId]) -> bool {
+        let (mut stations, mut is_stored) = (Vec::from_iter(self.cluster.file.stations()), false);
         self.within(CATCHING_UP_TIME, |operator| {
             let (own, infos) = (
                 operator.cluster.configuration.stamp,
@@ -49,10 +49,38 @@ impl Operator {
             if infos.iter().flatten().any(|it| own.may_lack(&it.stamp)) {
                 operator.collect_from(hosts);
             }
+            is_stored |= infos.iter().flatten().any(|it| it.stamp == own);
             let mut infos = infos.into_iter();
             stations.retain(|_| infos.next().is_some_and(|it| it.is_ok_and(|it| it.stamp != own)));
             stations.is_empty().then_some(())
         });
+        is_stored
+    }
+
+    /// Whether `hosts` may have only one host in common with another majority, so that stations must cover for its disk.
+    pub fn needs_stations_beside(&self, quorum: &Quorum, hosts: &[ProcessId]) -> bool {
+        self.cluster.file.stations().next().is_some() && !quorum.overlaps_twice(hosts, &self.catching_up)
+    }
+
+    /// The silent stations that may have a confirmed change which all of the majority `hosts` lack. The others give hosts
+    /// what they have by themselves.
+    pub fn stations_missing_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
+        if !self.needs_stations_beside(&self.quorum(), hosts) {
+            return Vec::new();
+        }
+        let stations = Vec::from_iter(self.cluster.file.stations());
+        self.await_stations(&stations, CATCHING_UP_TIME)
+    }
+
+    /// Returns those that have not answered in time.
+    pub fn await_stations(&mut self, stations: &[StationId], time: Duration) -> Vec<StationId> {
+        let mut silent = stations.to_vec();
+        self.within(time, |operator| {
+            let mut infos = operator.info_of_stations(&silent).into_iter();
+            silent.retain(|_| !matches!(infos.next(), Some(Ok(_))));
+            silent.is_empty().then_some(())
+        });
+        silent
     }
 
     /// `hosts` must have been asked for their [info](Self::info_of).

@@ -122,6 +122,16 @@ impl Configuration {
         differs && self.stamp.may_lack(other) && !self.file.revoked.authorities.contains(&other.authority)
     }
 
+    /// Whether a process with the stamp `other` has retired this configuration's first authority for one that it has added.
+    pub fn is_retired_at(&self, other: &Stamp) -> bool {
+        self.known.authorities.added.iter().any(|it| it.fingerprint() == other.authority)
+    }
+
+    /// Those whose retirement this process has followed. They sign nothing that counts.
+    pub fn retired_authorities(&self) -> Vec<Authority> {
+        self.known.successions.iter().map(|it| it.signer.clone()).collect()
+    }
+
     /// Adds the versions that a trusted authority has signed. Fails if the newest offered version is unusable
     /// and the others change nothing.
     pub fn merge(&self, offer: &[Signed]) -> Result<Self, Unusable> {

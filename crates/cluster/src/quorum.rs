@@ -74,6 +74,15 @@ impl Quorum {
         Ok(())
     }
 
+    /// Whether `processes` have two hosts in common with every majority, so that one disk cannot hide a change.
+    pub fn overlaps_twice(&self, processes: &[ProcessId], catching_up: &BTreeSet<HostId>) -> bool {
+        let present = BTreeSet::from_iter(processes.iter().filter(|it| it.cell.is_first()).map(|it| it.host));
+        [&self.current].into_iter().chain(&self.former).all(|hosts| {
+            let counted = hosts.keys().filter(|it| present.contains(it) && !catching_up.contains(it)).count();
+            counted > hosts.len().div_ceil(2)
+        })
+    }
+
     /// Whether `host` has every confirmed change that any other still has, given all that `peers` have. Each comes with
     /// whether it counts itself. Every majority includes one of any half of the hosts.
     pub fn has_caught_up(&self, host: HostId, peers: &BTreeMap<HostId, bool>) -> bool {
@@ -148,6 +157,16 @@ mod tests {
         };
         assert!(suffice(&[0, 1, 2, 3], &[1, 2], &[]) && suffice(&[0, 1, 2], &[], &[1, 2]));
         assert!(!suffice(&[0, 1, 2], &[1], &[]) && !suffice(&[0, 1, 2, 3, 4], &[1, 2], &[3]));
+    }
+
+    #[test]
+    fn a_bare_majority_overlaps_every_other_twice_only_if_the_hosts_are_even() {
+        let suffice = |hosts: u32, present: u32| {
+            let [all, some] = [hosts, present].map(|count| book(&Vec::from_iter(0..count)));
+            Quorum::of(&all).overlaps_twice(&some.processes(), &BTreeSet::new())
+        };
+        assert!(suffice(3, 3) && suffice(4, 3) && suffice(5, 4));
+        assert!(!suffice(3, 2) && !suffice(4, 2) && !suffice(5, 3));
     }
 
     #[test]

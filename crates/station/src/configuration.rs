@@ -1,10 +1,14 @@
 //! Stores the configuration that hosts have sent. With only an old cluster file, a station that restarts might look for
 //! them by orbits or addresses that no longer hold.
 
+use std::net::SocketAddr;
+use std::thread;
 use std::time::Duration;
 
+use statite_client::catch_up;
 use statite_cluster::gossip::Message;
-use statite_cluster::{Cluster, replace_file};
+use statite_cluster::{Cluster, Configuration, FileError, replace_file};
+use statite_net::{Credential, Invalid, SiteName};
 
 use crate::directory::Directory;
 use crate::witness::Witness;
@@ -20,18 +24,61 @@ pub(crate) fn recall(directory: &Directory, cluster: &Cluster) -> Cluster {
     cluster.newest()
 }
 
+/// A credential is replaced whenever the key is, and a cluster file is not. So if the configuration lacks the credential's
+/// issuer, this waits until a host has sent one that has it, or the hosts have refused the credential.
+pub(crate) fn learn_issuer(
+    directory: &Directory,
+    cluster: Cluster,
+    credential: &Credential,
+    site: SiteName,
+    bind: Option<SocketAddr>,
+) -> Cluster {
+    let is_unknown = || {
+        cluster.newest().file.trust().check_issuer(credential.certificate()) == Err(Invalid::UnknownAuthority)
+    };
+    let Some(issuer) =
+        credential.issuer().filter(|_| cluster.configuration.stamp.is_versioned() && is_unknown())
+    else {
+        return cluster;
+    };
+    tracing::warn!(
+        "this station's credential is from a key that its configuration lacks, so it waits for a host to send that; if \
+         none does, check that the credential is of this cluster, and restart it with the current cluster file"
+    );
+    let _ = cluster.update(|known| Ok(known.with_installed(issuer)));
+    let bind = bind.or(cluster.file.site_binds.get(&site).copied());
+    while !catch_up(&cluster.newest(), credential, bind) && is_unknown() {
+        thread::sleep(LOOK_EVERY);
+    }
+    let newest = cluster.newest();
+    if !is_unknown()
+        && let Err(error) = store(directory, &newest.configuration)
+    {
+        tracing::warn!(%error, "cannot store the configuration");
+    }
+    newest
+}
+
 /// Runs until the station stops. It has a thread to itself, because a large file would delay the records' syncs. That
 /// thread also notices when an operator has deleted the damaged files.
 pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) {
-    let mut stored = cluster.configuration.stamp;
+    let mut has_warned = false;
     while witness.is_running_after(LOOK_EVERY) {
         witness.set_kept_damage(directory.has_kept_damage());
         let newest = cluster.newest().configuration;
-        if std::mem::replace(&mut stored, newest.stamp) != newest.stamp
-            && let Err(error) =
-                replace_file(&directory.path.join(FILE), &Message::Offer(newest.offer()).encode(), 0o600)
-        {
-            tracing::warn!(%error, "cannot store the configuration");
+        if *witness.stored_configuration.lock() == newest.stamp {
+            continue;
         }
+        let stored = store(directory, &newest);
+        match &stored {
+            Ok(()) => *witness.stored_configuration.lock() = newest.stamp,
+            Err(error) if !has_warned => tracing::warn!(%error, "cannot store the configuration"),
+            Err(_) => {}
+        }
+        has_warned = stored.is_err();
     }
+}
+
+fn store(directory: &Directory, configuration: &Configuration) -> Result<(), FileError> {
+    replace_file(&directory.path.join(FILE), &Message::Offer(configuration.offer()).encode(), 0o600)
 }

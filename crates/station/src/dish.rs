@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
 use statite_client::LocalStation;
 use statite_cluster::Cluster;
-use statite_net::{CellId, Credential, Event, Lane, Peer, StationId, Waker, wait_any};
+use statite_net::{CellId, Credential, Event, Invalid, Lane, Peer, Rejection, StationId, Waker, wait_any};
 use statite_protocol::{StationAction, StationInput, wire};
 use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
 use crate::error::StationError;
+use crate::retirement::RetirementNotices;
 use crate::witness::{Sender, Witness};
 
 const REPORT_REACH_EVERY: Duration = Duration::from_secs(1);
@@ -24,6 +25,7 @@ pub(crate) struct Dish {
     bind: Option<SocketAddr>,
     /// By cell. That of a cell which has been removed stays, and has nobody to dial.
     uplinks: Vec<Uplink>,
+    notices: RetirementNotices,
     /// When the state machine is next told which hosts are connected.
     report_reach_at: Instant,
 }
@@ -41,6 +43,7 @@ impl Dish {
             credential: credential.clone(),
             bind,
             uplinks: Vec::new(),
+            notices: RetirementNotices::default(),
             report_reach_at: Instant::now(),
         };
         dish.take_configuration().map(|()| dish)
@@ -109,7 +112,11 @@ impl Dish {
                     }
                 }
             }
-            Event::Rejected { .. } => {
+            Event::Rejected { host, reason } => {
+                if reason == Rejection::PeerCredential(Invalid::Retired) {
+                    let bind = self.bind.or(self.cluster.file.site_binds.get(&self.id.site).copied());
+                    self.notices.send(host, &self.cluster, &self.credential, bind);
+                }
                 let is_alone = self.uplinks.iter().all(|it| it.endpoint.peers().next().is_none());
                 witness.is_rejected.fetch_or(is_alone, Relaxed);
                 None
@@ -143,7 +150,7 @@ impl Dish {
 
     fn info(&self, witness: &Witness) -> StationInfo {
         StationInfo {
-            stamp: self.cluster.configuration.stamp,
+            stamp: *witness.stored_configuration.lock(),
             certificate: self.credential.certificate().bytes().to_vec(),
             sessions: witness.sessions() as u64,
             is_disk_stalled: witness.is_disk_stalled(),

@@ -8,6 +8,7 @@ mod directory;
 mod dish;
 mod error;
 mod records;
+mod retirement;
 mod syncer;
 #[cfg(test)]
 mod tests;
@@ -50,6 +51,7 @@ impl Station {
         };
         let directory = Arc::new(Directory::claim(&settings.directory, id, &cluster.file)?);
         let cluster = configuration::recall(&directory, &cluster);
+        let cluster = configuration::learn_issuer(&directory, cluster, &credential, id.site, settings.bind);
         cluster.file.trust().check(&credential)?;
         let (records, file) = records::open(&directory)?;
         directory.mark()?;

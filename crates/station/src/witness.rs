@@ -10,7 +10,7 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use statite_client::LocalStation;
-use statite_cluster::Cluster;
+use statite_cluster::{Cluster, Stamp};
 use statite_net::{Credential, ProcessId, Waker};
 use statite_protocol::wire::HostMessage;
 use statite_protocol::{SessionId, Station, StationAction, StationInput, Ticket, Time};
@@ -43,6 +43,8 @@ pub struct Witness {
     origin: Instant,
     /// A host has rejected the station's credential, and none is connected.
     pub(crate) is_rejected: AtomicBool,
+    /// The version that a restart would keep. Operators are told of no later one, since they count it as a copy.
+    pub(crate) stored_configuration: parking_lot::Mutex<Stamp>,
 }
 
 struct State {
@@ -81,6 +83,7 @@ impl Witness {
             stopped: Condvar::new(),
             dish,
             credential: credential.into(),
+            stored_configuration: cluster.configuration.stamp.into(),
             cluster,
             origin: Instant::now(),
             is_rejected: false.into(),

@@ -3,6 +3,7 @@
 //! It dials them as a client would, so it needs no address of its own. It keeps the configuration as new as theirs, and
 //! passes on the envelopes that they send each other.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,10 @@ pub struct Uplink {
     site: SiteName,
     /// A host that lacks this version is offered the configuration.
     spread: Option<Stamp>,
+    /// The latest version that each connected host has reported.
+    reported: BTreeMap<HostId, Stamp>,
+    /// Versions that may have been confirmed before this process had them. Each is spread once it has been learnt.
+    missed: BTreeMap<HostId, Stamp>,
     net: Shared,
     in_range: Vec<HostId>,
     refresh_at: Instant,
@@ -41,7 +46,8 @@ impl Uplink {
         (config.queue_bytes, config.cell) = (QUEUE_BYTES, cell);
         let (net, refresh_at) = (config.shared.clone(), Instant::now());
         let (endpoint, updates) = (Endpoint::bind(config)?, Updates::new(refresh_at));
-        Ok(Self { endpoint, net, cluster, updates, site, spread: None, in_range: Vec::new(), refresh_at })
+        let (spread, reported, missed, in_range) = Default::default();
+        Ok(Self { endpoint, net, cluster, updates, site, spread, reported, missed, in_range, refresh_at })
     }
 
     pub fn renew(&self, credential: Credential) {
@@ -65,7 +71,15 @@ impl Uplink {
         self.endpoint.receive(events);
         events.retain(|event| match *event {
             Event::Message { from: Peer::Host(host), lane: gossip::LANE, ref bytes } => {
-                if Message::decode(bytes) == Some(Message::Want) {
+                let message = Message::decode(bytes);
+                // A host's first report is of a version that it took while it was out of reach.
+                if let Some(Message::Have(stamp)) = message
+                    && self.reported.insert(host, stamp).is_none()
+                    && self.cluster.newest().configuration.stamp.may_lack(&stamp)
+                {
+                    self.missed.insert(host, stamp);
+                }
+                if message == Some(Message::Want) {
                     let offer = Message::Offer(self.cluster.newest().configuration.offer());
                     let _ = self.endpoint.send(host, gossip::LANE, offer.encode());
                 } else {
@@ -79,7 +93,12 @@ impl Uplink {
             }
             Event::Connected(Peer::Host(host)) => {
                 tracing::info!(%host, "connected");
+                self.reported.remove(&host);
                 self.report_version(host.into());
+                true
+            }
+            Event::Disconnected(Peer::Host(host)) => {
+                self.reported.remove(&host);
                 true
             }
             Event::Rejected { host, ref reason } => {
@@ -96,6 +115,10 @@ impl Uplink {
             self.net.set_cluster(newest.file.book.clone(), newest.file.trust());
             self.cluster = newest;
         }
+        let own = self.cluster.configuration.stamp;
+        if self.missed.extract_if(.., |_, stamp| !own.may_lack(stamp)).count() > 0 {
+            self.spread_version(own);
+        }
         self.cluster.check_clock(&self.net);
         self.updates.poll(Instant::now(), self.in_range.is_empty(), &self.cluster, &mut self.endpoint);
     }
@@ -103,6 +126,11 @@ impl Uplink {
     /// From now on, hosts that lack the present version are given it. Theirs can go back with their disks.
     pub fn spread_configuration(&mut self) {
         let stamp = self.cluster.newest().configuration.stamp;
+        self.missed.extend(self.reported.iter().filter(|(_, theirs)| stamp.may_lack(theirs)));
+        self.spread_version(stamp);
+    }
+
+    fn spread_version(&mut self, stamp: Stamp) {
         if self.spread.replace(stamp) != Some(stamp) {
             Vec::from_iter(self.endpoint.peers()).into_iter().for_each(|host| self.report_version(host));
         }

@@ -46,6 +46,8 @@ pub(super) struct Admission {
     deadlines: BTreeMap<ProcessId, Instant>,
     /// Peers whose answers show that this host's key or credential is out of date, and when each last answered so.
     refusing: BTreeMap<ProcessId, Instant>,
+    /// A station has said that the key of this host's credential is retired.
+    is_key_retired: bool,
     admits: Admits,
     polled_at: Instant,
 }
@@ -54,9 +56,19 @@ impl Admission {
     /// `neighbours` is `None` in a cluster whose file has never been signed.
     pub fn new(neighbours: Option<Vec<ProcessId>>, now: Instant) -> Self {
         let admits = if neighbours.is_some() { Admits::OnlyHosts } else { Admits::Everybody };
-        let (has_compared, first_report, ahead, deadlines, refusing) = <_>::default();
+        let (has_compared, first_report, ahead, deadlines, refusing, is_key_retired) = <_>::default();
         let neighbours = neighbours.map(|it| (it, now + NEIGHBOURS_TIMEOUT));
-        Self { neighbours, has_compared, first_report, ahead, deadlines, refusing, admits, polled_at: now }
+        Self {
+            neighbours,
+            has_compared,
+            first_report,
+            ahead,
+            deadlines,
+            refusing,
+            is_key_retired,
+            admits,
+            polled_at: now,
+        }
     }
 
     /// As of the last [`poll`](Self::poll), or stricter.
@@ -76,9 +88,13 @@ impl Admission {
         self.refusing.contains_key(&peer)
     }
 
-    /// Whether two hosts have shown that this one needs a newer credential or cluster file.
+    /// Whether two hosts or a station have shown that this one needs a newer credential or cluster file.
     pub fn is_shut_out(&self) -> bool {
-        are_two_hosts(self.refusing.keys())
+        self.is_key_retired || are_two_hosts(self.refusing.keys())
+    }
+
+    pub fn set_key_retired(&mut self, is_retired: bool) {
+        self.is_key_retired = is_retired;
     }
 
     /// A host of this cell has connected.

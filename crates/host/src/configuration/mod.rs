@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use statite_admin::{HostInfo, Removal, Reservation};
 use statite_cluster::gossip::{DiskId, Standing};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Quorum, Signed, Unusable, read_secret};
-use statite_net::{Credential, Identity, Invalid, LastingKey, Shared, Trust, Versions};
+use statite_net::{Authority, Credential, Identity, Invalid, LastingKey, Shared, Trust, Versions};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::Layout;
 use statite_protocol::{Input, StationList};
@@ -239,6 +239,10 @@ impl Configurator {
         for problem in results.into_iter().filter_map(Result::err) {
             tracing::error!(%problem, "cannot reload; the previous version stays in use");
         }
+    }
+
+    fn has_credential_of(&self, key: &Authority) -> bool {
+        self.credential.lock().issuer().is_none_or(|issuer| issuer == key)
     }
 
     fn lasting_key(&self) -> LastingKey {

@@ -73,7 +73,7 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
         ));
     }
 
-    let silent = await_stations(&mut operator, &new, args.wait);
+    let silent = operator.await_stations(&new, args.wait);
     new.retain(|station| silent.iter().all(|it| it.site != station.site));
     if silent.is_empty() {
         let listed = list_stations(out, key_path, &mut operator, new)?;
@@ -90,17 +90,6 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
         eprintln!("{advice}");
     }
     Ok(exit::verdict(false))
-}
-
-/// Returns those that have not answered in time.
-fn await_stations(operator: &mut Operator, stations: &[StationId], time: Duration) -> Vec<StationId> {
-    let mut silent = stations.to_vec();
-    operator.within(time, |operator| {
-        let mut infos = operator.info_of_stations(&silent).into_iter();
-        silent.retain(|_| !matches!(infos.next(), Some(Ok(_))));
-        silent.is_empty().then_some(())
-    });
-    silent
 }
 
 fn list_stations(

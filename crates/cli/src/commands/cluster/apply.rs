@@ -87,7 +87,7 @@ pub fn apply(
     // What rival versions have added is signed into one, so that a single file has it all.
     let known = &change.operator.cluster().configuration;
     let is_signed = !known.stamp.is_unsigned && known.is_in_one_version();
-    let outcome = match () {
+    let mut outcome = match () {
         () if only_merges => {
             out.say(ONLY_MERGES);
             let merged = change.amend(|_| ())?;
@@ -96,7 +96,7 @@ pub fn apply(
         () if changes.is_empty() && is_signed => change.confirm()?,
         () => change.apply(file)?,
     };
-    change.tell_stations_if_confirmed(&outcome);
+    change.tell_stations_if_confirmed(&mut outcome);
     let mut json = outcome.json();
     json["changes"] = json!(changes);
     out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));

@@ -9,7 +9,7 @@ use statite_net::{Certificate, ClusterKey, Identity, ProcessId, Trust};
 
 use super::change::{Change, Outcome};
 use super::difference::differences;
-use super::layout_change::MAJORITY_ADVICE;
+use super::layout_change::{MAJORITY_ADVICE, require_stations};
 use crate::cluster_files::read_key;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -135,6 +135,10 @@ fn retire(
         "nothing was changed. Renew these under the new key, or use --force:\n{}",
         cut_off.join("\n")
     );
+    let lacks_stations = match require_stations(&mut change.operator, &compared) {
+        Err(silent) if !without_majority => return Err(silent),
+        heard => heard.is_err(),
+    };
     // The old key may have signed more meanwhile. What it signs after this is not confirmed.
     let warned = change.operator.announce_retirement(&compared);
     collect(change, &warned)?;
@@ -154,6 +158,10 @@ fn retire(
         outcome.add_problem(format!(
             "{few} were asked, so a change that only the others have no longer counts. Make any such change again"
         ));
+    } else if lacks_stations {
+        outcome.add_problem(
+            "a change that only silent hosts and stations have no longer counts. Make it again".into(),
+        );
     }
     Ok(outcome)
 }

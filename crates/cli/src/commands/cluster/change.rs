@@ -361,9 +361,16 @@ impl<'a> Change<'a> {
     }
 
     /// They keep it for hosts that return without it while the rest of this majority is silent.
-    pub fn tell_stations_if_confirmed(&mut self, outcome: &Outcome) {
-        if outcome.is_success() {
-            self.operator.spread_through_stations(outcome.some_takers());
+    pub fn tell_stations_if_confirmed(&mut self, outcome: &mut Outcome) {
+        if outcome.is_success()
+            && !self.operator.spread_through_stations(outcome.some_takers())
+            && self.operator.needs_stations_beside(&self.operator.quorum(), &outcome.takers)
+        {
+            outcome.add_problem(
+                "it is not confirmed: only a bare majority of the hosts and no station has it, so one lost disk could \
+                 drop it. Run the command again when a station or one more host answers"
+                    .into(),
+            );
         }
     }
 

@@ -2,10 +2,12 @@
 
 use std::time::Instant;
 
-use miette::{IntoDiagnostic, Result, bail};
+use miette::{IntoDiagnostic, Result, bail, ensure};
 use statite_admin::{Operator, Removal, Reservation, forgotten, removal, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Signed};
 use statite_net::{ClusterKey, ProcessId};
+
+use crate::output::list;
 
 /// How many numbers a change tries to reserve. Only a rival that is under way takes the second.
 const RESERVATIONS: usize = 3;
@@ -59,6 +61,10 @@ impl LayoutChange {
         if let (true, Err(few)) = (self.needs_majority, operator.check_majority(&quorum, &hosts)) {
             bail!("nothing was changed, because {few} answer. {MAJORITY_ADVICE}");
         }
+        let has_heard_enough = match require_stations(operator, &hosts) {
+            Err(silent) if self.needs_majority => return Err(silent),
+            heard => heard.is_ok(),
+        };
         for _ in 0..RESERVATIONS {
             let signed = Signed::with_quorum(file, None, &quorum, key);
             let new = with(operator, &signed)?;
@@ -73,11 +79,11 @@ impl LayoutChange {
             }
             match (taken, operator.check_majority(&quorum, &made)) {
                 (Some(version), _) => file.version = version.saturating_add(1),
-                (None, Ok(())) => return Ok(signed),
+                (None, Ok(())) if has_heard_enough => return Ok(signed),
                 (None, Err(few)) if self.needs_majority => {
                     bail!("nothing was changed, because {few} can take it{failure}. {MAJORITY_ADVICE}")
                 }
-                (None, Err(_)) => {
+                (None, _) => {
                     return Ok(Signed::with_quorum(file, Some(from.forced_to(file)), &quorum, key));
                 }
             }
@@ -111,6 +117,19 @@ impl Checked {
         operator.announce_removal(hosts, configuration, Removal::default());
         bail!("nothing was changed, because it would strand sessions:\n{}", reasons.join("\n"))
     }
+}
+
+/// One of the majority `hosts` may be on an old disk, and lack a change that it has confirmed.
+pub fn require_stations(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
+    let silent = operator.stations_missing_beside(hosts);
+    ensure!(
+        silent.is_empty(),
+        "nothing was changed, because only a bare majority of the hosts answers, and these silent stations may have a \
+         confirmed change that those lack: {}. Try again when they answer, or one more host does. Revoke any that is \
+         gone for good",
+        list(&silent)
+    );
+    Ok(())
 }
 
 fn with(operator: &Operator, version: &Signed) -> Result<Configuration> {

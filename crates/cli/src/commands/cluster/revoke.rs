@@ -71,7 +71,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
     let mut outcome =
         if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
     outcome.require_majority(&change.operator);
-    change.tell_stations_if_confirmed(&outcome);
+    change.tell_stations_if_confirmed(&mut outcome);
 
     let (mut json, mut text) = (outcome.json(), outcome.text());
     if let Some((session, client)) = barred {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use statite_cluster::gossip::{LANE, Message};
 use statite_cluster::{Cluster, ClusterFile, Signed, Stamp};
-use statite_net::{CellId, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection};
+use statite_net::{Authority, CellId, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection};
 use statite_sys::Worker;
 
 use super::Configurator;
@@ -58,6 +58,8 @@ pub(crate) struct Gossip {
     unproven_offers: BTreeMap<Peer, Vec<Signed>>,
     /// What is wrong with this host's credential by its own configuration.
     credential_problem: Option<Invalid>,
+    /// The key that a station has said is retired, while this host's configuration still has it.
+    reported_retired: Option<Authority>,
     holds_bulk: bool,
     /// What it last said that it needs.
     logged_need: Option<&'static str>,
@@ -103,6 +105,7 @@ impl Gossip {
             hosts: cluster.file.book.host_ids().len(),
             needs_contact: needs_contact(&cluster, own),
             credential_problem: configurator.own_credential_problem(),
+            reported_retired: None,
             holds_bulk: true,
             logged_need: None,
             to_notify: neighbours.unwrap_or_default(),
@@ -228,8 +231,11 @@ impl Gossip {
                         .post(Mail::Offer { to: from, offer: Message::Offer(configuration.offer()).encode() })
                 });
             }
-            // A station is not waited for, as a host is, so none can keep a host from serving.
+            // A station is not waited for, as a host is.
             (Message::Have(stamp), None) if is_station && self.stamp().may_lack(&stamp) => {
+                if self.cluster.configuration.is_retired_at(&stamp) {
+                    self.reported_retired = Some(self.cluster.file.authority.clone());
+                }
                 let _ = endpoint.send(from, LANE, Message::Want.encode());
             }
             (Message::Offer(offer), process) if is_station || process.is_some() => self.on_offer(from, offer),
@@ -412,6 +418,9 @@ impl Gossip {
 
     fn update_admission(&mut self, now: Instant, endpoint: &Endpoint) {
         let was_starting = self.admission.is_starting();
+        self.reported_retired
+            .take_if(|key| *key != self.cluster.file.authority || !self.configurator.has_credential_of(key));
+        self.admission.set_key_retired(self.reported_retired.is_some());
         self.admission.poll(now, self.lacks_own_issuer());
         self.configurator.set_shut_out(self.admission.is_shut_out());
         if was_starting && !self.admission.is_starting() {
