@@ -11,6 +11,12 @@ Testers noticed these while reading the fixes that followed `193c9407`. None has
 - A planned move with 64 effects or 4 MiB of outputs waiting may pause for a round trip to the ground (`station_outage.rs`).
 - `apply` accepts duplicate addresses. `keys new` overwrites files once `cluster.key` has been moved away. A cell may miss a revocation.
 - [The unreleased work](unreleased/README.md) found K370, O450, O453, O532, T280, T300, T421 and T552, whose causes may be in today's code too. None has been run against it.
+- On a shared link of 128 kbit/s, only four of six outputs of 64 KiB arrived in 120 s, even with one address. Seen once.
+- Upgrading a suspended session twice may export half-imported state. A kept failed timer may fire although an upgrade cancels it.
+- Two clients' inputs to a JavaScript app may displace each other's garbage collection, and fail.
+- `log_cache_kib = 9223372036854775807` panics hosts in `member/mod.rs`, seen once. `revoke host 99` accepts a host that does not exist.
+- In 3 of 25 runs under load, clients were refused with no known cause: twice on crowded cores, and once 11 s after a power cut.
+- `/health` does not show a failing save of left-out entries.
 
 ## Tests that became less strict
 Testers who had not written the changes judged these from the diffs.
@@ -24,10 +30,10 @@ Testers who had not written the changes judged these from the diffs.
 O902's `both_stations_are_up` once passed on overloaded cores, although the bug is open. `js_client_changes_station:the_first_is_killed` once failed on them, just after H909's fix, and that run was not traced.
 
 ## Noticed while fixing, by reading
-- A suspended machine keeps its lease. Both `clock.rs` and `service/gate.rs` need `CLOCK_BOOTTIME`.
+- Stations' clocks do not count the time for which their machine is suspended. Hosts' do (H1130).
 - `member/consensus/writes.rs` drops a committed change of crew that Raft rejects. Whether that can be reached is not known.
 - `authority retire` does not check that a majority took its last version.
-- A failed save of left-out entries leaves files that would block every retry. A single batch of over 128 MiB still ends a host.
+- A single batch of over 128 MiB still ends a host.
 - The example units lack `RequiresMountsFor`, `LimitNOFILE`, `StartLimitIntervalSec=0` and `OOMPolicy=continue`.
 
 ## Fixes that are in the history, and not in the code
