@@ -1,4 +1,4 @@
-Open. **T904: A closed session whose hosts restart within 10 s is never deleted.**
+Fixed. **T904: A closed session whose hosts restart within 10 s is never deleted.**
 
 **Promise:** Q85 and Q86 (life-cycle.md#closing: deleted once a source has led it for 10 s with no client collecting), Q141 (memory and disk freed within 25 s), and the two hours of Q43 and "Erasure".
 
@@ -10,7 +10,9 @@ Open. **T904: A closed session whose hosts restart within 10 s is never deleted.
 
 **Runs:** 3 of 3, and once in a random run; controls 0 of 4.
 
-**Fix to try:** count a source whose closed log needs no note as serving, at pipeline.rs:453.
+**Fix:** a source whose closed log needs no note counts as serving, so its wait for a departed client runs out.
+
+**Cost:** none.
 
 Found by the tester of recovery and stations.
 
