@@ -1,4 +1,4 @@
-Open. **T906: After a failed turn, a session's first source does not fence to its hot followers.**
+Fixed. **T906: After a failed turn, a session's first source does not fence to its hot followers.**
 
 **Promises:** Q15 (P11), Q71, and life-cycle.md ("the session fences to one of them that is hot and in range"). Not T7, which
 needs "no other host has a hot copy": `session show` had both followers 0.0 ms behind during the outage.
@@ -16,7 +16,10 @@ and starting the next. If there is no candidate just then, the source never fenc
 
 **Runs.** 3 of 3. Control (one `session move` first): 3 of 3 pass, with a fence and 0.5 to 0.7 s.
 
-**Fix to try.** Let `is_starting` end once the start turn has been logged.
+**Fix.** Only the first source's first copy counts as starting. Ending that at the start turn would have moved new sessions that were
+still waiting for a station's first note.
+
+**Cost.** None.
 
 Found by the tester of storage and replay.
 

@@ -129,7 +129,8 @@ impl Handover {
         let serving_since = pipeline.and_then(Pipeline::serving_since);
         // The founders all start from nothing. If the first source handed over to whichever founder finished its
         // first turn first, every new session would end up on the fastest host.
-        let is_starting = member.consensus.is_first_term() || now < self.grace_until;
+        let is_starting =
+            (member.consensus.is_first_term() && !member.has_dropped_a_copy) || now < self.grace_until;
         let is_cold =
             serving_since.is_none() && !member.copy().is_some_and(|copy| is_starting || copy.is_hot(now));
         if is_cold || placement.window(ctx.host.id, now) < URGENT_WINDOW {
