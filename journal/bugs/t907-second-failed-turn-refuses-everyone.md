@@ -1,4 +1,4 @@
-Open. **T907: A second failed input within 5 s stops the whole session for seconds, and other clients are refused.**
+Fixed. **T907: A second failed input within 5 s stops the whole session for seconds, and other clients are refused.**
 
 **Promises:** Q71 (a trap fails only that turn), Q15 (P11: no refusal while a standby is hot), Q13. Not T7: the state is 1 MiB,
 both followers are hot, and it is the second failure. The two are 4.5 s apart, so the 2 s rule for two faults does not excuse it.
@@ -16,8 +16,10 @@ turn since then again, inside the batch, before it reports the entry. The checkp
 
 **Runs.** 3 of 3. Control (8 s apart): 3 of 3 pass, with 0.02 s.
 
-**Fix to try.** Count the processor time since the checkpoint. Beyond some tens of ms, report the copy as spoiled if a follower
-in range is hot; else renew the checkpoint whenever that time exceeds what copying costs.
+**Fix.** The checkpoint is also renewed after 100 ms of turns, or 2 ms for each MiB of state if that is more. A fence in its place
+would use up a hot host at each failure, which the checkpoint is there to avoid.
+
+**Cost.** For 5 s after a failure, a busy app's memory is copied that often, and its clients wait for each copy.
 
 Found by the tester of storage and replay.
 

@@ -9,12 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{App, Recording, wire};
+use crate::{App, Recording, Usage, wire};
 
 /// A checkpoint is kept for this much uptime after a failure. By then the host that lost its copy has another.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 /// With this much to replay after it, a new one is taken.
 const MOST_BYTES: usize = 16 << 20;
+/// Likewise with this much processor time, since every client waits for the replay.
+const LONGEST_REPLAY: Duration = Duration::from_millis(100);
+/// A large state is given longer, so that copying it takes a small part of the time.
+const REPLAY_PER_MIB: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Undo {
@@ -22,11 +26,14 @@ pub(crate) struct Undo {
     pub failed_at: Option<Duration>,
     /// While the app has a checkpoint: the encoded entries since, and their size.
     since: Option<(Vec<Bytes>, usize)>,
+    /// The processor time that those entries took, and whether that calls for a new checkpoint.
+    running: Duration,
+    is_slow: bool,
 }
 
 impl Undo {
     pub fn after_failure_at(failed_at: Option<Duration>) -> Self {
-        Self { failed_at, since: None }
+        Self { failed_at, ..Self::default() }
     }
 
     pub fn is_held(&self) -> bool {
@@ -35,7 +42,10 @@ impl Undo {
 
     /// Call it before an entry's first turn.
     pub fn prepare(&mut self, app: &mut impl App) {
-        if self.failed_at.is_some() && self.since.as_ref().is_none_or(|&(_, bytes)| bytes > MOST_BYTES) {
+        if self.failed_at.is_some()
+            && self.since.as_ref().is_none_or(|&(_, bytes)| bytes > MOST_BYTES || self.is_slow)
+        {
+            (self.running, self.is_slow) = Default::default();
             self.since = app.checkpoint().then(Default::default);
         }
     }
@@ -56,6 +66,15 @@ impl Undo {
         if let Some((entries, bytes)) = &mut self.since {
             entries.push(data.clone());
             *bytes += data.len();
+        }
+    }
+
+    /// Call it after each entry. The first is left out, since its time includes the checkpoint's own.
+    pub fn on_usage(&mut self, usage: Usage) {
+        if self.since.as_ref().is_some_and(|(entries, _)| entries.len() > 1) {
+            self.running += usage.running;
+            self.is_slow =
+                self.running > LONGEST_REPLAY.max(REPLAY_PER_MIB * (usage.state_bytes >> 20) as u32);
         }
     }
 

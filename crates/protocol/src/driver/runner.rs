@@ -55,6 +55,7 @@ impl<A: App> Runner<A> {
         let machine = self.machine.as_mut()?;
         let ran = machine.run_while(batch, has_time);
         let usage = measure(&machine.app, ran.outcome.turns);
+        machine.undo.on_usage(usage);
         self.machine.take_if(|_| ran.is_spoiled);
         Some(self.report(job, CopyReport::Ran { ran, usage }))
     }
