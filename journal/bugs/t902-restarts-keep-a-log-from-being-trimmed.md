@@ -1,4 +1,4 @@
-Open. **T902: A restart forgets how long the log has grown, so hosts that restart regularly never take a base.**
+Fixed. **T902: A restart forgets how long the log has grown, so hosts that restart regularly never take a base.**
 
 **Promises:** B9, Q42, and resources.md ("Between bases, a session's log grows by" 16 MiB here; the disk limits count on that).
 
@@ -14,7 +14,11 @@ ran to the end). Where I checked, service went on. Nothing is lost.
 
 **Runs.** 3 of 3. Control (no restarts): 3 of 3 pass.
 
-**Fix to try.** Have the store report the bytes of each stored log (the catalog has them), and start the count there.
+**Fix.** Until it stores a base, a member also counts the entries that it found on its disk after the newest one, at the mean size of
+those that it has read back. Its copy usually replays them all. A copy that is kept for a new identity replays none, so it carries the count.
+The case then still failed 4 times in 14: a source kept the log for 8 s after each loss of a member, even once its host was back. That wait now ends at the return.
+
+**Cost.** If the first entries that are read are unusually large, one base is cut early.
 
 Found by the tester of storage and replay.
 

@@ -35,6 +35,8 @@ pub(crate) struct Bases {
     retry_at: Time,
     /// How much had been appended to the log when the newest base was stored.
     log_bytes_then: u64,
+    /// How much of the growth since then came under earlier identities. A restart forgets it.
+    pub earlier_growth: Option<u64>,
 }
 
 impl Bases {
@@ -102,6 +104,14 @@ impl Bases {
         }
     }
 
+    /// How many bytes the log has grown by since the newest base.
+    pub fn log_growth(&self, consensus: &Consensus) -> u64 {
+        let log = consensus.log();
+        let found = || self.usable(consensus).next().map_or(0, |base| log.found_bytes_after(base.index));
+        let appended = log.appended_bytes.saturating_sub(self.log_bytes_then);
+        appended.saturating_add(self.earlier_growth.unwrap_or_else(found))
+    }
+
     pub fn is_outgrown(
         &self,
         ctx: &Context,
@@ -109,10 +119,9 @@ impl Bases {
         state_bytes: u64,
         sets_soon: bool,
     ) -> bool {
-        let grown = consensus.log().appended_bytes.saturating_sub(self.log_bytes_then);
         // Its whole log will soon be deleted, so it may take as much disk as if it were alone.
         let sharers = if sets_soon { 1 } else { ctx.host.replicas };
-        grown > ctx.host.settings.longest_log_bytes(state_bytes, sharers)
+        self.log_growth(consensus) > ctx.host.settings.longest_log_bytes(state_bytes, sharers)
     }
 
     /// Whether a base is on disk but the log has not yet reached or committed it.
@@ -199,7 +208,7 @@ impl Bases {
         };
         self.suspect.remove(&base);
         self.note_sound(base);
-        self.log_bytes_then = consensus.log().appended_bytes;
+        (self.log_bytes_then, self.earlier_growth) = (consensus.log().appended_bytes, Some(0));
         if let Err(place) = self.stored.binary_search(&base) {
             self.stored.insert(place, base);
         }

@@ -35,6 +35,10 @@ pub(crate) struct Log {
     pub proposed: VecDeque<Crew>,
     /// All that was ever appended here, to tell when the log has outgrown a base.
     pub appended_bytes: u64,
+    /// The last entry that was on the disk already.
+    found_through: Index,
+    /// How many of those entries have been read back, and their bytes.
+    sampled: (usize, usize),
     recent: VecDeque<Entry>,
     pub recent_bytes: usize,
     cold: VecDeque<(Vec<Entry>, Time)>,
@@ -53,6 +57,8 @@ fn size(entry: &Entry) -> usize {
 impl Log {
     pub fn new(outline: StoredLog, crew: Crew) -> Self {
         Self {
+            found_through: outline.last,
+            sampled: (0, 0),
             outline,
             damage: Damage::default(),
             crew,
@@ -98,6 +104,14 @@ impl Log {
             self.recent_bytes += size(entry);
             self.recent.push_back(entry.clone());
         }
+    }
+
+    /// About how many bytes the entries after `base` take that were on the disk already. It is exact once a copy has
+    /// replayed them all.
+    pub fn found_bytes_after(&self, base: Index) -> u64 {
+        let (entries, bytes) = self.sampled;
+        let count = self.found_through.beyond(base.max(self.outline.start.index));
+        count.saturating_mul((bytes / entries.max(1)) as u64)
     }
 
     pub fn readable_after(&self) -> Index {
@@ -185,6 +199,9 @@ impl Log {
         self.reading.retain(|&(index, _)| index != from);
         if entries.is_empty() {
             return self.reading.push((from, now + REREAD_AFTER));
+        }
+        for entry in entries.iter().filter(|entry| entry.position.index <= self.found_through) {
+            self.sampled = (self.sampled.0 + 1, self.sampled.1 + size(entry));
         }
         self.cold.truncate(COLD_RUNS - 1);
         self.cold.push_front((entries, now));
