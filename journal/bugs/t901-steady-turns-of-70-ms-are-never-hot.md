@@ -1,4 +1,4 @@
-Open. **T901: With steady turns of over 50 ms, no follower is ever hot: no bases, no trimming, no planned move, and a slow recovery.**
+Partly fixed. **T901: With steady turns of over 50 ms, no follower is ever hot: no bases, no trimming, no planned move, and a slow recovery.**
 
 **Promises:** Q22 (P17: reopens in 5 s; R130's excuse is 60 ms a MiB, and this state is 1 MiB), Q106 (`session move`), Q12 and
 Q16 (a planned move before the window ends), B9, and protocol.md's "A member saves a new base once its log has grown...".
@@ -22,8 +22,11 @@ candidate for a fence (`source/handover/choice.rs:47`) require `is_hot`.
 **Runs.** Slow reopening: 3 of 3. No move: 3 of 3. Source sets first: 3 of 3. The three controls (the same
 load in turns of 28 ms) passed, once each.
 
-**Fix to try.** Measure lag as the time for which an entry waits before its replay begins, or allow `HOT` plus the source's own
-time for that entry. Let any copy that has reached the log's end lately cut a base.
+**Fix.** A copy is hot within 50 ms plus the processor time of its longest recent order, up to 250 ms. For cutting a base there is no such cap.
+
+**Still open,** by reading: with steady turns of over 300 ms and gaps under 150 ms, there is no planned move.
+
+**Cost.** A planned move may pause for the rest of the successor's turn.
 
 Found by the tester of storage and replay.
 

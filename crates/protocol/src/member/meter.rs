@@ -47,6 +47,8 @@ pub(crate) struct Meter {
     target: Option<(Index, Time)>,
     /// How long the copy took to reach the previous target. `None` until it has reached one.
     last_lag: Option<Duration>,
+    /// The processor time of the longest order in this window, and in the last one that had turns.
+    longest_orders: [Duration; 2],
     window: Option<Window>,
     busy: Duration,
     turns: u32,
@@ -90,6 +92,7 @@ impl Meter {
             (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
             self.since_base += running;
             if turns > 0 {
+                self.longest_orders[0] = self.longest_orders[0].max(running);
                 self.work = Work {
                     turns: self.work.turns.saturating_add(turns),
                     running: self.work.running + running,
@@ -146,6 +149,7 @@ impl Meter {
         let smooth = |old: f32, new: f32| old + (new - old) / 4.0;
         self.turn_rate = smooth(self.turn_rate, self.turns as f32 / span.as_secs_f32());
         if self.turns > 0 {
+            self.longest_orders = [Duration::ZERO, self.longest_orders[0]];
             let [busy, turns] = [self.busy.as_secs_f32(), self.turns as f32];
             let [old_busy, old_turns] = self.turn_cost.unwrap_or([busy, turns]);
             self.turn_cost = Some([smooth(old_busy, busy), smooth(old_turns, turns)]);
@@ -156,6 +160,11 @@ impl Meter {
     /// How long an entry that arrives now can expect to wait. `None` until that has been seen once.
     pub fn lag(&self, now: Time) -> Option<Duration> {
         Some(self.last_lag?.max(self.behind_for(now)))
+    }
+
+    /// The lag that even a copy with no backlog has, since an entry counts only once it has been replayed.
+    pub fn least_lag(&self) -> Duration {
+        self.longest_orders[0].max(self.longest_orders[1])
     }
 
     /// For how long an entry that the copy has yet to reach has been waiting.
