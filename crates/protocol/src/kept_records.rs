@@ -114,6 +114,7 @@ mod tests {
             tombstone: None,
             bounds: Default::default(),
             former_logs: Default::default(),
+            divergences: Default::default(),
         };
         with(wire::encode(&metadata), end)
     }

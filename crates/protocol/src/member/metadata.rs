@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::bounds::LogBounds;
+use super::divergence::Divergences;
 use super::former_logs::FormerLogs;
 use crate::wire::Tombstone;
 use crate::{BundleHash, Crew, HostId, Index, MemberId, Position, SessionId, SessionSpec, StoredLog};
@@ -21,6 +22,9 @@ pub struct ReplicaMetadata {
     pub(crate) versions: Versions,
     pub(crate) bounds: LogBounds,
     pub(crate) former_logs: FormerLogs,
+    #[serde(default, skip_serializing_if = "Divergences::is_empty")]
+    #[serde(deserialize_with = "crate::wire::appended::deserialize")]
+    pub(crate) divergences: Divergences,
 }
 
 impl ReplicaMetadata {

@@ -40,6 +40,13 @@ fn await_divergence(stage: &mut Stage, client: usize, hosts: &[usize]) {
     });
 }
 
+fn assert_only_host_0_is_corrupt(stage: &Stage) {
+    for host in &stage.hosts[1..] {
+        let copy = host.copy().and_then(|copy| copy.runner.machine()).map(|machine| &machine.app);
+        assert!(!host.disk.bases.values().map(|(app, _)| app).chain(copy).any(is_corrupt));
+    }
+}
+
 #[test]
 fn a_source_that_no_replay_agrees_with_stops_and_its_state_reaches_no_other_host() {
     let (mut stage, client) = at_rest();
@@ -55,10 +62,7 @@ fn a_source_that_no_replay_agrees_with_stops_and_its_state_reaches_no_other_host
 
     assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
     assert!(stage.processes[client].refusal().is_some());
-    for host in &stage.hosts[1..] {
-        let copy = host.copy().and_then(|copy| copy.runner.machine()).map(|machine| &machine.app);
-        assert!(!host.disk.bases.values().map(|(app, _)| app).chain(copy).any(is_corrupt));
-    }
+    assert_only_host_0_is_corrupt(&stage);
     assert!(stage.hosts[..3].iter().all(|host| !host.disk.bases.is_empty()), "a state was given up");
 }
 
@@ -84,4 +88,56 @@ fn a_follower_whose_base_is_wrong_takes_the_state_of_one_that_replayed_the_entry
     stage.move_to(1);
     stage.send(client, "after the move");
     stage.expect_exact_service(client);
+}
+
+fn with_a_wrong_source() -> (Stage, usize) {
+    let (mut stage, client) = at_rest();
+    corrupt_copy(&mut stage, 0);
+    await_divergence(&mut stage, client, &[1, 2]);
+    stage.run(100);
+    (stage, client)
+}
+
+#[test]
+fn a_restarted_member_does_not_count_as_agreeing_with_the_source() {
+    let (mut stage, client) = with_a_wrong_source();
+    let acknowledged = stage.processes[client].acknowledged;
+    stage.send(client, "later");
+    for host in [1, 2] {
+        stage.restart_with(host, stage.hosts[host].disk.clone());
+        stage.run(10_000);
+    }
+    assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
+    assert_only_host_0_is_corrupt(&stage);
+}
+
+#[test]
+fn a_power_cut_does_not_let_a_wrong_base_serve() {
+    let (mut stage, client) = with_a_wrong_source();
+    let machine = stage.hosts[0].copy().and_then(|copy| copy.runner.machine()).unwrap();
+    let base = (machine.app.clone(), machine.base_metadata.clone());
+    let mut disks = stage.disks();
+    disks[0].bases.insert(base.1.position, base);
+    stage.restart_with_disks(disks);
+    let acknowledged = stage.processes[client].acknowledged;
+    stage.send(client, "later");
+    stage.run(20_000);
+    assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
+    assert_only_host_0_is_corrupt(&stage);
+}
+
+#[test]
+fn an_objection_stands_while_its_host_is_cut_off_and_ends_when_its_disk_is_emptied() {
+    let (mut stage, client) = with_a_wrong_source();
+    stage.restart_with(2, Default::default());
+    stage.run(5000);
+    stage.isolate(1);
+    stage.run(10_000);
+    assert_only_host_0_is_corrupt(&stage);
+
+    stage.heal();
+    stage.restart_with(1, Default::default());
+    stage.send(client, "later");
+    stage.run(20_000);
+    stage.settle(client);
 }

@@ -38,6 +38,7 @@ impl Consensus {
             tombstone: self.tombstone.clone(),
             versions: self.versions.clone(),
             former_logs: self.former_logs.clone(),
+            divergences: self.divergences.clone(),
             bounds: LogBounds { committed: bounds.committed.max(self.committed_position()), ..bounds },
         }
     }
@@ -81,6 +82,11 @@ impl Consensus {
             (self.versions, self.in_metadata) = (versions, None);
             self.write_metadata(ctx);
         }
+    }
+
+    pub fn record_divergences(&mut self, ctx: &mut Context) {
+        self.in_metadata = None;
+        self.write_metadata(ctx);
     }
 
     pub fn knows_closed(&self) -> bool {

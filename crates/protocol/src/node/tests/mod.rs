@@ -27,6 +27,7 @@ fn metadata(newest_crew: Crew) -> ReplicaMetadata {
         tombstone: None,
         bounds: Default::default(),
         former_logs: Default::default(),
+        divergences: Default::default(),
     }
 }
 

@@ -1,0 +1,13 @@
+//! A last field that was added to a stored type without a new version.
+//!
+//! It is left out while it is empty, so records from before it was added are read as having an empty one. The type must
+//! therefore come last in whatever is encoded.
+
+use serde::{Deserialize, Deserializer};
+
+/// Postcard cannot be asked whether its input has ended, so any failure counts as that. Records have their own checksums.
+pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
