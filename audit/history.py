@@ -8,6 +8,7 @@ from collections import Counter, defaultdict, namedtuple
 from itertools import takewhile
 
 import record
+from effect_keys import EffectKeys
 from model import MASK, TOO_MANY, mix
 from safety import ADMITS_LOSS, REOPENS
 
@@ -81,6 +82,7 @@ class Story:
     def __init__(self, events):
         self.wrong, self.samples, self.counts = [], Counter(), Counter()
         self.sessions, self.actors, self.requests, self.applied = {}, {}, {}, defaultdict(list)
+        self.keys = EffectKeys()
         self.depths, self.disasters, self.during = {True: [], False: []}, [], ""
         for self.now, kind, *fields in events:
             if follow := getattr(self, "on_" + kind.replace(" ", "_"), None):
@@ -198,7 +200,7 @@ class Story:
         self.check(DISCARDS, has_cause.get(reason), f"{actor.name} was refused for good as {reason}")
 
     def on_request(self, session, number, key, term, body):
-        self.check("effects once", key == f"{session}/{number}", f"effect {number} came with the key {key}")
+        self.check("effects once", self.keys.admit(session, number, key), f"effect {number} came with the key {key}")
         if self.requests.setdefault(key, body) is not body:
             self.check("one value", self.requests[key] == body, f"effect {key} came with two bodies")
 

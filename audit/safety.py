@@ -4,6 +4,7 @@ import zlib
 from collections import Counter, defaultdict
 
 import model
+from effect_keys import EffectKeys
 
 REOPENS = dict.fromkeys(["no_host_in_range", "unreachable", "recovering", "suspended", "too_many_clients", "overloaded"], True)
 REOPENS |= dict.fromkeys(["closed", "discarded", "lost", "expired", "fell_behind", "barred", "displaced", "out_of_step"], False)
@@ -86,12 +87,12 @@ class Safety:
             self.endings[client] = reason
 
     def follow_sink(self, session, events):
-        self.requested, applied = {}, []
+        self.requested, applied, keys = {}, [], EffectKeys()
         for _, kind, _, number, *fields in events:
             if kind == "request":
                 key, _, body = fields
                 self.repeats += number in self.requested
-                if key != f"{session}/{number}":
+                if not keys.admit(session, number, key):
                     self.fail("effects once", f"effect {number} came with the key {key}")
                 if self.requested.setdefault(number, body) != body:
                     self.fail("one value", f"effect {number} came with two bodies")

@@ -1,4 +1,4 @@
-Open. **R903: A new effect gets a used key, and the app the old answer.**
+Fixed. **R903: A new effect gets a used key, and the app the old answer.**
 
 **Promise:** Q3, Q58, Q61, Q64.
 
@@ -10,7 +10,11 @@ Open. **R903: A new effect gets a used key, and the app the old answer.**
 
 **Runs at 193c9407:** three forms 5 of 5 each. Controls (farm/1 keeps its disk; one 503 in place of the 403) passed 5 of 5. In one separate run with both stations well, a passing 401 caused no reuse: `--accept-loss` asked for `--without-service`.
 
-**Fix to try:** that of `one_station_hides_a_rollback`. Independently, put the recovery's generation in the keys of effects made after it, and send no new effect until a service that has ever given a position gives one again.
+**Fix:** the entry that confirms a recovery also logs its generation, and no turn runs before that. Later effects have it in their keys: `SESSION/NUMBER/GENERATION`. The ledger, bases and restores keep the generation of each effect that may be sent again (`ledger/generations.rs`). Logs of earlier releases have no such note, so their effects keep their keys.
+
+The rollback itself is R901. A service that goes by `Statite-Effect` alone can still take the new effect for the old. Waiting for the service's position would not help one that keeps none.
+
+**Cost:** a service that parses the key must accept a third part, which comes after any recovery, an upgrade's too. No key of the old form could be new, since its number is the effect's, and a recovery cannot know that it has been rolled back. The lab's service, that of the commands' tests, and the audit's two checkers all had to change. The last three now demand that an effect always has the same key.
 
 Found by a review of the code and the journal, and then reproduced.
 

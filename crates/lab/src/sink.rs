@@ -137,7 +137,9 @@ impl SinkState {
             );
         }
         let key = request.header("idempotency-key");
-        let number = key.and_then(|key| key.strip_prefix(&format!("{session}/"))?.parse().ok()).map(Seq);
+        let number = key
+            .and_then(|key| key.strip_prefix(&format!("{session}/"))?.split('/').next()?.parse().ok())
+            .map(Seq);
         let (Some(effect), Some(term)) = (number, term) else {
             return Response::text(
                 StatusCode::BAD_REQUEST,

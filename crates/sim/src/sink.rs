@@ -30,7 +30,7 @@ impl Sink {
     }
 
     pub fn serve(&mut self, term: Term, call: Call, keeps_position: bool) -> Checked<ServiceAnswer> {
-        let Call::Effect { number, effect } = call else {
+        let Call::Effect { number, effect, .. } = call else {
             self.term = self.term.max(term);
             let position = ServicePosition { effects: self.applied, digest: self.digest, term: self.term };
             return Ok(ServiceAnswer::Position(keeps_position.then_some(position)));

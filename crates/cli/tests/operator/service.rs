@@ -27,6 +27,7 @@ struct State {
 struct Account {
     term: u64,
     bodies: Vec<Vec<u8>>,
+    keys: Vec<String>,
 }
 
 impl Service {
@@ -59,7 +60,10 @@ impl Service {
 
     /// Applies an effect that no log holds, as if the disks that had it were lost.
     pub fn apply_unlogged(&self, session: &str) {
-        self.state.lock().sessions.get_mut(session).unwrap().bodies.push(vec![0; 8]);
+        let mut state = self.state.lock();
+        let account = state.sessions.get_mut(session).unwrap();
+        account.bodies.push(vec![0; 8]);
+        account.keys.push(String::new());
     }
 
     pub fn raise_term(&self, session: &str, term: u64) {
@@ -109,11 +113,15 @@ impl State {
         if term < account.term {
             return (409, String::new());
         }
-        let key = format!("{session}/{number}");
+        let key = header("Idempotency-Key").unwrap().to_owned();
+        let is_generation = |rest: &str| rest.strip_prefix('/').is_some_and(|it| it.parse::<u64>().is_ok());
+        let rest = key.strip_prefix(&format!("{session}/{number}"));
         if number == account.bodies.len() + 1 {
             account.bodies.push(body.clone());
+            account.keys.push(key.clone());
         }
-        if header("Idempotency-Key") != Some(&key)
+        if !rest.is_some_and(|rest| rest.is_empty() || is_generation(rest))
+            || account.keys.get(number.wrapping_sub(1)) != Some(&key)
             || account.bodies.get(number.wrapping_sub(1)) != Some(&body)
         {
             self.violations.push(format!("{key} follows a gap, or has another key or body"));

@@ -94,7 +94,7 @@ impl ServiceClient {
     ) -> Result<ServiceAnswer, Unanswered> {
         gate::open_until(not_after.into());
         let outcome = match call {
-            Call::Effect { number, effect } => self.post(term, *number, effect),
+            Call::Effect { number, generation, effect } => self.post(term, *number, *generation, effect),
             Call::Position => self.position(self.session, term),
         };
         // The service's authority may have been unreadable, or not yet installed.
@@ -124,7 +124,13 @@ impl ServiceClient {
         request.config().timeout_connect(Some(connect_time)).build()
     }
 
-    fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
+    fn post(
+        &self,
+        term: Term,
+        number: Seq,
+        generation: Term,
+        effect: &Effect,
+    ) -> Result<ServiceAnswer, Unanswered> {
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
         let refusal = |why: &'static str| ServiceAnswer::Substitute {
             number,
@@ -140,8 +146,9 @@ impl ServiceClient {
         let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let request = self.with_timeouts(self.agent.lock().post(target));
+        let suffix = if generation == Term(0) { String::new() } else { format!("/{}", generation.0) };
         let mut response = request
-            .header("Idempotency-Key", format!("{session}/{key}"))
+            .header("Idempotency-Key", format!("{session}/{key}{suffix}"))
             .header("Statite-Session", session.to_string())
             .header("Statite-Effect", key.0)
             .header("Statite-Term", term.0)

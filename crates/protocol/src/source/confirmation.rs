@@ -325,7 +325,7 @@ impl Confirmation {
     /// What the ledger must be told of the confirmation.
     pub fn into_notes(self) -> Vec<Note> {
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
-        barred.chain([Note::Vouched(self.reformed)]).collect()
+        barred.chain([Note::Generation(self.reformed), Note::Vouched(self.reformed)]).collect()
     }
 
     fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, local_clients: &LocalClients) -> bool {

@@ -71,7 +71,8 @@ impl Effects {
             && self.is_due(ctx)
             && let Some(effect) = committed.effect(number)
         {
-            self.call(ctx, term, lease, Call::Effect { number, effect });
+            let generation = committed.generations.of(number);
+            self.call(ctx, term, lease, Call::Effect { number, generation, effect });
         }
     }
 

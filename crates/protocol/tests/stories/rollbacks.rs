@@ -244,6 +244,8 @@ fn after_many_recoveries_a_host_with_an_early_tombstone_can_join_again() {
         stage.offer();
         stage.run_until("it is served", |stage| stage.acknowledged > before);
     }
+    // The stage never advises a source to leave, so host 2 would not invite host 3.
+    stage.move_to(0);
     stage.wanted = vec![0, 1, 3];
     stage.run(10_000);
     assert_eq!(stage.voters(0), Some(vec![0, 1, 3]), "host 3 declines for ever");

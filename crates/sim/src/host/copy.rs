@@ -22,14 +22,14 @@ impl Default for Base {
     fn default() -> Self {
         Self {
             position: Position::GENESIS,
-            bytes: wire::encode(&(BaseMetadata::default(), State::default())),
+            bytes: wire::encode(&(State::default(), BaseMetadata::default())),
         }
     }
 }
 
 impl statite_simhost::Base<SimulatedApp> for Base {
     fn of(machine: &Machine<SimulatedApp>) -> Self {
-        let bytes = wire::encode(&(&machine.base_metadata, &machine.app.state));
+        let bytes = wire::encode(&(&machine.app.state, &machine.base_metadata));
         Self { position: machine.base_metadata.position, bytes }
     }
 

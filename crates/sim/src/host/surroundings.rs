@@ -146,7 +146,7 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn restore(&mut self, session: SessionId, base: Base) -> Option<Machine<SimulatedApp>> {
         let environment = self.world.environment(self.id, session);
-        let (base_metadata, state) = wire::decode(&base.bytes).ok()?;
+        let (state, base_metadata) = wire::decode(&base.bytes).ok()?;
         Some(Machine::new(
             SimulatedApp::restore(state, environment, self.world.plan.incidents.policy),
             base_metadata,

@@ -195,7 +195,7 @@ impl Oracle {
     }
 
     pub fn called(&mut self, host: HostId, log: Position, term: Term, call: &Call) -> Checked {
-        let Call::Effect { number, effect } = call else { return Ok(()) };
+        let Call::Effect { number, effect, .. } = call else { return Ok(()) };
         self.authorise(host, log, term)?;
         self.justify(host, log, |history| history.effects.last() >= *number)?;
         self.check_noted(term, self.history.effects.index_of(*number))?;
