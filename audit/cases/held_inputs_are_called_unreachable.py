@@ -15,6 +15,5 @@ def load_for(seconds):
 
 
 @case("O117")
-@expected_to_fail("with no fault it was told")
 def for_five_seconds():
     load_for(5)

@@ -9,7 +9,7 @@ use super::{Client, ClientEvent, INPUT_OVERHEAD, InputFailure};
 use crate::back_pressure::OWN_CONGESTION_BYTES;
 use crate::backlog::ITEM_OVERHEAD;
 use crate::timing::SEARCH_AFTER;
-use crate::wire::{END_OF_UNDONE, Emit, Reason, Received, Refusal};
+use crate::wire::{END_OF_UNDONE, Emit, HELD_BY_APP, Reason, Received, Refusal};
 use crate::{FailedInput, HostId, Seq, Time};
 
 /// A source repeats failures, but remembers fewer than this.
@@ -36,9 +36,12 @@ impl Client {
         let next = self.inbound.through().next();
         let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
         let outputs_flow = brings_next || emit.produced < next;
-        // Silence is no outage if the source has halted, or is waiting for this client to receive or confirm outputs.
-        let expects_no_service =
-            self.halted || (emit.congested && (brings_next || self.may_hold_up_source(emit.confirmed)));
+        let is_held_by_app = outputs_flow && emit.failed.last().is_some_and(|it| it.number == HELD_BY_APP);
+        // Silence is no outage if the source has halted, or is waiting for the app, or for this client to receive or
+        // confirm outputs.
+        let expects_no_service = self.halted
+            || is_held_by_app
+            || (emit.congested && (brings_next || self.may_hold_up_source(emit.confirmed)));
         let progress = self.outage.take_progress(now, saved > 0, outputs_flow);
         let waits_for_nothing = (outputs_flow && !self.waiting) || expects_no_service;
         self.outage.inputs.on_echo(emit.echo.min(now));
