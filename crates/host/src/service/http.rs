@@ -109,7 +109,7 @@ impl ServiceClient {
     ) -> Result<ServiceAnswer, Unanswered> {
         gate::open_until(not_after.into());
         let outcome = match call {
-            Call::Effect { number, effect } => self.post(term, *number, effect),
+            Call::Effect { number, generation, effect } => self.post(term, *number, *generation, effect),
             Call::Position => self.position(self.session, term),
         };
         // The service's authority may have been unreadable, or not yet installed.
@@ -140,15 +140,21 @@ impl ServiceClient {
     }
 
     /// Every key goes out without quotes first, since the service may have applied its effect in that form.
-    fn post(&self, term: Term, number: Seq, effect: &Effect) -> Result<ServiceAnswer, Unanswered> {
+    fn post(
+        &self,
+        term: Term,
+        number: Seq,
+        generation: Term,
+        effect: &Effect,
+    ) -> Result<ServiceAnswer, Unanswered> {
         if *self.needs_quotes.lock() != Some(number) {
-            let answer = self.post_with("", term, number, effect)?;
+            let answer = self.post_with("", term, number, generation, effect)?;
             if !answer::refuses_plain_key(&answer) {
                 return Ok(answer);
             }
             *self.needs_quotes.lock() = Some(number);
         }
-        self.post_with("\"", term, number, effect)
+        self.post_with("\"", term, number, generation, effect)
     }
 
     fn post_with(
@@ -156,6 +162,7 @@ impl ServiceClient {
         quote: &str,
         term: Term,
         number: Seq,
+        generation: Term,
         effect: &Effect,
     ) -> Result<ServiceAnswer, Unanswered> {
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
@@ -173,8 +180,9 @@ impl ServiceClient {
         let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let request = self.with_timeouts(self.agent.lock().post(target));
+        let suffix = if generation == Term(0) { String::new() } else { format!("/{}", generation.0) };
         let mut response = request
-            .header("Idempotency-Key", format!("{quote}{session}/{key}{quote}"))
+            .header("Idempotency-Key", format!("{quote}{session}/{key}{suffix}{quote}"))
             .header("Statite-Session", session.to_string())
             .header("Statite-Effect", key.0)
             .header("Statite-Term", term.0)
