@@ -3,8 +3,8 @@
 Testers noticed these while reading the fixes that followed `193c9407`. None has been reproduced unless it says so.
 
 ## Leads
-- A restarted member forgets that its replay disagreed with the source, since `Divergences` starts empty. An objection also expires if the objector is cut off.
-- `Divergences::note` keeps the first source after a second divergence. A lagging follower bars the source that it last followed, and not the entry's author.
+- A host that was seeded from a wrong source before the first objection still counts as independent of it.
+- `planted/emit-after-fence` and `copy-runs-before-it-owns` no longer apply.
 - Seen once: after a power cut between a restore's founding and its first note, the copy stayed `unconfirmed` and repeats were refused. Call `interrupt_and_repeat(True, (0, 1, 2), True)` in O914's case.
 - Behind a proxy that answers pings, a stall of over 5 s may still let a close discard outputs (O937).
 - A 409 that says "in progress" may pass for a true conflict if it is the fourth answer whose body breaks off. Four broken 200s give 502 while the work may still run.

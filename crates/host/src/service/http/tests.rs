@@ -129,8 +129,11 @@ fn a_key_is_quoted_only_after_the_service_has_refused_that_very_key_for_its_form
     let reused = ("400 Bad", "Invalid: this Idempotency-Key has been used");
     let (service, requests) =
         service_answering(&[refusal, ("503 Busy", ""), ("200 OK", ""), reused, refusal, refusal]);
-    let numbered =
-        |number| Call::Effect { number: Seq(number), effect: Effect { path: "/".into(), body: "".into() } };
+    let numbered = |number| Call::Effect {
+        number: Seq(number),
+        generation: Term(0),
+        effect: Effect { path: "/".into(), body: "".into() },
+    };
     assert!(matches!(call(&service, &numbered(1)), Ok(ServiceAnswer::Postponed { .. })));
     assert_eq!([1, 2, 3].map(|number| status(call(&service, &numbered(number)))), [200, 400, 400]);
     let quoted = requests.try_iter().map(|it| it.contains(&format!("idempotency-key: \"{SESSION}/")));
