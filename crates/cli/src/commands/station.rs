@@ -16,7 +16,7 @@ use crate::server;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite station fleet/station-farm-1.credential --cluster fleet/cluster.toml
-  statite station station-farm-2.credential --directory /var/lib/statite --listen 192.168.4.2:7300
+  statite station station-farm-2.credential --directory /var/lib/statite --listen 127.0.0.1:7301
 
 Run every station that the cluster file lists, each on a machine of its own. A site is served while one runs,
 and a session is recovered from its hosts' disks only when all do.
@@ -33,6 +33,7 @@ pub struct Args {
 
 pub fn run(Args { credential: path, directory, ground }: Args) -> Result<ExitCode> {
     let sighup = catch_sighup()?;
+    ground.check_listen()?;
     let (cluster, credential) = (load_cluster(&ground.cluster)?, read_secret(&path).into_diagnostic()?);
     let settings =
         Settings { directory: directory.unwrap_or_else(|| path.with_extension("data")), bind: ground.bind() };

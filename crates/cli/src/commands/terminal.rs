@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
 use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
 use statite_cluster::{Cluster, Configuration};
@@ -19,7 +19,7 @@ use crate::server;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite terminal --cluster fleet/cluster.toml
-  statite terminal --site north --listen 192.168.4.1:7300
+  statite terminal --site north --listen 127.0.0.1:7301
   statite terminal --allow-origin https://headsets.example
 
 The terminal holds no credential and stores nothing. Each headset brings its own token.
@@ -41,6 +41,9 @@ pub struct GroundArgs {
     /// Where headsets connect. Tokens cross it unencrypted, so beyond loopback put a TLS proxy in front
     #[arg(long, default_value = "127.0.0.1:7300", value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// Allow a --listen address beyond loopback. Anybody who can read that network's traffic can then take tokens
+    #[arg(long)]
+    allow_unencrypted: bool,
     /// The local address from which hosts are called [default: the cluster file's, or any]
     #[arg(long, value_name = "IP")]
     bind: Option<std::net::IpAddr>,
@@ -51,6 +54,7 @@ pub struct GroundArgs {
 
 pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
     let sighup = catch_sighup()?;
+    ground.check_listen()?;
     let cluster = load_cluster(&ground.cluster)?;
     let site = site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
     let terminal = ground.terminal(cluster.clone(), site)?;
@@ -72,6 +76,18 @@ pub fn catch_sighup() -> Result<Signals> {
 }
 
 impl GroundArgs {
+    /// Call this before anything is opened, so that a refusal changes nothing.
+    pub fn check_listen(&self) -> Result<()> {
+        ensure!(
+            self.allow_unencrypted || self.listen.ip().to_canonical().is_loopback(),
+            help = "listen on 127.0.0.1 behind a proxy that terminates TLS, as docs/terminal-protocol.md shows. \
+                    If the network is encrypted or trusted, pass --allow-unencrypted",
+            "{} is not a loopback address, so headsets' tokens would cross the network unencrypted",
+            self.listen
+        );
+        Ok(())
+    }
+
     pub fn bind(&self) -> Option<SocketAddr> {
         self.bind.map(|ip| (ip, 0).into())
     }
