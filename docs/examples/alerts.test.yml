@@ -33,9 +33,23 @@ tests:
       - eval_time: 7m
         alertname: StatiteSessionNotServing
         exp_alerts:
-          - exp_labels: { instance: h0, state: suspended, severity: page }
+          - exp_labels: { state: suspended, severity: page }
             exp_annotations:
               summary: A session is suspended; `statite status` says what it waits for
+  # The session moves every 90 s, and each time one scrape finds it on neither host.
+  - interval: 15s
+    input_series:
+      - { series: 'statite_session_states{state="suspended",instance="h0"}', values: 1x3 0x20 }
+      - { series: 'statite_session_states{state="suspended",instance="h1"}', values: 0x4 1x4 0x20 }
+      - { series: 'statite_session_states{state="suspended",instance="h2"}', values: 0x10 1x4 0x20 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: StatiteSessionNotServing
+        exp_alerts:
+          - exp_labels: { state: suspended, severity: page }
+            exp_annotations:
+              summary: A session is suspended; `statite status` says what it waits for
+      - { eval_time: 5m, alertname: StatiteSessionNotServing }
   - interval: 1m
     input_series:
       - { series: 'statite_healthy{instance="h0"}', values: 1x4 0x30 }

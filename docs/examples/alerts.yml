@@ -13,7 +13,8 @@ groups:
         annotations:
           summary: A session lost its source, and this host was elected
       - alert: StatiteSessionNotServing
-        expr: statite_session_states{state!~"serving|closed"} > 0
+        # A session goes on moving, so this sums over hosts. The minute covers a move between two hosts' scrapes.
+        expr: sum by (state) (max_over_time(statite_session_states{state!~"serving|closed"}[1m])) > 0
         for: 2m
         labels: { severity: page }
         annotations:
