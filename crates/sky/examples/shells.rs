@@ -63,7 +63,7 @@ fn main() -> Result<(), ConfigError> {
         let forecast = sky.forecast(&Demand {
             sessions,
             duration: Duration::from_secs(3600),
-            host_limit: Resources::UNLIMITED,
+            admission: None,
             drains: Vec::new(),
         });
         let hops = forecast.hops_ms(None);

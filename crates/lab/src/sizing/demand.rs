@@ -1,8 +1,10 @@
 //! What a scenario asks of its sky, and the cell that each session would be given.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use statite_sky::forecast::{Demand, Drain, Drained, Resources, SessionDemand};
+use statite_sky::forecast::{Admission, Demand, Drain, Drained, Resources, SessionDemand};
 use statite_sky::{CellId, HostId, Occupancy, Sky, rank_cells};
 
 use super::costs::{self, MIB};
@@ -14,7 +16,7 @@ pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
     let session = |((plan, cell), number): ((&SessionPlan, CellId), u64)| {
         let load = &plan.load;
         let (base_mib, log_bytes) = (costs::base_mib(load), costs::log_bytes_per_second(load));
-        // Limits matter on a busy host. Its logs are short, and only one copy at a time has a second base.
+        // Peaks are on a busy host. Its logs are short, and only one copy at a time has a second base.
         let log_mib = costs::longest_log_mib(scenario, load, plans.len())
             .min(log_bytes / MIB * scenario.duration.as_secs_f64());
         let copy = Resources {
@@ -27,8 +29,6 @@ pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
         let salt = scenario.seed.wrapping_add(draw).rotate_left(32) ^ number;
         SessionDemand { site: plan.site, salt, cell, copy, base_mib, log_mbit: log_bytes * 8.0 / 1e6 }
     };
-    let limits = &scenario.hosts.limits;
-    let mib = |limit: Option<u64>| limit.map_or(f64::INFINITY, |mib| mib as f64);
     Demand {
         sessions: plans
             .iter()
@@ -37,15 +37,28 @@ pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
             .map(session)
             .collect(),
         duration: scenario.duration,
-        host_limit: Resources {
-            cores: limits.cores.map_or(f64::INFINITY, f64::from),
-            memory_mib: mib(limits.memory_mib),
-            disk_mib: mib(limits.disk_mib),
-            log_disk_mib: mib(limits.log_disk_mib),
-            base_disk_mib: mib(limits.base_disk_mib),
-        },
+        admission: Some(admission(scenario, sky, &plans)),
         drains: scenario.faults.iter().filter_map(|fault| drain(scenario, &plans, fault)).collect(),
     }
+}
+
+/// The hosts' own rule for memory and disks, which keeps more room than copies usually take. A host must also keep up.
+fn admission(scenario: &Scenario, sky: &Sky, plans: &[SessionPlan]) -> Admission {
+    let hosts = scenario.hosts.clone();
+    let settings = hosts.protocol.settings(&hosts.limits);
+    let loads: Vec<_> = plans.iter().map(|plan| plan.load.clone()).collect();
+    let speeds: BTreeMap<_, _> = sky.hosts().map(|host| (host, sky.traits(host).speed)).collect();
+    Arc::new(move |host, sessions| {
+        let loads = || sessions.iter().map(|&session| &loads[session]);
+        let states: Vec<_> = loads().map(|load| load.state_bytes()).collect();
+        let cores = loads().map(costs::app_cores).sum::<f64>() / speeds[&host];
+        let least_turn_s = hosts.least_turn_time(host).as_secs_f64();
+        let capped_cores = || loads().map(|load| load.input_rate() * least_turn_s);
+        settings.lacks_room_for(&states).is_none()
+            && cores <= f64::from(settings.limits.cores)
+            && capped_cores().all(|cores| cores < 1.0)
+            && hosts.cores(host).is_none_or(|most| capped_cores().sum::<f64>() <= f64::from(most.get()))
+    })
 }
 
 /// Only a drain whose time and hosts the scenario gives can be forecast.

@@ -13,7 +13,7 @@ mod timeline;
 use serde::Serialize;
 use statite_emulator::MAX_PROCESSES;
 use statite_sky::Sky;
-use statite_sky::forecast::{Demand, Forecast, Resources};
+use statite_sky::forecast::{Demand, Forecast};
 
 pub(crate) use self::costs::{app_cores, longest_log_mib};
 pub use self::demand::demand;
@@ -83,7 +83,7 @@ impl Sizing {
         // With too few cells, hosts' limits decline sessions and hide part of the load. So forecast again without
         // limits.
         let unlimited = (forecast.declined > 0)
-            .then(|| sky.forecast(&Demand { host_limit: Resources::UNLIMITED, ..demand(scenario, sky, 0) }));
+            .then(|| sky.forecast(&Demand { admission: None, ..demand(scenario, sky, 0) }));
         let timeline = |cells, forecast| {
             Timeline::of(scenario, &plans, &demand::deal_cells(&plans, sky, cells), forecast)
         };

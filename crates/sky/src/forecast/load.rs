@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Demand, HostPeak, LinkPeak, Resources, SessionDemand};
+use super::{Demand, HostPeak, LinkPeak, Resources};
 use crate::cells::ProcessId;
 use crate::ids::{HostId, SkyTime};
 use crate::routing::Link;
@@ -28,8 +28,9 @@ struct Holding {
 
 pub(super) struct Load<'a> {
     sky: &'a Sky,
-    limit: Resources,
-    held: BTreeMap<ProcessId, Holding>,
+    demand: &'a Demand,
+    /// Indices into the demand's sessions.
+    held: BTreeMap<ProcessId, Vec<usize>>,
     routes: BTreeMap<(HostId, HostId), Vec<Link>>,
     routes_expire: SkyTime,
     /// What was asked of each link in the last step.
@@ -40,10 +41,10 @@ pub(super) struct Load<'a> {
 }
 
 impl<'a> Load<'a> {
-    pub fn new(sky: &'a Sky, demand: &Demand) -> Self {
+    pub fn new(sky: &'a Sky, demand: &'a Demand) -> Self {
         Self {
             sky,
-            limit: demand.host_limit,
+            demand,
             held: BTreeMap::new(),
             routes: BTreeMap::new(),
             routes_expire: SkyTime::ZERO,
@@ -55,28 +56,32 @@ impl<'a> Load<'a> {
     }
 
     /// A copy runs on one thread, so a host on which it needs more than a core cannot keep up.
-    pub fn has_room(&self, host: HostId, session: &SessionDemand) -> bool {
-        let copy = self.copy_on(host, session);
-        let held = self.held.get(&host.in_cell(session.cell)).copied().unwrap_or_default();
-        copy.cores < 1.0 && (held.used + copy).fits(self.limit)
+    pub fn has_room(&self, host: HostId, session: usize) -> bool {
+        let held = self.held.get(&self.process(host, session)).map_or(&[][..], Vec::as_slice);
+        self.copy_on(host, session).cores < 1.0
+            && self.demand.admission.as_ref().is_none_or(|admits| admits(host, &[held, &[session]].concat()))
     }
 
-    pub fn hold(&mut self, host: HostId, session: &SessionDemand) {
-        let copy = self.copy_on(host, session);
-        let holding = self.held.entry(host.in_cell(session.cell)).or_default();
-        *holding = Holding { copies: holding.copies + 1, used: holding.used + copy };
+    pub fn hold(&mut self, host: HostId, session: usize) {
+        self.held.entry(self.process(host, session)).or_default().push(session);
     }
 
-    pub fn release(&mut self, host: HostId, session: &SessionDemand) {
-        let process = host.in_cell(session.cell);
-        if let Some(Holding { copies: copies @ 2.., used }) = self.held.remove(&process) {
-            self.held
-                .insert(process, Holding { copies: copies - 1, used: used - self.copy_on(host, session) });
+    pub fn release(&mut self, host: HostId, session: usize) {
+        let process = self.process(host, session);
+        let mut held = self.held.remove(&process).unwrap_or_default();
+        held.retain(|&it| it != session);
+        if !held.is_empty() {
+            self.held.insert(process, held);
         }
     }
 
-    fn copy_on(&self, host: HostId, session: &SessionDemand) -> Resources {
-        Resources { cores: session.copy.cores / self.sky.traits(host).speed, ..session.copy }
+    fn process(&self, host: HostId, session: usize) -> ProcessId {
+        host.in_cell(self.demand.sessions[session].cell)
+    }
+
+    fn copy_on(&self, host: HostId, session: usize) -> Resources {
+        let copy = self.demand.sessions[session].copy;
+        Resources { cores: copy.cores / self.sky.traits(host).speed, ..copy }
     }
 
     /// The rate that a base asks for and the rate that it gets, if it would like `wanted_mbit`. Each
@@ -121,9 +126,10 @@ impl<'a> Load<'a> {
         sources.for_each(|host| *led.entry(host).or_default() += 1);
         let mut fleet = Resources::default();
         let mut by_host: BTreeMap<HostId, Holding> = BTreeMap::new();
-        for (process, holding) in &self.held {
+        for (process, sessions) in &self.held {
             let sum = by_host.entry(process.host).or_default();
-            *sum = Holding { copies: sum.copies + holding.copies, used: sum.used + holding.used };
+            sum.copies += sessions.len();
+            sum.used = sessions.iter().fold(sum.used, |used, &it| used + self.copy_on(process.host, it));
         }
         for (host, holding) in by_host {
             let peak = self.hosts.entry(host).or_insert_with(|| HostPeak { host, ..HostPeak::default() });

@@ -11,6 +11,7 @@ mod tables;
 mod verdict;
 
 use std::ops::{Add, Range, Sub};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::ground::GroundUse;
@@ -31,22 +32,6 @@ pub struct Resources {
 }
 
 impl Resources {
-    pub const UNLIMITED: Self = Self {
-        cores: f64::INFINITY,
-        memory_mib: f64::INFINITY,
-        disk_mib: f64::INFINITY,
-        log_disk_mib: f64::INFINITY,
-        base_disk_mib: f64::INFINITY,
-    };
-
-    pub fn fits(self, limit: Self) -> bool {
-        self.cores <= limit.cores
-            && self.memory_mib <= limit.memory_mib
-            && self.disk_mib <= limit.disk_mib
-            && self.log_disk_mib <= limit.log_disk_mib
-            && self.base_disk_mib <= limit.base_disk_mib
-    }
-
     fn zip(self, other: Self, f: fn(f64, f64) -> f64) -> Self {
         Self {
             cores: f(self.cores, other.cores),
@@ -92,14 +77,17 @@ pub struct SessionDemand {
     pub log_mbit: f64,
 }
 
+/// Whether one of this host's processes can hold all these sessions, which are indices into [`Demand::sessions`].
+pub type Admission = Arc<dyn Fn(HostId, &[usize]) -> bool + Send + Sync>;
+
 /// What a scenario asks of the sky.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone)]
 pub struct Demand {
     pub sessions: Vec<SessionDemand>,
     /// How far to look, in real time.
     pub duration: Duration,
-    /// One of a host's processes declines a copy that would take it past this.
-    pub host_limit: Resources,
+    /// `None` if hosts have no limits.
+    pub admission: Option<Admission>,
     pub drains: Vec<Drain>,
 }
 

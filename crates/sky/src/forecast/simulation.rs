@@ -122,7 +122,7 @@ struct Shared<'a> {
 
 impl Shared<'_> {
     fn hold(&mut self, host: HostId, session: &Session, seeded: SkyTime) {
-        self.load.hold(host, session.demand);
+        self.load.hold(host, session.index);
         self.placed.insert((session.index, host), self.forecast.placements.len());
         let (from, until) = (self.now, self.duration);
         self.forecast.placements.push(Placement { session: session.index, host, from, seeded, until });
@@ -134,7 +134,7 @@ impl Shared<'_> {
     }
 
     fn release(&mut self, host: HostId, session: &Session) {
-        self.load.release(host, session.demand);
+        self.load.release(host, session.index);
         if let Some(at) = self.placed.remove(&(session.index, host)) {
             self.forecast.placements[at].until = self.now;
         }
@@ -174,7 +174,13 @@ impl<'a> Session<'a> {
 
     fn step(&mut self, shared: &mut Shared, outlook: &mut SiteOutlook) {
         self.excluded.retain(|&(_, until)| until > shared.now);
-        let Some(mut crew) = self.crew.take().or_else(|| self.create(shared)) else { return };
+        let Some(mut crew) = self.crew.take().or_else(|| self.create(shared)) else {
+            // Otherwise a few sessions that no host takes would go unnoticed among many.
+            if !self.excluded.is_empty() && !shared.sky.in_range(self.demand.site, shared.now).is_empty() {
+                outlook.covered_s += shared.step.as_secs_f64();
+            }
+            return;
+        };
         let advice = loop {
             let advice = shared.sky.advise(&self.situation(&crew, shared), shared.now);
             let mut joining = advice
@@ -182,7 +188,7 @@ impl<'a> Session<'a> {
                 .iter()
                 .chain(&advice.upcoming)
                 .filter(|&&host| !crew.members().any(|member| member == host));
-            match joining.find(|&&host| !shared.load.has_room(host, self.demand)) {
+            match joining.find(|&&host| !shared.load.has_room(host, self.index)) {
                 Some(&full) => self.exclude(full, shared),
                 None => break advice,
             }
@@ -200,7 +206,7 @@ impl<'a> Session<'a> {
         loop {
             let hosts =
                 shared.sky.first_crew(self.demand.site, self.demand.salt, &self.avoid(), shared.now)?;
-            if let Some(&full) = hosts.iter().find(|&&host| !shared.load.has_room(host, self.demand)) {
+            if let Some(&full) = hosts.iter().find(|&&host| !shared.load.has_room(host, self.index)) {
                 self.exclude(full, shared);
                 continue;
             }

@@ -1,6 +1,6 @@
 //! Placement followed for a long time, and what the forecast makes of it.
 
-use statite_sky::forecast::{Demand, Drain, Drained, Forecast, Resources, SessionDemand};
+use statite_sky::forecast::{Admission, Demand, Drain, Drained, Forecast, Resources, SessionDemand};
 use statite_sky::{CellId, SiteId, Sky};
 
 use crate::{REFERENCE_SHELL, secs, sky};
@@ -16,12 +16,11 @@ fn demand(sky: &Sky, per_site: usize, seconds: f64) -> Demand {
         base_mib: 256.0,
         log_mbit: 8.0,
     });
-    Demand {
-        sessions: sessions.collect(),
-        duration: secs(seconds),
-        host_limit: Resources::UNLIMITED,
-        drains: Vec::new(),
-    }
+    Demand { sessions: sessions.collect(), duration: secs(seconds), admission: None, drains: Vec::new() }
+}
+
+fn at_most(copies: usize) -> Option<Admission> {
+    Some(std::sync::Arc::new(move |_, held| held.len() <= copies))
 }
 
 fn broken(forecast: &Forecast) -> Vec<&'static str> {
@@ -101,11 +100,10 @@ fn a_chain_that_visits_every_host_costs_one_base_per_handover() {
 #[test]
 fn limits_are_of_one_process_and_every_copy_is_placed() {
     let sky = sky(&format!("sites = ['hornsea']\n{REFERENCE_SHELL}"));
-    let host_limit = Resources { memory_mib: 12.0 * 256.0, ..Resources::UNLIMITED };
-    let mut demand = Demand { host_limit, ..demand(&sky, 24, 900.0) };
+    let mut demand = Demand { admission: at_most(12), ..demand(&sky, 24, 900.0) };
     demand.sessions[12..].iter_mut().for_each(|session| session.cell = CellId(1));
     let forecast = sky.forecast(&demand);
-    assert!(forecast.declined == 0 && !forecast.host_needs().fits(host_limit));
+    assert!(forecast.declined == 0 && forecast.host_needs().memory_mib > 12.0 * 256.0);
     let busiest = &forecast.hosts[0];
     let there = forecast.placements.iter().filter(|it| it.host == busiest.host);
     assert_eq!(there.filter(|it| (it.from..it.until).contains(&busiest.at)).count(), busiest.copies);
@@ -114,12 +112,20 @@ fn limits_are_of_one_process_and_every_copy_is_placed() {
 #[test]
 fn hosts_are_never_filled_past_their_limit() {
     let sky = sky(&format!("sites = ['hornsea']\n{REFERENCE_SHELL}"));
-    let host_limit = Resources { memory_mib: 12.0 * 256.0, ..Resources::UNLIMITED };
     let free = demand(&sky, 24, 900.0);
-    assert!(!sky.forecast(&free).host_needs().fits(host_limit));
-    let forecast = sky.forecast(&Demand { host_limit, ..free });
-    assert!(forecast.host_needs().fits(host_limit) && forecast.declined > 0);
+    assert!(sky.forecast(&free).host_needs().memory_mib > 12.0 * 256.0);
+    let forecast = sky.forecast(&Demand { admission: at_most(12), ..free });
+    assert!(forecast.host_needs().memory_mib <= 12.0 * 256.0 && forecast.declined > 0);
     assert!(forecast.share(|site| site.served_s) > 0.99, "{forecast}");
+}
+
+/// K902.
+#[test]
+fn one_session_among_many_that_no_host_takes_breaks_a_promise() {
+    let sky = sky(&format!("sites = ['hornsea']\n{REFERENCE_SHELL}"));
+    let admission: Admission = std::sync::Arc::new(|_, held| !held.contains(&0));
+    let forecast = sky.forecast(&Demand { admission: Some(admission), ..demand(&sky, 200, 10.0) });
+    assert!(broken(&forecast).contains(&"overhead"), "{forecast}");
 }
 
 #[test]
