@@ -35,6 +35,7 @@ depends on the machine. At `171906a` promise 6 was reported as broken, with "the
 that a backlog is enough to give that failure, and not that nothing else did. With the wait it ran twice, on a very busy machine. In one run all 1,439,845 inputs were served, the last 158 s late, and
 promises 4 and 6 were kept. In the other, promise 4 was left unchecked, and why was not traced.
 
+`a_record_that_ends_between_an_acknowledgement_and_its_receipts_leaves_them_unchecked` shows the false verdict that is left, and is expected to fail.
 No test can show a failure that does not recur.
 
 ## Attacks

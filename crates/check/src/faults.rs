@@ -42,6 +42,13 @@ impl Faults {
         self.touching(at, at).any(|hit| hit.fault.delays_packets || hit.fault.severity == Severity::Absence)
     }
 
+    /// An input that was due at `due` has been served, so the faults that had ended by then destroyed no data.
+    pub fn survived(&mut self, due: SkyTime) {
+        for hit in self.0.iter_mut().filter(|hit| hit.fault.severity == Severity::Fatal && hit.ended < due) {
+            hit.fault.severity = Severity::Outage;
+        }
+    }
+
     pub fn fatal_by(&self, at: SkyTime) -> bool {
         self.0.iter().any(|hit| hit.began <= at && hit.fault.severity == Severity::Fatal)
     }

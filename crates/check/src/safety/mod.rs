@@ -148,6 +148,11 @@ impl<O: Oracle> Safety<O> {
         let [best, worst] = [standings().min(), standings().max()].map(|it| it.unwrap_or(EndState::Refused));
         note(Promise::EffectsOnce, self.effects.finish(self.divergence.effects_expected(), best, coverage));
         note(Promise::NoDivergence, self.divergence.finish(worst, coverage));
+        // Receipts show only that inputs ran. Nothing shows that they outlived a fatal fault until the session serves again.
+        let may_be_lost = best == EndState::Refused && self.faults.fatal_by(self.latest);
+        if may_be_lost {
+            coverage.unchecked.entry(Promise::AcknowledgedMeansKept).or_insert(1);
+        }
         (self.violations.kept, self.coverage)
     }
 }

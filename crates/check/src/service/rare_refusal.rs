@@ -45,9 +45,9 @@ impl RareRefusal {
         !self.in_force.is_empty()
     }
 
-    /// How many refusals must still end. Whether they would have done so in time cannot be told from the record.
-    pub fn unfinished(&self, end: SkyTime, faults: &Faults) -> u64 {
-        if faults.fatal_by(end) { 0 } else { self.in_force.len() as u64 }
+    /// How many refusals have not ended, or were excused from ending in time by a fatal fault.
+    pub fn unchecked(&self, faults: &Faults) -> u64 {
+        self.episodes().filter(|it| it.reopened.is_none_or(|at| faults.fatal_by(at))).count() as u64
     }
 
     pub fn episodes(&self) -> impl Iterator<Item = &Episode> {

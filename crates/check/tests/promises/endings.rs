@@ -38,9 +38,19 @@ fn late_outputs(at: Duration, event: &Event) -> bool {
 #[test]
 fn a_session_that_stops_owing_nothing_keeps_its_promises() {
     for reason in [CLOSED, Reason::Recovering, Reason::Suspended("it trapped".into())] {
-        let verdict = stops(reason, |_, _| false);
-        assert_breaks(&verdict, &[]);
-        assert!(FINAL_CHECKS.iter().all(|promise| !verdict.untested.contains(promise)));
+        for severity in [Severity::Outage, Severity::Fatal] {
+            if reason == CLOSED && severity == Severity::Outage {
+                continue;
+            }
+            let story = Story::new().hit(10_020..31_000, severity).refused(10_500, reason.clone(), 1_000);
+            let verdict = story.tampered(|at, event| outlasts_service(event) || at < ms(10_020));
+            assert_breaks(&verdict, &[]);
+            let may_be_lost = severity == Severity::Fatal && reason != CLOSED;
+            assert_eq!(
+                FINAL_CHECKS.map(|promise| verdict.untested.contains(&promise)),
+                [may_be_lost, false, false]
+            );
+        }
     }
 }
 
@@ -116,6 +126,15 @@ fn a_refusal_that_never_ends_is_reported_as_such() {
     assert!(violation.what.ends_with("and never ended"), "{}", violation.what);
 }
 
+/// K901.
+#[test]
+fn a_session_that_never_serves_after_a_fatal_fault_has_not_kept_its_inputs_or_reopened() {
+    for reason in [Reason::Recovering, Reason::Ended(Ending::Lost)] {
+        let untested = stops(reason, |_, _| false).untested;
+        assert!(untested.contains(&AcknowledgedMeansKept) && untested.contains(&RefusalIsRare));
+    }
+}
+
 #[test]
 fn a_disputed_log_may_lack_acknowledged_inputs_only_if_every_copy_was_destroyed() {
     let broken = |severity, held| {
@@ -126,6 +145,25 @@ fn a_disputed_log_may_lack_acknowledged_inputs_only_if_every_copy_was_destroyed(
     assert_breaks(&broken(Severity::Outage, 1_000), &[]);
     assert_breaks(&broken(Severity::Outage, 900), &[AcknowledgedMeansKept]);
     assert_breaks(&broken(Severity::Fatal, 900), &[]);
+}
+
+/// Known issue K7: the acknowledgement has only overtaken its receipts, as it does behind a starved host's backlog.
+#[test]
+#[should_panic(expected = "a backlog is reported as a loss")]
+fn a_record_that_ends_between_an_acknowledgement_and_its_receipts_leaves_them_unchecked() {
+    let story =
+        Story::new().hit(10_020..31_000, Severity::Outage).refused(10_500, Reason::Unreachable, 1_000);
+    let story = story.with(29_990, Event::Acknowledged { client: CLIENT, through: Seq(1_100) });
+    let verdict = story.tampered(|at, event| {
+        at < ms(10_020)
+            || outlasts_service(event)
+            || matches!(event, Event::Acknowledged { through: Seq(1_100), .. } if at == ms(29_990))
+    });
+    assert!(
+        verdict.violations.iter().all(|it| it.promise != AcknowledgedMeansKept),
+        "a backlog is reported as a loss"
+    );
+    assert!(verdict.untested.contains(&AcknowledgedMeansKept));
 }
 
 #[test]

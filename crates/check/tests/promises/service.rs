@@ -169,6 +169,16 @@ fn a_refusal_needs_a_cause() {
     assert_breaks(&no_standby.verdict(), &[]);
 }
 
+/// K901.
+#[test]
+fn a_fatal_fault_that_the_session_survives_excuses_no_more_than_an_outage() {
+    let late = Story::new().hit(10_000..12_000, Severity::Fatal).stalled(10_000..25_000);
+    assert_breaks(&late.refused(11_000, Reason::Recovering, 998).verdict(), &[NoHiding, RefusalIsRare]);
+    let later = Story::new().hit(2_000..3_000, Severity::Fatal).hit(10_000..12_000, Severity::Outage);
+    let later = later.stalled(10_000..25_000).refused(11_000, Reason::Recovering, 998);
+    assert_breaks(&later.verdict(), &[NoHiding, RefusalIsRare]);
+}
+
 #[test]
 fn a_refusal_outlasts_its_cause() {
     let story = Story::new().hit(10_000..12_000, Severity::Outage).stalled(10_000..25_000);
