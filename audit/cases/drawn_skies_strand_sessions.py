@@ -60,14 +60,19 @@ def crowded_out_by_repairs():
     demand(refusals.split(",")[0].strip() == "0", f"repairs crowded out the successors' bases. Refusals: {refusals}")
 
 
-@case("T11", seconds=20, cores=1)
-@expected_to_fail("sessions were refused after a repair")
-def repairs_on_thinner_links():
+def with_thinner_links():
     """Draw 186, with links that make its load 0.84 after the loss."""
     trace = scenarios.finished("dry-run", "--draw", 186, "--trace").output
     drawn = re.split(r"^ +\d+\.\d+ ", trace, maxsplit=1, flags=re.M)[0]
     scenario = machine.new_directory("draw") / "186.toml"
     scenario.write_text(re.sub(r"^mbit = (.*)", lambda it: f"mbit = {float(it[1]) * 0.85}", drawn, flags=re.M))
+    return scenario
+
+
+@case("T11", seconds=20, cores=1)
+@expected_to_fail("sessions were refused after a repair")
+def repairs_on_thinner_links():
+    scenario = with_thinner_links()
     for seed in range(1, 9):
         count = refusals(scenarios.finished("dry-run", scenario, "--seed", seed).output)
         demand(not count, f"sessions were refused after a repair, {count} times with seed {seed}")

@@ -14,4 +14,7 @@ One form is left: a gateway repeats by itself, and the service answers that with
 A true bare 409 after a 502 or 503 waits 5 minutes, in place of 25 s. So does a true error that has `Retry-After` or words such as "in progress". A true 409 with `Retry-After` is a stuck call until the service changes it.
 
 ## Tests
-`audit/cases/run O924`, and the seeded `the_app_gets_each_real_answer_in_order`. Two unit tests stated the 25 s and that a first "running" is believed, and now state the new rule.
+`audit/cases/run O924`, and the seeded `the_app_gets_each_real_answer_in_order`. Two unit tests stated the 25 s and that a first "running" is believed, and now state the new rule. `and_the_service_answers_with_a_bare_409` shows what is open, and is expected to fail.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. It is: `a_gateway_may_have_passed_a_request_on_however_soon_it_answers` checks the 300 s to the second, as it did the 25 s. The longer wait is the fix.

@@ -15,4 +15,4 @@ An app with `statite_retry` that holds all of its inputs back still has the even
 Resuming an app that is not mended costs one more failed turn, which counts towards the next suspension.
 
 ## Tests
-`audit/cases/run O929`, and `an_event_whose_turn_failed_reaches_the_next_version_unless_the_log_has_it_as_dropped`.
+`audit/cases/run O929`, and `an_event_whose_turn_failed_reaches_the_next_version_unless_the_log_has_it_as_dropped`. `an_answer_that_fails_again` shows what is open, and is expected to fail.

@@ -17,4 +17,4 @@ Going by confirmations alone would remove the last form. But the protocol does n
 A close waits for each headset's last confirmation, or for 5 s after the last output if that never comes.
 
 ## Tests
-`audit/cases/run proxys_pongs_end_a_close_early heartbeat_ends_a_download`, and those in `arrivals.rs`.
+`audit/cases/run proxys_pongs_end_a_close_early heartbeat_ends_a_download`, and those in `arrivals.rs`. `and_the_headset_confirms_nothing` shows what is open, and is expected to fail.

@@ -23,6 +23,7 @@ None.
 `audit/cases/run successors_are_late` fails if any of five dry runs at planned loads under 1 has a successor that is not hot when it
 is needed. At `171906a` draw 100 had 5, and draw 165 had 7. None has any now. `slow_learner_takes_lines` checks lines on real hosts. The runs above are too large for a test, and it is not known whether their late successors
 have the same causes as these.
+`after_the_loss_of_a_host`, a dry run at a load of 0.84, is expected to fail.
 
 ## Attacks
 The audit's plan `stripes` kept every promise on real hosts, with one host killed. [T11](t11-repairs-crowd-a-link.md#attacks) has the runs with a relay down.
