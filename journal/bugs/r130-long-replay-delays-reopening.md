@@ -16,4 +16,4 @@ At about 0.4 s for a base, that adds a fifth to what the turns cost, on every co
 Storing only the lines that have changed since the base would make it cheap.
 
 ## Tests
-`an_app_with_dear_turns_and_small_inputs_reopens_within_5_s`.
+`an_app_with_dear_turns_and_small_inputs_reopens_within_5_s`. `a_state_of_256_mib_reopens_within_5_s` is expected to fail.

@@ -22,4 +22,7 @@ A client of a session that really is lost keeps trying until an operator closes 
 
 ## Test
 `audit/cases/run unmounted_disks_are_called_lost`. Line numbers above are those of `193c9407`.
-Also `knowing_nothing_is_no_vote_for_an_old_log`, which demanded the final refusal and now demands this one.
+Also `knowing_nothing_is_no_vote_for_an_old_log`, which demanded the final refusal and now demands this one. `every_base_reads_wrongly_for_a_while` shows what is open, and is expected to fail.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. It was not, since a final `lost` could have followed the first refusal unseen. The story now runs on for 10 s, and demands no service, no final refusal, and `lost` for the operator.

@@ -16,3 +16,7 @@ A host whose disk for bases cannot take the new base beside the old state stays 
 ## Tests
 `audit/cases/run R907`. The case used to pass by chance, if the host had not noticed its full disk or its fetch had not ended. It now waits for both.
 Two stories demanded the early deletion, and now forbid it. `on_a_full_disk_it_then_makes_room_for_the_entries_that_lead_to_that_base` shows that room is still made.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. No story showed that a host which keeps its old state goes on. `a_host_whose_disk_was_full_takes_the_new_state_once_it_has_room` demands service meanwhile, and that the host counts again once it has room.
+Without more room it makes no progress, which is the cost above.

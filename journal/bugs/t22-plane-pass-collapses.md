@@ -12,3 +12,6 @@ An independent review of `bf8c219` saw it in three pairs of three, in a scenario
 | The same with `link_priority` | 98, 71 |
 
 The longer pause without priority is not explained. One run with priority still dropped 9 MiB of live traffic.
+
+## Test
+`a_silent_voter_is_waited_for_longer_while_every_host_is_late` is expected to fail. It shows one of the three timeouts to which commit `b38d524f` traced the collapse, and not the collapse itself, which needs 30 cores.

@@ -27,7 +27,7 @@ In the other two the app really serves nothing for over 1.8 s, so the client is 
 Up to 32 handshakes twice a second from each terminal, while a client that opened less than 2 s ago has reached no host.
 
 ## Tests
-`audit/cases/run refused_without_cause`.
+`audit/cases/run refused_without_cause`. The story `a_large_states_first_failed_turn_refuses_nobody` is expected to fail.
 
 - `first_failed_turn` passes since [R130](r130-long-replay-delays-reopening.md) has a small state save a base after 1 s of turns. A large state still replays for longer. At `171906a` the client was refused as `unreachable`. With a hot follower, even one out of range, it was
   not.

@@ -22,6 +22,7 @@ mod forgotten_closes;
 mod former_crews;
 mod late_reports;
 mod lease;
+mod limping;
 mod log_paths;
 mod machine;
 mod new_disks;

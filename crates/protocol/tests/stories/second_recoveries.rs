@@ -172,6 +172,20 @@ fn on_a_full_disk_it_keeps_the_old_state_until_the_new_base_has_arrived() {
 }
 
 #[test]
+fn a_host_whose_disk_was_full_takes_the_new_state_once_it_has_room() {
+    let (mut stage, old) = join_with_an_old_log();
+    stage.report_disk(2, DiskReport::LogFailing(true));
+    (stage.client_away, stage.hosts[1].transfers_stalled) = (false, false);
+    stage.expect_service();
+    expect_old_state_on_offer(&mut stage, &old);
+    stage.report_disk(2, DiskReport::LogFailing(false));
+    stage.hosts[2].transfers_stalled = false;
+    stage.run_until("the old state goes", |stage| stage.hosts[2].disk.former.is_empty());
+    stage.kill(1);
+    stage.expect_service();
+}
+
+#[test]
 fn on_a_full_disk_it_then_makes_room_for_the_entries_that_lead_to_that_base() {
     let (mut stage, old) = join_with_an_old_log();
     (stage.client_away, stage.hosts[1].transfers_stalled) = (false, false);

@@ -95,3 +95,21 @@ fn a_source_with_no_hot_follower_keeps_no_checkpoint_before_a_failure() {
         assert!(!has_checkpoint(&stage, 0));
     }
 }
+
+/// Known issue T7: with no hot follower the source replays from its base, which a large state saves seldom.
+#[test]
+#[should_panic(expected = "one failed turn got the client refused")]
+fn a_large_states_first_failed_turn_refuses_nobody() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.hosts[1..].iter_mut().for_each(|host| host.copy_stalled = true);
+    (stage.hosts[0].turn_cost, stage.hosts[0].state_bytes) = (Duration::from_millis(40), 256 << 20);
+    for _ in 0..100 {
+        stage.send(pid, "input");
+        stage.run(100);
+    }
+    assert_eq!(stage.processes[pid].refusals, []);
+    ["trap", "input"].into_iter().for_each(|payload| stage.send(pid, payload));
+    stage.expect_exact_service(pid);
+    assert_eq!(stage.processes[pid].refusals, [], "one failed turn got the client refused");
+}

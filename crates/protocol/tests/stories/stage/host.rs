@@ -81,6 +81,8 @@ pub struct Host {
     pub set_aside: Vec<Position>,
     /// What a turn costs here. A restart forgets it.
     pub turn_cost: Duration,
+    /// The size that its copy reports. A restart forgets it.
+    pub state_bytes: u64,
     /// How many milliseconds a base takes to get here once it has been cut.
     pub transfer: u64,
     pub defect: Option<Defect>,

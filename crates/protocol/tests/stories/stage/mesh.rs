@@ -11,6 +11,8 @@ use super::packet::HOP;
 pub struct Mesh {
     /// The milliseconds between the groups.
     pub far: Option<u64>,
+    /// The milliseconds that every message between hosts takes beyond its light time.
+    pub lag: u64,
     pub has_forwarder: bool,
     /// When each copy was sent.
     pub copies: Vec<u64>,
@@ -20,16 +22,21 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    pub(super) fn is_far(&self, from: usize, to: usize) -> bool {
-        self.far.is_some() && from / 3 != to / 3
+    pub(super) fn delays(&self, from: usize, to: usize) -> bool {
+        self.lag > 0 || self.far(from, to).is_some()
+    }
+
+    fn far(&self, from: usize, to: usize) -> Option<u64> {
+        self.far.filter(|_| from / 3 != to / 3)
     }
 
     pub(super) fn send(&mut self, now: u64, pair: [usize; 2], via: Option<usize>, message: PeerMessage) {
         self.copies.extend(via.map(|_| now));
         let by_site =
             via.filter(|_| self.has_forwarder).map(|via| if via == pair[1] { 2 * HOP } else { 3 * HOP });
+        let takes = by_site.or(self.far(pair[0], pair[1])).unwrap_or(HOP) + self.lag;
         let last = self.last_arrival.entry((message.session, pair)).or_default();
-        *last = (now + by_site.or(self.far).unwrap_or(HOP)).max(*last);
+        *last = (now + takes).max(*last);
         self.in_flight.push((*last, pair, message));
     }
 
