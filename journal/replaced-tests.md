@@ -77,7 +77,7 @@ The move of the simulated hosts into `simhost` and the rewritten lease model wer
 
 ## R72's close
 
-The last step of `power_cut_after_the_copy_had_a_rejection` is now a case of its own, which is expected to fail: see [O1103](bugs/o1103-former-owner-does-not-close.md). Nobody else has checked that split.
+The last step of `power_cut_after_the_copy_had_a_rejection` is now a case of its own, which is expected to fail: see [O1103](bugs/o1103-former-owner-does-not-close.md). A model that had not written the split found the same steps, flags and limit.
 
 ## O915's set-up
 

@@ -12,3 +12,6 @@ A term can end at any instant, since a host that stalls seems slow or unheard. T
 No assertion, limit or load has changed. A move that begins in the instant before the drain would still fail the first.
 
 Commit `b38d524f` also shortens one test's turns, repeats a call that timed out, and disturbs a source again if an election came before its fence. Those make tests easier to pass, and are left out.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. `move_to` was not, since asking again could hide a move to the wrong host. It now fails if a fence that an operator asked for goes to any other.

@@ -24,3 +24,7 @@ One more round to the stations. After a failed close, the other hosts keep their
 `audit/cases/run failed_forced_close_deletes_later`. Line numbers above are those of `193c9407`.
 Also `one_voters_tombstone_does_not_delete_what_the_others_acknowledged`.
 `without_stations_that_close_is_not_certain_until_they_have_returned` demanded the deletion after a failed close. It now demands that the data is kept until the close is repeated.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. `without_stations_that_close_is_not_certain_until_they_have_returned` is as strict. Every earlier assertion remains, and the session can be `unconfirmed` only if its hosts kept their logs.
+`that_reached_one_station` could pass without its power cut, even with some notes acknowledged. It now always cuts the power, and excuses a deletion only if nothing was acknowledged after the close.

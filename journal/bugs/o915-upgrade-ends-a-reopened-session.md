@@ -25,3 +25,7 @@ The case starts from directories that `bf8c219` wrote (`audit/cases/harness/reop
 ## Why it is still open
 No fix has been built. Changing `has_lost_close` is not enough: a host with a tombstone answers the client, and a new station believes that host,
 before either has heard of the reopened crew. Both would have to doubt a converted tombstone until the other hosts have answered.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. It is: the recording has the same faults, the client resumes where it was, and the demand and the waits are unchanged.
+Its mark accepted any failure to carry on, and now accepts only a client that is told `closed`.

@@ -14,3 +14,6 @@ An app that reads only the status, and does not import the call, is told 502 for
 
 ## Tests
 `audit/cases/run O925`. `ordinary_services:a_large_answer` demanded 200 of an app that could not tell. It now demands that of one that can.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. The case was unchanged, but had always passed if no answer came. It now demands one, with the exact status.

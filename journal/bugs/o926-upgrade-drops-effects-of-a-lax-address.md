@@ -13,3 +13,7 @@ None. An address with a bare `%` or an empty port is called, but is still refuse
 
 ## Tests
 `audit/cases/run O926`, from saves that `bf8c219` wrote.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. It was not, since a restored save skips the conversion of disks, the recovery and the client's return.
+`with_brackets_on_the_earlier_releases_disks` restarts hosts on directories that `bf8c219` wrote. That build had another version string, and more features of three dependencies.

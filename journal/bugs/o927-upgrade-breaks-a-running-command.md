@@ -14,4 +14,7 @@ The close is still open. Ignoring it for everyone would undo [O158](o158-conform
 None.
 
 ## Tests
-`audit/cases/run O927`, from saves that `bf8c219` wrote. The close is marked as expected to fail.
+`audit/cases/run O927`, from directories and saves that `bf8c219` wrote. The close is marked as expected to fail.
+
+## Is the changed test as strict?
+A model that had not written it compared it with the earlier one. It was not, since it only restored a save. Each function now first restarts hosts on that release's directories, as [O926](o926-upgrade-drops-effects-of-a-lax-address.md) does, and brings its client back.

@@ -88,6 +88,12 @@ class Client(audit.Client):
         with self.lock:
             self.is_away, self.due = False, time.time()
 
+    def resume_from(self, acknowledged: int, latest: list) -> None:
+        """For a client that is away: comes back as one that had got so far, with its latest output's number and digest."""
+        self.served, self.acknowledged, self.offered = True, acknowledged, acknowledged
+        self.latest = self.confirmed = tuple(latest)
+        self.come_back()
+
     def reconnect(self):
         with self.lock:
             self.disconnect("the link broke", 0)

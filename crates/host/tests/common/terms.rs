@@ -1,7 +1,7 @@
 //! Steps that need to know which host is the source. A stall of the machine can change that at any instant, by an
 //! election or because the source seems slow. So each step names a term, and begins again if something else ended it.
 
-use statite_protocol::{HostId, Notice, Term};
+use statite_protocol::{HostId, MoveCause, Notice, Term};
 
 use super::{Fleet, Technician, eventually};
 
@@ -43,7 +43,7 @@ impl Fleet {
     /// A request ends with the term of the source that took it.
     pub fn move_to(&mut self, technician: &mut Technician, host: HostId) {
         self.serving_term(technician);
-        let mut asked_in = None;
+        let (mut asked_in, earlier) = (None, self.watcher.notices.lock().len());
         technician.work_until("it has moved", |me| {
             let term = Some(self.term().0);
             if asked_in != term && self.operator.move_session(me.id, Some(host)).is_ok() {
@@ -52,5 +52,7 @@ impl Fleet {
             me.hosts.last() == Some(&host)
         });
         technician.served_by(|it| it == host);
+        let is_astray = |it: &&(HostId, Notice)| matches!(it.1, Notice::Fencing { to, why: MoveCause::Operator, .. } if to != host);
+        assert_eq!(self.watcher.notices.lock()[earlier..].iter().find(is_astray), None);
     }
 }
