@@ -1,4 +1,4 @@
-# Leads, and tests to mend
+# Leads, and unfinished fixes
 
 Testers noticed these while reading the fixes that followed `193c9407`. None has been reproduced unless it says so.
 
@@ -18,15 +18,7 @@ Testers noticed these while reading the fixes that followed `193c9407`. None has
 - In 3 of 25 runs under load, clients were refused with no known cause: twice on crowded cores, and once 11 s after a power cut.
 - `/health` does not show a failing save of left-out entries.
 
-## Tests that became less strict
-Testers who had not written the changes judged these from the diffs.
-
-- The cases of O926 and O927 restore a recorded save, and no longer restart hosts on the earlier release's disks.
-- `cut_answer_passes_for_whole` passes if no answer comes in 20 s.
-- `move_to` in the hosts' tests asks again in each term, which could hide a move to the wrong host.
-- After a quick 503, a true conflict now waits 300 s, and not 25.
-- `told_of_loss` no longer matches a final `lost`. `that_reached_one_station` can return before its power cut. No test shows progress on a disk that is too full for two bases.
-
+## Cases on overloaded cores
 O902's `both_stations_are_up` once passed on overloaded cores, although the bug is open. `js_client_changes_station:the_first_is_killed` once failed on them, just after H909's fix, and that run was not traced.
 
 ## Noticed while fixing, by reading
@@ -41,5 +33,4 @@ Take each with `git cherry-pick`.
 
 | Commit | For | What it lacks |
 |---|---|---|
-| `8f158778` | H905 | Its documents, the removal of its mark, and a run of the older cases |
 | `7a111bf1` | R901, O902 to O904, H904, H916: a station that has lost its record has no say, and stations catch up | Any test run at all |
