@@ -3,7 +3,7 @@
 import signal
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, say, wait, wait_for
+from harness import Cluster, apps, case, demand, machine, need, say, wait, wait_for
 
 
 def interrupt_at(slow_station, is_restore=False):
@@ -35,13 +35,11 @@ def interrupt_at(slow_station, is_restore=False):
 
 
 @case("O1101", seconds=35)
-@expected_to_fail("repeats were refused")
 def of_a_creation():
     interrupt_at("farm/1")
 
 
 @case("O1101", seconds=50)
-@expected_to_fail("repeats were refused")
 def of_a_restore():
     interrupt_at("farm/1", is_restore=True)
 

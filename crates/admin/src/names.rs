@@ -172,8 +172,7 @@ impl Operator {
     /// Fails unless every station of the site answers, so that a command which needs them can stop before it does anything.
     pub fn ensure_stations_answer(&mut self, site: SiteName) -> Result<(), OperatorError> {
         let request = StationRequest::Read(Wanted::Sessions(Vec::new()));
-        let silent = self.ask_for_records(&self.stations_at(site), request).silent();
-        silent.first().map_or(Ok(()), |&station| Err(OperatorError::StationNeeded(station)))
+        self.ask_for_records(&self.stations_at(site), request).ensure_all_answered()
     }
 
     /// Records the name of a session that is about to be founded, and fails if another has it. Rivals at one site meet at
@@ -192,7 +191,8 @@ impl Operator {
                 None => Ok(()),
             }
         };
-        let request = StationRequest::Announce(session, facts.into());
+        let request =
+            StationRequest::Announce(session, Facts { cell: None, crew: None, ..facts.clone() }.into());
         let claimed = self.stations_at(spec.site).into_iter().enumerate().try_for_each(|(place, station)| {
             match self.ask_for_records(&[station], request.clone()) {
                 records if !records.has_any_answer() => Err(OperatorError::StationNeeded(station)),
@@ -205,6 +205,8 @@ impl Operator {
             |operator: &mut Self| ensure_alone(operator.read_records(Wanted::Named(spec.name.clone())));
         let claimed = claimed
             .and_then(|()| self.within(WITHDRAWING_TIME, |it| look(it).ok()).map_or_else(|| look(self), Ok));
+        // Only now, so that a record without founders proves that the session was never founded.
+        let claimed = claimed.and_then(|()| self.record(spec.site, session, facts).ensure_all_answered());
         claimed.inspect_err(|_| self.withdraw_name(spec))
     }
 

@@ -33,6 +33,10 @@ impl Records {
         self.0.iter().filter(|(_, answer)| answer.is_none()).map(|&(station, _)| station).collect()
     }
 
+    pub(super) fn ensure_all_answered(&self) -> Result<(), OperatorError> {
+        self.silent().first().map_or(Ok(()), |&station| Err(OperatorError::StationNeeded(station)))
+    }
+
     pub fn has_any_answer(&self) -> bool {
         self.answers().next().is_some()
     }
@@ -57,7 +61,8 @@ impl Records {
         self.records().filter(|(id, _)| *id == session).filter_map(|(_, record)| record.mark).max()
     }
 
-    /// The sessions that every station of their site has known since they were named, and that none has noted.
+    /// The sessions that no station has noted. Either every station of their site has known them since they were named,
+    /// or one has, and was never told of their founders.
     pub(super) fn never_noted(&self) -> BTreeSet<SessionId> {
         // Nothing is shown on the word of a station that is not relied on. It has its mark from the founders' disks.
         let may_have_run = |it: &StationRecord| {
@@ -68,9 +73,13 @@ impl Records {
             self.records().filter(|(_, it)| may_have_run(it)).map(|&(id, _)| id).collect();
         // The announcement sets this. A station that has lost it gets it back from neither a station nor a host's disk.
         let has_announcement = |facts: &Facts| facts.last_rejected == Some(Seq(0));
-        let is_unnoted =
-            |id: &SessionId| !started.contains(id) && self.all_at_its_site(*id, has_announcement);
-        self.sessions().into_keys().filter(is_unnoted).collect()
+        let announced: BTreeSet<_> =
+            self.records().filter(|(_, it)| has_announcement(&it.facts)).map(|&(id, _)| id).collect();
+        let is_unfounded = |facts: &Facts| facts.cell.is_none() && facts.crew.is_none();
+        let is_proven = |id: &SessionId| {
+            self.all_at_its_site(*id, has_announcement) || self.all_at_its_site(*id, is_unfounded)
+        };
+        announced.difference(&started).copied().filter(is_proven).collect()
     }
 
     /// Whether every station of the session's site has its close. No crew of it can then be confirmed again.

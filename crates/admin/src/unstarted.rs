@@ -52,9 +52,7 @@ impl Operator {
             let label = facts.label.clone().expect("an unstarted session's site is known");
             let records =
                 self.ask_for_records(&self.stations_at(label.site), StationRequest::RefuseFirstNote(id));
-            if let Some(&station) = records.silent().first() {
-                return Err(OperatorError::StationNeeded(station));
-            }
+            records.ensure_all_answered()?;
             if !records.never_noted().contains(&id) {
                 return Err(NameError::Taken { name: label.name, id }.into());
             }
