@@ -314,10 +314,27 @@ def power_cut_after_the_copy_had_a_rejection():
 
 
 @case("O1103", seconds=70)
-@expected_to_fail("the original does not close")
 def the_original_then_closes():
     cluster, session = cut_the_power_after_the_copy_had_a_rejection()
     closed = cluster.attempt("session", "close", session, "--discard-unsaved", "--wait", "60s")
+    demand(closed.status == 0, f"the original does not close: {closed.text}")
+
+
+@case("O1103", seconds=50)
+@expected_to_fail("the original does not close")
+def an_original_whose_state_was_taken_then_closes():
+    cluster, crew, others = Cluster(6), (0, 1, 2), (3, 4, 5)
+    for host in others:
+        cluster.operate("host", "drain", host)
+    service, session, _, saved = save_with_five_unanswered(cluster)
+    cluster.kill(*crew)
+    for host in others:
+        cluster.operate("host", "drain", host, "--undo")
+    restored = cluster.operate("session", "restore", "copy", "--from", saved, "--original-will-never-run", "--accept-doubtful-effects", "--json")
+    deliver_from_the_copy(cluster, service, json.loads(restored)["id"])
+    cluster.start(*crew)
+    wait_for(lambda: cluster.state(session) in ("suspended", "disputed"), "the recovery", every=0.2)
+    closed = cluster.attempt("session", "close", session, "--discard-unsaved", "--accept-doubtful-effects", "--wait", "20s")
     demand(closed.status == 0, f"the original does not close: {closed.text}")
 
 

@@ -1,9 +1,19 @@
-Open. **O1103: after a power cut, a former owner whose copy made its effects does not close without `--force`.** Nothing is lost.
+Partly fixed. **O1103: after a power cut, a former owner with unanswered effects does not close without `--force`.** Nothing is lost.
 
-Found by CI, where the last step of R72's case failed. It passed at `193c9407`, so a fix brought this in. `close` says that the session waits for the service to answer 5 effects.
+Found by CI, where the last step of R72's case failed. `close` said that the session waited for the service to answer 5 effects.
 
 ## Cause
-Not traced. The likely one is the fix of O901: stations no longer note a former owner, and a source calls the service only for effects that have been noted. That fix stays, since O901 lost acknowledged inputs.
+Since the fix of O901, stations note nothing more of a former owner unless the command tells them that its log agreed to the new owner.
+The command hardly ever did. A log answers `Pending` at first, and the command's next search then found the new session as the owner already, and had forgotten whom it had asked.
+So every former owner counted as one whose state had been taken. After a recovery, a source calls no effect until a station has noted its new generation.
+
+## Fix
+`take_ownership` remembers whom it asked, and tells that session's stations of the agreement.
+
+Still open: a session whose state really was taken, or whose successor's command was cut short before it told the stations, needs `--force` in the same way. Its source could call the effects that were noted before the recovery, if its log holds that mark.
+
+## Cost
+None.
 
 ## Test
-`audit/cases/run unlogged_rejection_disputes_recovery:the_original_then_closes`, which has the same steps and limit as before.
+`audit/cases/run O1103`.

@@ -108,6 +108,8 @@ impl Operator {
     /// After a failure or a crash halfway, nobody may own it, and any session can still take it.
     pub fn take_ownership(&mut self, search: &Search, new_owner: SessionId) -> Result<(), OwnerError> {
         let (give_up, mut asked_for, mut discarded) = (self.give_up_after(DECISION_TIME), None, None);
+        // The owner that was last asked to record the next, and whether its record is whole.
+        let mut asked = None;
         loop {
             let records = self.read_records(Wanted::Copies(search.lineage[0]));
             let (owner, record) = self.find_owner(search, &records, Some(new_owner))?;
@@ -129,6 +131,9 @@ impl Operator {
                 self.discard(&closed).map_err(|cause| OwnerError::Kept { session: record.session, cause })?;
                 continue;
             }
+            if !is_owner_already {
+                asked = Some((owner.session, record.is_whole));
+            }
             // If no host can record it, the search succeeded only because the operator vouched that the owner
             // will never run.
             let is_recorded = is_owner_already
@@ -137,8 +142,9 @@ impl Operator {
             if is_recorded {
                 // A session that is only suspended has its own record already, and is resumed without the stations.
                 if !is_owner_already || record.owner != Some(next) {
-                    let has_agreed = !is_owner_already && record.is_whole;
-                    self.record_at_stations(search, &records, (owner.session, has_agreed), next)?;
+                    // A record takes time to become durable, so it is usually the next search that finds it.
+                    let former = asked.filter(|_| asked_for == Some(next.epoch));
+                    self.record_at_stations(search, &records, former.unwrap_or((new_owner, false)), next)?;
                 }
                 // A stalled command may be about to start one of these, on the strength of a record that has been lost.
                 for unstarted in search.copies_in(State::Restoring).filter(|&it| it != new_owner) {
