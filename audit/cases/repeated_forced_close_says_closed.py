@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, apps, case, demand, need, say, wait, wait_for
 
 
 def close(cluster, session):
@@ -37,7 +37,6 @@ def once_the_station_is_back(fails_first):
 
 
 @case("O1100", seconds=50)
-@expected_to_fail("it missed a majority of the crew")
 def after_a_station_was_down():
     once_the_station_is_back(fails_first=True)
 

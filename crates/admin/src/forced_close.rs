@@ -3,8 +3,10 @@
 //! Until it has, the session may be acknowledging inputs out of the operator's reach. So stations are first told only to
 //! stop it, and are told to have it deleted once nothing more of it can be acknowledged.
 
-use statite_protocol::wire::{StationRequest, Wanted};
-use statite_protocol::{End, Facts, SessionId, SiteName};
+use std::collections::BTreeSet;
+
+use statite_protocol::wire::{StationRequest, Trace, Wanted};
+use statite_protocol::{End, Facts, LastCrew, SessionId, SiteName};
 
 use super::{Discarded, Operator, OperatorError, Records, SessionSurvey, Unheld};
 
@@ -68,6 +70,32 @@ impl Operator {
         }
         let hosts = Discarded { unreached: silent.iter().copied().collect(), may_serve: !silent.is_empty() };
         self.discard_if_closed(site, id, ForcedClose { crew: CrewReached::None, hosts, stations })
+    }
+
+    /// For a session that no host shows, and whose close every station has. An earlier attempt may have deleted it on the
+    /// hosts that answer, and failed before it had the rest told to. `None` if a log has committed the close.
+    pub fn finish_forced_close(&mut self, id: SessionId) -> Result<Option<ForcedClose>, OperatorError> {
+        let (survey, records) = (self.survey()?, self.read_records(Wanted::Sessions(vec![id])));
+        let Some(Facts { label: Some(label), mut cell, mut crew, .. }) =
+            records.get(id).filter(|_| records.is_closed_for_good(id))
+        else {
+            return Ok(None);
+        };
+        let traces = self.traces(&survey, id);
+        for (process, trace) in &traces {
+            let Trace::Retired(tombstone) = trace else { continue };
+            if tombstone.progress.is_some() {
+                return Ok(None);
+            }
+            (cell, crew) = (Some(process.cell), crew.max(Some(LastCrew::of(&tombstone.crew))));
+        }
+        let voters = BTreeSet::from_iter(crew.into_iter().flat_map(|it| it.voters));
+        let mut silent = self.unrevoked_processes();
+        silent.retain(|process| Some(process.cell) == cell && traces.iter().all(|(it, _)| it != process));
+        let unreached = &silent.iter().map(|it| it.host).collect::<BTreeSet<_>>() & &voters;
+        let hosts = Discarded { may_serve: unreached.len() > voters.len() / 2, unreached };
+        let stations = self.record_end(label.site, id, End::Discarded);
+        Ok(Some(ForcedClose { crew: CrewReached::None, hosts, stations }))
     }
 
     fn discard_if_closed(&mut self, site: SiteName, id: SessionId, close: ForcedClose) -> ForcedClose {

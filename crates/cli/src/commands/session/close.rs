@@ -85,6 +85,11 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
                 .filter(|&id| is_deleted(operator, id))
                 .ok_or(error)
                 .into_diagnostic()?;
+            if args.force
+                && let Some(verdict) = forced_close::of_deleted(id, operator, out)?
+            {
+                return Ok(verdict);
+            }
             let is_saved = archive.is_none_or(|archive| archive.last_save_of(id).is_some());
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
             let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });

@@ -43,6 +43,12 @@ pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &OperatorArgs) 
     report(&operator.close_unheld(session), &name, id, UNCOUNTED, out)
 }
 
+/// `None` if nothing is left to do for this session, which no host that answers holds any longer.
+pub fn of_deleted(id: SessionId, operator: &mut Operator, out: &OperatorArgs) -> Result<Option<ExitCode>> {
+    let outcome = operator.finish_forced_close(id).into_diagnostic()?;
+    Ok(outcome.map(|it| report(&it, &id.to_string(), id, UNCOUNTED, out)))
+}
+
 fn report(outcome: &ForcedClose, name: &str, id: SessionId, discarded: &str, out: &OperatorArgs) -> ExitCode {
     let (Discarded { unreached, may_serve }, silent, is_closed) =
         (&outcome.hosts, outcome.stations.silent(), outcome.is_closed());
