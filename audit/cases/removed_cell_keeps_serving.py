@@ -1,4 +1,4 @@
-"""No command sees a cell that was removed by force. So its sessions must be kept and refuse their clients, until it is back."""
+"""No command reaches a cell that was removed by force. So its sessions must be kept and refuse their clients, until it is back."""
 
 import re
 import shutil
@@ -66,3 +66,13 @@ def with_its_processes_stopped_meanwhile():
         shutil.copy(cluster.file, cluster.directory / f"etc-{name}")
     cluster.start(*names)
     demand(client.is_served(60), f"the cell is back, and its client is not served: {client}")
+
+
+@case("O1080", seconds=15)
+def is_not_said_to_have_lost_its_data():
+    cluster = Cluster()
+    changes.add_cell(cluster)
+    cluster.serve("turbine", apps.probe(), "--cell", 1)
+    remove_cell(cluster)
+    listed = [(it["state"], it["waits_for"]) for it in cluster.sessions()]
+    demand([state for state, _ in listed] == ["stranded"], f"three disks have the session, and it is listed as {listed}")

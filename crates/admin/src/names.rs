@@ -31,6 +31,8 @@ pub struct Unheld {
     pub origin: SessionId,
     /// The hosts of its last crew that do not answer.
     pub silent: Vec<HostId>,
+    /// The hosts of its last crew that have been taken out of the configuration, or whose cell has. Nobody has asked them.
+    pub removed: Vec<HostId>,
     /// Its name was recorded, but its founders have nothing of it, and no station has ever noted it.
     pub is_unstarted: bool,
 }
@@ -39,18 +41,25 @@ impl Unheld {
     pub fn state_name(&self) -> &'static str {
         match () {
             () if self.is_unstarted => "unstarted",
-            () if self.silent.is_empty() => "missing",
-            () => "silent",
+            () if !self.silent.is_empty() => "silent",
+            () if !self.removed.is_empty() => "stranded",
+            () => "missing",
         }
     }
 
     pub fn waits_for(&self) -> String {
         if self.is_unstarted {
             "the command that named it to found it, or to be repeated".into()
-        } else if self.silent.is_empty() {
-            "an operator, because the hosts that last held it have none of its data".into()
-        } else {
+        } else if !self.silent.is_empty() {
             format!("{}, which last held it, to answer", listed(&self.silent))
+        } else if !self.removed.is_empty() {
+            let cell = self.cell.map(|cell| format!(" in cell {cell}")).unwrap_or_default();
+            format!(
+                "{}, which last held it{cell}, to be put back in the configuration",
+                listed(&self.removed)
+            )
+        } else {
+            "an operator, because the hosts that last held it have none of its data".into()
         }
     }
 }
@@ -87,15 +96,14 @@ impl Survey {
             self.answering().flat_map(|(_, it)| &it.sessions).map(|it| it.session).collect();
         let describe = |(&id, facts): (&SessionId, &Facts)| {
             let label = facts.label.clone().filter(|_| facts.end == End::Open && !held.contains(&id))?;
-            let is_silent = |host: &HostId| {
-                let mut own = self
-                    .hosts
-                    .iter()
-                    .filter(|(it, _)| it.host == *host && facts.cell.is_none_or(|cell| cell == it.cell));
-                own.any(|(_, status)| status.is_err())
+            let asked = |host: HostId| {
+                let is_own =
+                    move |it: &ProcessId| it.host == host && facts.cell.is_none_or(|cell| cell == it.cell);
+                self.hosts.iter().filter(move |(it, _)| is_own(it))
             };
-            let silent: Vec<_> =
-                facts.crew.iter().flat_map(|crew| crew.voters.iter().copied()).filter(is_silent).collect();
+            let voters = || facts.crew.iter().flat_map(|crew| crew.voters.iter().copied());
+            let silent = Vec::from_iter(voters().filter(|&it| asked(it).any(|(_, status)| status.is_err())));
+            let removed = Vec::from_iter(voters().filter(|&it| asked(it).next().is_none()));
             let origin = facts.origin.unwrap_or(id);
             let is_unstarted = silent.is_empty() && self.never_noted.contains(&id);
             Some(Unheld {
@@ -105,6 +113,7 @@ impl Survey {
                 cell: facts.cell,
                 origin,
                 silent,
+                removed,
                 is_unstarted,
             })
         };
