@@ -73,6 +73,16 @@ fn a_session_is_founded_only_on_three_hosts_and_under_a_reserved_identity() {
 }
 
 #[test]
+fn a_host_founds_no_session_whose_arguments_outgrow_a_payload() {
+    let founds = |bytes| {
+        let mut alone = Alone::empty();
+        let (founders, args) = ([alone.reserve(), member(1), member(2)], vec![0; bytes].into());
+        alone.node.operate(ms(0), Request::Found(SessionSpec { founders, args, ..spec() })) == Response::Done
+    };
+    assert_eq!([crate::MAX_PAYLOAD, crate::MAX_PAYLOAD + 1].map(founds), [true, false]);
+}
+
+#[test]
 fn only_the_first_founder_stands_without_waiting_for_a_timeout() {
     let stands = |place| {
         let mut alone = Alone::empty();
