@@ -1,4 +1,4 @@
-Open. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
+Partly fixed. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
 
 ## How it showed
 Found by the review of `bf8c219`, by freezing the three members of a session among eight hosts.
@@ -37,7 +37,11 @@ The command [refuses while silent hosts could hide this](../silence-without-stat
 
 **Runs at 193c9407:** 5 of 5. The control (as silent, but in reach by the sky) passed 5 of 5.
 
-**Fix to try:** count those hosts as silent, or refuse sites without stations.
+**Fix:** hosts that are out of reach count as silent if they passed before a gap in the site's cover, within about the last orbit.
+
+**Cost:** under such a sky, and without stations, `list` exits with 1 and `create` needs `--name-is-unused` while those hosts are away.
+
+**Still open:** a crew that failed to hand over under unbroken cover, or that has been away for longer. Counting every host that has set would refuse every `create` on a train.
 
 Found by a review of the code and the journal, and then reproduced.
 

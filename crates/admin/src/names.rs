@@ -272,6 +272,12 @@ impl Operator {
         let answering = BTreeSet::from_iter(survey.answering_in(None));
         let near = sky.site_named(&site).map_or_else(Vec::new, |site| sky.hosts_near(site, now));
         let holders = sky.possible_holders(&site, if crew.is_empty() { &near } else { crew }, now, now);
+        let mut holders = BTreeSet::from_iter(holders);
+        if let Some(id) =
+            sky.site_named(&site).filter(|_| crew.is_empty() && self.stations_at(site).is_empty())
+        {
+            holders.extend(sky.hosts_before_a_gap(id, now));
+        }
         let mut unheard = BTreeMap::<_, Vec<_>>::new();
         for process in holders.into_iter().flat_map(|host| host.processes(file.book.cells())) {
             if file.is_usable(process) && !answering.contains(&process) && !records.covers(site, process) {
