@@ -25,9 +25,11 @@ const WINDOW: usize = 8 << 20;
 // The largest input must fit in an empty window.
 const _: () = assert!(MAX_PAYLOAD <= WINDOW);
 const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// A close waits this long for a silent headset, as for any silent client.
+const AWAY_AFTER: Duration = Duration::from_secs(2);
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 // An idle headset is heard only when it answers a ping.
-const _: () = assert!(ALIVE_INTERVAL.as_micros() < SILENCE_LIMIT.as_micros());
+const _: () = assert!(ALIVE_INTERVAL.as_micros() < AWAY_AFTER.as_micros());
 /// A ping waits behind the outputs before it. With one after each this many bytes, a headset on a slow link is heard
 /// while it works through them.
 const PING_AFTER_BYTES: usize = 32 << 10;
@@ -139,6 +141,7 @@ impl Bridge {
         }
         self.read_headset(now)?;
         self.driver.set_forwarded(self.arrivals.through(now));
+        self.driver.set_recipient_silent(now > self.heard_at + AWAY_AFTER);
         self.driver.flush();
         self.keep_alive(now)
     }
