@@ -15,7 +15,9 @@ Found by a review of the code and the journal, and then reproduced.
 ## Fix
 `resume` watches the stations' marks for 1.2 s when the recovered log is known to be behind, and refuses if another crew's rise in that time and again in the next 1.2 s. A first attempt counted any rise, and took a disputed crew's own notes for another's (`unseen_rollback`). A host saves a log that is given up in `left-out` before it deletes or replaces it, so what is acknowledged after the operator's look is kept.
 
-Still open: the request does not carry the mark that the operator was shown. A crew that commits nothing during the watch is still given up, with whatever it acknowledged since the look, though that is saved. A base that no log leads to is not saved once a loss is accepted.
+`resume` also remembers, on the operator's machine, the mark at which it showed a loss. If the mark has changed by the time that the loss is accepted, it says so and refuses once. That covers a crew which is idle during the watch.
+
+Still open: the request does not carry that mark. So the bound does not hold between two machines, or for what is acknowledged between the command's last look and the stations' grants, though that is saved. A base that no log leads to is not saved once a loss is accepted.
 
 ## Cost
 Such a `resume` takes 1.2 s longer. Each host of a crew that is given up keeps a save until an operator deletes it, and one with a full disk is not released until it has room.

@@ -154,12 +154,15 @@ impl Operator {
         self.ask_for_records(&self.stations_at(site), StationRequest::Record(vec![(session, facts)]))
     }
 
+    /// The stations' highest mark, unless it is the surveyed crew's own.
+    pub fn mark_of_another_crew(&mut self, session: &SessionSurvey) -> Option<Rank> {
+        let (id, own) = (session.id(), session.status().crew.reformed);
+        self.read_records(Wanted::Sessions(vec![id])).highest_mark(id).filter(|it| it.generation != own)
+    }
+
     /// Whether stations go on noting new commits of another crew than the surveyed one. An idle crew is not seen.
     pub fn is_served_elsewhere(&mut self, session: &SessionSurvey) -> bool {
-        let (id, own) = (session.id(), session.status().crew.reformed);
-        let mut read = || {
-            self.read_records(Wanted::Sessions(vec![id])).highest_mark(id).filter(|it| it.generation != own)
-        };
+        let mut read = || self.mark_of_another_crew(session);
         let mut mark = read();
         // One rise may only be a station's refill from a disk that has returned.
         mark.is_some()

@@ -12,6 +12,7 @@ use statite_protocol::{ClientId, Dispute};
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
+use super::shown_loss::ShownLoss;
 use crate::commands::cluster::revoke::await_logging;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -77,7 +78,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         session.state().map(drop)
     });
 
-    let (mut risks, mut needs) = (Vec::new(), None);
+    let (mut risks, mut needs, mut loss) = (Vec::new(), None, None);
     if awaits_confirmation(&session) {
         operator.ensure_source_lists_stations(&session).into_diagnostic()?;
         let is_behind = matches!(
@@ -95,6 +96,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             risks.join("\n  ")
         ));
         needs = missing_flags(&session, &resume)?;
+        let mark = if is_behind { operator.mark_of_another_crew(&session) } else { None };
+        loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path()));
+        let has_changed = loss.as_ref().is_some_and(ShownLoss::has_changed);
+        loss.iter().for_each(ShownLoss::record);
+        ensure!(
+            needs.is_some() || !has_changed,
+            "nothing was changed, because the stations have noted more of {name} since you were shown what it would lose. \
+             Another crew may be serving it. Reach the other hosts, or repeat this command to give that up too"
+        );
         if needs.is_none()
             && !args.copy_will_never_run
             && let Some(gap) = operator.gap_hiding_an_end(&survey, &session)
@@ -158,6 +168,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
                     | State::Closed
             )
         );
+    loss.iter().filter(|_| is_running).for_each(ShownLoss::forget);
     let text = match &needs {
         Some(flags) => {
             format!("Nothing was changed. To accept this, run `statite session resume {name} {flags}`")
