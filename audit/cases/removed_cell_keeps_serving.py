@@ -7,11 +7,16 @@ import time
 from harness import Cluster, Service, apps, case, changes, demand, wait, wait_for
 
 
-def remove_cell(cluster):
-    """Returns a function that puts it back."""
+def take_cell_out_of_the_file(cluster):
     entries = re.findall(r"\[\[book\.hosts\]\]\nhost = \d+\ncell = 1\n(?:\w.*\n)*", cluster.file.read_text())
     for each in entries:
         changes.edit(cluster.file, each, "")
+    return entries
+
+
+def remove_cell(cluster):
+    """Returns a function that puts it back."""
+    entries = take_cell_out_of_the_file(cluster)
     cluster.operate("cluster", "apply", "--force")
 
     def put_back():

@@ -1,12 +1,12 @@
 //! Whether a change of the configuration would leave a session with no way to be served.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use statite_cluster::Cluster;
 use statite_net::{CellId, HostId, Plane, ProcessId};
 use statite_sky::{SiteName, SkyTime};
 
-use super::{Removal, SessionSurvey, Survey};
+use super::{Operator, Removal, SessionSurvey, Survey};
 
 /// A site counts as covered if a host is over it within this time.
 const COVERAGE_HORIZON: Duration = Duration::from_secs(600);
@@ -15,12 +15,37 @@ const LINK_SAMPLES: u32 = 10;
 /// How many hosts hold a session.
 pub const CREW: usize = 3;
 
+/// A closed session whose clients do not return is deleted within this time.
+const DELETING_TIME: Duration = Duration::from_secs(25);
+const KEEPS_OUTPUTS: &str =
+    "it is closed, but keeps outputs that a client has yet to take; wait, or close it with --force";
+
+impl Operator {
+    /// Like [`stranded`], but first gives the closed sessions that are in the way the time to be deleted.
+    pub fn stranded_after_closes(&mut self, survey: &Survey, old: &Cluster, new: &Cluster) -> Vec<String> {
+        let now = || old.sky_time(Instant::now());
+        let mut closed = survey.sessions();
+        closed.retain(|it| it.keeps_outputs() && reason(it, old, new, now()).is_some());
+        if closed.is_empty() {
+            return stranded(survey, old, new, now());
+        }
+        self.within(DELETING_TIME, |operator| {
+            closed.retain(|it| operator.resurvey(it).is_some_and(|it| it.keeps_outputs()));
+            closed.is_empty().then_some(())
+        });
+        let asked = Vec::from_iter(survey.hosts.iter().map(|&(process, _)| process));
+        stranded(&self.survey_of(&asked), old, new, now())
+    }
+}
+
 /// The reasons, each with its remedy. Revocations are never among them.
 pub fn stranded(survey: &Survey, old: &Cluster, new: &Cluster, now: SkyTime) -> Vec<String> {
-    let open = survey.sessions().into_iter().filter(SessionSurvey::is_open);
-    let explain =
-        |it: SessionSurvey| Some(format!("session {}: {}", it.status().name, reason(&it, old, new, now)?));
-    let mut reasons: Vec<_> = open.filter_map(explain).collect();
+    let in_use = survey.sessions().into_iter().filter(|it| it.is_open() || it.keeps_outputs());
+    let explain = |it: SessionSurvey| {
+        let reason = reason(&it, old, new, now)?;
+        Some(format!("session {}: {}", it.status().name, if it.is_open() { &reason } else { KEEPS_OUTPUTS }))
+    };
+    let mut reasons: Vec<_> = in_use.filter_map(explain).collect();
     reasons.extend(CellId::all(old.file.book.cells()).filter_map(|cell| unseen(survey, old, new, cell)));
     reasons
 }

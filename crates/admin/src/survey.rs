@@ -352,6 +352,11 @@ impl SessionSurvey {
         self.status().restored_from.iter().copied().chain([self.id()]).collect()
     }
 
+    /// Whether it is closed, but stays for a client that may lack outputs.
+    pub fn keeps_outputs(&self) -> bool {
+        self.holders.iter().any(|(_, held)| held.is_closed() && held.needs_host())
+    }
+
     pub fn is_open(&self) -> bool {
         self.holders.iter().all(|(_, held)| !held.is_closed())
     }

@@ -70,7 +70,7 @@ impl Survey {
             self.source().and_then(|(_, it)| it.crew.gaps.iter().find(|gap| gap.1 > it.crew.confirmed));
         self.0.iter().any(|(host, held)| {
             let is_old = held.base.zip(served_end).is_some_and(|(base, &(end, _))| base <= end);
-            *host == straggler && held.is_released && is_old
+            *host == straggler && held.role == Role::Recovered && held.is_released && is_old
         })
     }
 }

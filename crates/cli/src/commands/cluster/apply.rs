@@ -2,11 +2,10 @@
 
 use std::path::Path;
 use std::process::ExitCode;
-use std::time::Instant;
 
 use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
-use statite_admin::{Operator, forgotten, stranded};
+use statite_admin::{Operator, forgotten};
 use statite_cluster::{Cluster, ClusterFile, Configuration};
 use statite_net::{CellId, Plane, ProcessId};
 
@@ -144,7 +143,7 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     }
     Ok(Review {
         mistakes,
-        stranded: stranded(&survey, &in_force, &new, old.sky_time(Instant::now())),
+        stranded: operator.stranded_after_closes(&survey, &in_force, &new),
         answering: operator.answering_with_removed(&survey),
         checked: Checked { old: in_force, new, may_strand: false },
         changes,
