@@ -1,4 +1,4 @@
-Open. **H904: A station hangs or aborts on its standard output.**
+Fixed. **H904: A station hangs or aborts on its standard output.**
 
 - **Promise broken.** `monitoring.md:50`: the host never waits for its output, and nor does a station or a terminal.
 - **Cause.** `println!` at `crates/cli/src/commands/terminal.rs:65`, which `station.rs:45` calls before `terminal.serve()`.
@@ -6,6 +6,9 @@ Open. **H904: A station hangs or aborts on its standard output.**
 - **Right result.** The line is dropped, and the station serves.
 
 Found by a check against outside specifications and public reports.
+
+## Fix
+The line is written by a thread of its own, which ignores errors. A terminal shares that code. It costs nothing.
 
 ## Test
 `audit/cases/run station_waits_for_its_standard_output`. Line numbers above are those of `193c9407`.

@@ -1,5 +1,6 @@
 //! `statite terminal`: a site's sessions at one fixed WebSocket address.
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -63,7 +64,10 @@ pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
 
 pub fn announce(terminal: &Terminal) {
     let address = terminal.address();
-    println!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
+    let line =
+        format!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
+    // Standard output may be full, or never be read.
+    std::thread::spawn(move || writeln!(io::stdout(), "{line}"));
 }
 
 /// Call this before anything slow: until then SIGHUP ends the process.
