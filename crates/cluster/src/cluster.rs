@@ -126,6 +126,12 @@ impl Cluster {
         self.shared.clock.check(net)
     }
 
+    /// Follows this machine's clock until others have confirmed a time. A process that starts at boot may have read it
+    /// before it was set, and then looks for hosts in the wrong part of the sky.
+    pub fn follow_own_clock(&self) {
+        self.shared.clock.read_again_if_unchecked();
+    }
+
     /// The settings of a client's or an operator's endpoint. `bind` overrides the file's.
     pub fn caller(&self, bind: Option<SocketAddr>, credential: Credential) -> Config {
         let any = if self.file.book.hosts.iter().any(|host| host.live.is_ipv6()) {

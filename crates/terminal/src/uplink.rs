@@ -51,6 +51,7 @@ impl Uplink {
     /// Sends what is due, and returns when it must be called again at the latest.
     pub fn flush(&mut self) -> Instant {
         if Instant::now() >= self.refresh_at {
+            self.cluster.follow_own_clock();
             self.follow_sky();
             self.follow_configuration();
             self.refresh_at = Instant::now() + REFRESH_EVERY;
