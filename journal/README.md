@@ -16,6 +16,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
+| [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |
 | [Silence without stations](silence-without-stations.md) | Commands refuse where silent hosts could hide a crew, a save or a close |
 | [Majorities and lost disks](majorities-and-lost-disks.md) | An emptied host counts once it has caught up, and stations keep confirmed changes |
 | [Repeated calls](repeated-calls.md) | Hosts follow a call across terms, so that the app gets its real answer |

@@ -82,3 +82,16 @@ The last step of `power_cut_after_the_copy_had_a_rejection` is now a case of its
 ## O915's set-up
 
 Its case runs from directories that `bf8c219` wrote, and no longer from that binary. Its demand and its waits after the upgrade are the same. Nobody else has checked that.
+
+## A station that has lost its record (R901)
+
+| Test | Change |
+|---|---|
+| The cases of H916 and H917, `stations_are_added:in_place_of_one_that_is_gone`, and the stories `a_power_cut_of_everything_needs_no_client_bystander_or_service` and `a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_revoked` | With an emptied, damaged or revoked station they demanded a recovery with no operator, which is R901. They now demand the wait, and then service after a word that accepts no loss |
+| The simulator's demand that a session reopens | It allows that wait while a station that lost its disk has no whole record. In return, an emptied or revoked station no longer excuses a loss, and must be refilled once faults end |
+| The stories, the simulator and the station's unit tests | A session is announced to its stations first, as `create` does |
+| `stations_that_forget_excuse_that_only_if_the_sink_was_not_heard` | Its stations are put back, since emptied ones now excuse nothing |
+| `without_a_note_no_client_service_or_operator_is_shown_anything` | It demanded service from a station that restarts while the other is down, which is O902. It now demands none, and then service once the other is revoked |
+| `one_station_hides_a_rollback:it_once_started_before_its_disk_was_mounted` | Its set-up gives the station time to be refilled. It is still expected to fail, and would otherwise pass by chance |
+
+Nobody else has checked these.

@@ -4,7 +4,7 @@ import shutil
 import time
 
 import unfinished_restore_stops_its_original as earlier
-from harness import case, demand, expected_to_fail
+from harness import case, demand
 
 
 def cut_again(empties):
@@ -23,7 +23,6 @@ def cut_again(empties):
 
 
 @case("R1102", seconds=45)
-@expected_to_fail("because the session went on beyond its recovered log")
 def at_the_next_power_cut():
     cut_again(empties=True)
 

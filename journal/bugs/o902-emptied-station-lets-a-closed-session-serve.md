@@ -1,4 +1,4 @@
-Open. **O902: One emptied station lets a force-closed session serve beside its restored copy.**
+Fixed. **O902: One emptied station lets a force-closed session serve beside its restored copy.**
 
 ## One emptied station lets a force-closed session serve beside its restored copy
 
@@ -58,5 +58,14 @@ A note is acknowledged, and the session is closed from another machine. That is 
 
 Found by a tester who followed up others' leads.
 
+## Fix
+A source relies on an emptied station only after giving it the facts of a whole one, and stations copy each other's records after every start ([whole-records.md](../whole-records.md)).
+
+An old disk had the same effect, and cannot be told from a current one. So after any start, a station notes nothing of a session until it has copied that record.
+
+## Cost
+A station that restarts while the other is down serves nothing, until that one is started or revoked.
+
 ## Test
 `audit/cases/run emptied_station_lets_a_closed_session_serve emptied_station_forgets_an_owner emptied_station_forgets_a_save`. Line numbers above are those of `193c9407`.
+Also `old_station_lets_a_closed_session_serve`.

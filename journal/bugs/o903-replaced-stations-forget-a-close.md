@@ -1,4 +1,4 @@
-Open. **O903: Replacing or revoking a site's stations lets a closed session serve beside its copy.**
+Fixed. **O903: Replacing or revoking a site's stations lets a closed session serve beside its copy.**
 
 **Promise.** Q88, Q99. stations.md admits that "whatever only it had noted is forgotten", which arguably covers the second form. In the first, both had the close, and each replacement ran beside a station that had it.
 
@@ -14,6 +14,13 @@ With no station left, everything counts as noted (`crates/protocol/src/source/st
 **Fix to try.** Have `add-stations` copy every record from the site's other stations. Refuse to revoke a site's last station without a flag.
 
 Found by a tester who followed up others' leads.
+
+## Fix
+A new station copies the others' records, and again once it is listed. `revoke station` refuses a site's last station, and one that is still being copied.
+A site whose stations have all been revoked in some other way shows nothing. A close is still forgotten if every station that had it dies before another has copied it.
+
+## Cost
+A site can no longer go back to having no stations.
 
 ## Test
 `audit/cases/run replaced_stations_forget_a_close`. Line numbers above are those of `193c9407`.

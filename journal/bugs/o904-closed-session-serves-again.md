@@ -1,4 +1,4 @@
-Open. **O904: A closed session serves again.**
+Fixed. **O904: A closed session serves again.**
 
 **Promise:** Q88, Q99.
 
@@ -13,6 +13,15 @@ Open. **O904: A closed session serves again.**
 **Fix to try:** `any` to `all`; exit with 1 from a close until every station has it; no whole coverage without `init`.
 
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+The first form now waits for an operator, by the fix of [R901](r901-one-station-hides-a-rollback.md).
+The guess about the second was wrong. `resume` took any mark as proof that a station would know of a close, but an emptied station takes a mark from the very disks that were put back. It now needs a whole record.
+
+A close that only one station has recorded can still be undone if that station is put back on an old disk together with the hosts. That is what is left of R901.
+
+## Cost
+If every station has lost its record while hosts that could hold a copy are silent, `resume --accept-loss` also needs `--copy-will-never-run`.
 
 ## Test
 `audit/cases/run closed_session_serves_again`. Line numbers above are those of `193c9407`.

@@ -1,4 +1,4 @@
-Open. **R901: One station's fault, or none, hides a rollback.**
+Partly fixed. **R901: One station's fault, or none, hides a rollback.**
 
 **Promise:** Q1, Q5, Q7, Q25, Q30, B12.
 
@@ -18,5 +18,15 @@ Open. **R901: One station's fault, or none, hides a rollback.**
 
 Found by a review of the code and the journal, and then reproduced.
 
+## Fix
+A recovery asks for the operator's word unless every station that any record lists has a whole record. Only an announcement, or a refill by a source with its lease, makes one whole. [whole-records.md](../whole-records.md) has the design.
+That fixes the five forms with an emptied or revoked station.
+
+Still open, with no fix tried: a station's disk that is old, one that was once not mounted, and a mark that was shown before its sync. They need both stations to note, an explicit first start, and a sync before each answer.
+
+## Cost
+A power cut that also empties or damages a station's disk, or after which a station is revoked, needs `cluster add-stations --disks-are-current`.
+
 ## Test
 `audit/cases/run one_station_hides_a_rollback`. Line numbers above are those of `193c9407`.
+Also the story `a_station_that_was_down_does_not_speak_for_one_that_is_emptied_or_revoked`.

@@ -1,4 +1,4 @@
-Open. **R903: A new effect gets a used key, and the app the old answer.**
+Partly fixed. **R903: A new effect gets a used key, and the app the old answer.**
 
 **Promise:** Q3, Q58, Q61, Q64.
 
@@ -13,6 +13,11 @@ Open. **R903: A new effect gets a used key, and the app the old answer.**
 **Fix to try:** that of `one_station_hides_a_rollback`. Independently, put the recovery's generation in the keys of effects made after it, and send no new effect until a service that has ever given a position gives one again.
 
 Found by a review of the code and the journal, and then reproduced.
+
+## Fix
+With an emptied station the recovery now waits, by the fix of [R901](r901-one-station-hides-a-rollback.md).
+
+Still open: if that station is put back with the hosts, nobody sees the rollback, and the key is used again (`the_station_is_put_back_too`).
 
 ## Test
 `audit/cases/run effect_key_is_used_again`. Line numbers above are those of `193c9407`.

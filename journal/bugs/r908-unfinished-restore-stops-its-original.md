@@ -18,9 +18,9 @@ By my reading, any copy that cannot be recovered (say, one of its hosts is dead)
 Found by the tester who checked clients' records under faults.
 
 ## Fix
-A host with a copy that has not been recovered asks the copy's stations which epoch it has owned. It believes them if each has the copy's record from its founding or from a source. Ignoring such copies altogether would have been simpler, but would let an original run beside its copy once the stations had forgotten the restore.
+A host with a copy that has not been recovered asks the copy's stations which epoch it has owned. It believes them if all answer, and one has the copy's record from its founding or from a source. Ignoring such copies altogether would have been simpler, but would let an original run beside its copy once the stations had forgotten the restore.
 
-Still open: a host that is out of range of the copy's site, or whose stations have lost that record, reports the copy as ahead, and the message does not name the copy.
+Still open: a host that is out of range of the copy's site, or whose stations have all lost that record, reports the copy as ahead, and the message does not name the copy.
 
 ## Cost
 A read from each station, at most five times a second, while the original is being recovered.

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from . import machine
-from .outcomes import need, wait_for
+from .outcomes import demand, need, wait, wait_for
 
 if TYPE_CHECKING:
     from .cluster import Cluster
@@ -91,6 +91,12 @@ class Stations:
             if self.file(name, "backup").exists():
                 self.file(name, "backup").rename(self.data(name))
         self.start(*self.names)
+
+    def vouch_for_disks(self, session: str) -> None:
+        """A recovery must ask for the operator's word if a station has lost its record. That word accepts no loss."""
+        asks = wait(lambda: "--disks-are-current" in (self.cluster.show(session).get("waits_for") or ""), 15, 0.3)
+        demand(asks, f"the session waits for {self.cluster.show(session).get('waits_for')}, and not for the operator's word")
+        self.cluster.operate("cluster", "add-stations", "--disks-are-current", "--stations", "1")
 
     def signal(self, number: int, *names: str) -> None:
         for name in names:

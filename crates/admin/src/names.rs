@@ -224,10 +224,10 @@ impl Operator {
         self.gap_around(survey, &Records::default(), session).filter(|gap| !gap.has_stations)
     }
 
-    /// Where a tombstone of the session can hide, or a restored copy. A station with its mark would know of those.
+    /// Where a tombstone of the session can hide, or a restored copy. A station with its whole record would know of those.
     pub fn gap_hiding_an_end(&mut self, survey: &Survey, session: &SessionSurvey) -> Option<Gap> {
         let records = self.read_records(Wanted::Sessions(vec![session.id()]));
-        if records.has_mark(session.id()) {
+        if records.has_whole_record(session.id()) {
             return None;
         }
         self.gap_around(survey, &records, session).or_else(|| self.gaps(survey, &records).pop())

@@ -1,6 +1,6 @@
 //! Reading and adding to the facts that stations keep of sessions.
 //!
-//! Stations never talk to each other, and any one may have missed or forgotten something. So every answer here is what
+//! Any one station may have missed or forgotten something. So every answer here is what
 //! several say together, and names those that were silent.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,8 +49,9 @@ impl Records {
         self.sessions().remove(&session)
     }
 
-    pub(super) fn has_mark(&self, session: SessionId) -> bool {
-        self.highest_mark(session).is_some()
+    /// A mark alone does not show this, since an emptied station takes one from the hosts' disks.
+    pub(super) fn has_whole_record(&self, session: SessionId) -> bool {
+        self.records().any(|(id, record)| *id == session && record.mark.is_some() && record.is_whole())
     }
 
     fn highest_mark(&self, session: SessionId) -> Option<Rank> {
@@ -123,9 +124,7 @@ impl Operator {
             let Some(answer) = answer else { continue };
             let own: BTreeMap<_, _> =
                 answer.records.iter().map(|(session, it)| (*session, &it.facts)).collect();
-            // A station that has forgotten may have had a later rejection than the others, and must go on showing that.
-            let shared =
-                merged.iter().map(|(&session, it)| (session, Facts { last_rejected: None, ..it.clone() }));
+            let shared = merged.iter().map(|(&session, it)| (session, it.for_another_station()));
             let lacks = |(session, facts): &(SessionId, Facts)| {
                 facts.label.as_ref().is_some_and(|it| it.site == station.site)
                     && own.get(session).is_none_or(|it| !it.include(facts))

@@ -22,12 +22,15 @@ pub enum StationCall {
     Request(StationRequest),
     /// From now on the station gives its present version to any host that lacks it. Answered with `Info`.
     SpreadConfiguration,
+    /// Asks whether it has copied the records of its site's station with this number.
+    HasCopied(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StationReply {
     Info(StationInfo),
     Answer(StationAnswer),
+    HasCopied(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +81,14 @@ impl Operator {
 
     pub fn info_of_stations(&mut self, stations: &[StationId]) -> Vec<Result<StationInfo, OperatorError>> {
         self.info_after(stations, &StationCall::Info)
+    }
+
+    /// Whether `station` answers, and so does another of its site, but none of those has copied its records yet.
+    pub fn is_being_copied(&mut self, station: StationId) -> bool {
+        let others = Vec::from_iter(self.stations_at(station.site).into_iter().filter(|&it| it != station));
+        let has_copied = |reply| if let StationReply::HasCopied(has) = reply { Some(has) } else { None };
+        let answers = self.call_stations(&others, &StationCall::HasCopied(station.number), has_copied);
+        answers.into_iter().flatten().max() == Some(false) && self.info_of_stations(&[station])[0].is_ok()
     }
 
     pub(super) fn info_after(

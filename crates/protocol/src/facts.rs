@@ -92,6 +92,11 @@ impl Facts {
         self.last_rejected = self.last_rejected.max(other.last_rejected);
     }
 
+    /// A station that has forgotten may have had a later rejection than the others, and must go on showing that.
+    pub fn for_another_station(&self) -> Self {
+        Self { last_rejected: None, ..self.clone() }
+    }
+
     /// Whether merging `other` would change nothing.
     pub fn include(&self, other: &Self) -> bool {
         let mut merged = self.clone();

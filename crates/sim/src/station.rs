@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::{HostId, Input, StationAction, StationId, StationInput, Time};
+use statite_protocol::{HostId, Input, SessionId, StationAction, StationId, StationInput, Time};
 use statite_simhost::{Alarm, SimulatedStation, StationDisk};
 use statite_sky::CellId;
 
@@ -48,6 +48,21 @@ impl World {
         }
     }
 
+    pub(crate) fn configure_station(&mut self, number: usize) {
+        let listed = self.stations.iter().map(|it| it.number).collect();
+        let station = &mut self.stations[number];
+        station
+            .process
+            .handle(Time::at(self.agenda.now()), StationInput::Site { own: station.number, listed });
+    }
+
+    pub(crate) fn announce(&mut self, session: SessionId) {
+        for number in 0..STATIONS {
+            self.configure_station(number);
+            self.stations[number].process.announce(Time::at(self.agenda.now()), HostId(0), session);
+        }
+    }
+
     pub(crate) fn on_station_event(&mut self, number: usize, event: StationEvent) -> Checked {
         let (now, station) = (self.agenda.now(), &mut self.stations[number]);
         if station.frozen_until > now {
@@ -61,8 +76,9 @@ impl World {
             StationEvent::Sync => {}
             StationEvent::Look => {
                 self.agenda.after(LOOK_EVERY, Event::Station { station: number, event });
+                self.configure_station(number);
                 let hosts = self.network.in_range().iter().map(|&host| (host.in_cell(CellId(0)), host));
-                station.process.handle(Time::at(now), StationInput::InReach(hosts.collect()));
+                self.stations[number].process.handle(Time::at(now), StationInput::InReach(hosts.collect()));
             }
             StationEvent::Message { to, .. } if to != station.number => return Ok(()),
             StationEvent::Message { from, message, .. } => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use statite_protocol::wire::HostMessage;
+use statite_protocol::wire::{HostMessage, StationRequest};
 use statite_protocol::{SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time};
 
 pub type StationDisk = BTreeMap<SessionId, StationRecord>;
@@ -54,6 +54,14 @@ impl<P: Clone> SimulatedStation<P> {
     pub fn cut_power(&mut self) {
         self.unsynced.clear();
         self.kill();
+    }
+
+    /// What an operator does before a session is founded, including the wait for the sync. Call it while it is idle.
+    pub fn announce(&mut self, now: Time, from: P, session: SessionId) {
+        let request = StationRequest::Announce(session, Box::default());
+        self.handle(now, StationInput::Operator { from, request });
+        self.poll(now);
+        self.poll(now + self.sync_time);
     }
 
     pub fn is_up(&self) -> bool {

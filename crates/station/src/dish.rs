@@ -56,10 +56,10 @@ impl Dish {
     }
 
     fn serve(&mut self, witness: &Witness) -> Result<(), StationError> {
-        let (mut events, mut inputs) = (Vec::new(), Vec::new());
+        let (mut events, mut inputs) = (Vec::new(), vec![self.site()]);
         while let Some(actions) = witness.exchange(inputs.drain(..)) {
             actions.into_iter().for_each(|action| self.send(action));
-            self.follow_changes(witness)?;
+            self.follow_changes(witness, &mut inputs)?;
             let until = self.uplinks.iter_mut().map(Uplink::flush).chain([self.report_reach_at]).min();
             wait_any(&mut Vec::from_iter(self.uplinks.iter_mut().map(|it| &mut it.endpoint)), until);
             for cell in CellId::all(self.uplinks.len() as u16) {
@@ -69,6 +69,11 @@ impl Dish {
             inputs.extend(self.reach_if_due());
         }
         Ok(())
+    }
+
+    fn site(&self) -> StationInput<Sender> {
+        let listed = self.cluster.file.stations_at(self.id.site);
+        StationInput::Site { own: self.id.number, listed: listed.map(|it| it.number).collect() }
     }
 
     fn reach_if_due(&mut self) -> Option<StationInput<Sender>> {
@@ -101,6 +106,10 @@ impl Dish {
                     StationCall::SpreadConfiguration => {
                         self.uplinks.iter_mut().for_each(Uplink::spread_configuration);
                         self.reply(from, StationReply::Info(self.info(witness)));
+                        None
+                    }
+                    StationCall::HasCopied(other) => {
+                        self.reply(from, StationReply::HasCopied(witness.has_copied(other)));
                         None
                     }
                     StationCall::Info => {
@@ -152,7 +161,11 @@ impl Dish {
         }
     }
 
-    fn follow_changes(&mut self, witness: &Witness) -> Result<(), StationError> {
+    fn follow_changes(
+        &mut self,
+        witness: &Witness,
+        inputs: &mut Vec<StationInput<Sender>>,
+    ) -> Result<(), StationError> {
         let (credential, newest) = (witness.credential(), self.cluster.newest());
         if credential != self.credential {
             self.uplinks.iter().for_each(|uplink| uplink.renew(credential.clone()));
@@ -161,6 +174,7 @@ impl Dish {
         if newest.configuration.stamp != self.cluster.configuration.stamp {
             self.cluster = newest;
             self.take_configuration()?;
+            inputs.push(self.site());
         }
         Ok(())
     }

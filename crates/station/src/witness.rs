@@ -185,6 +185,10 @@ impl Witness {
         self.lock().station.records().len()
     }
 
+    pub(crate) fn has_copied(&self, other: u32) -> bool {
+        self.lock().station.has_copied(other)
+    }
+
     pub(crate) fn is_disk_stalled(&self) -> bool {
         let state = self.lock();
         !state.is_running || state.station.is_disk_stalled(self.now())

@@ -37,13 +37,12 @@ impl StationFacts {
         self.answers.values().any(|facts| facts.end != End::Open)
     }
 
-    /// The newest epoch that the session has owned or given up, or zero if it has owned none. `None` unless each of these
-    /// stations has its record from the founding or from a source, and not only from what hosts' disks hold.
+    /// The newest epoch that the session has owned or given up, or zero if it has owned none. An owner is recorded at
+    /// every station. So all of these must have answered, and one must have its record from the founding or from a source,
+    /// and not only from what hosts' disks hold.
     pub fn epoch(&self, stations: impl Iterator<Item = u32>) -> Option<u64> {
-        let epoch = |station| {
-            let facts = self.answers.get(&station).filter(|it| it.last_rejected.is_some())?;
-            Some(facts.owner.map_or(0, |it| it.epoch))
-        };
-        stations.map(epoch).collect::<Option<Vec<_>>>()?.into_iter().max()
+        let answers: Vec<_> = stations.map(|it| self.answers.get(&it)).collect::<Option<_>>()?;
+        let newest = answers.iter().map(|facts| facts.owner.map_or(0, |it| it.epoch)).max();
+        newest.filter(|_| answers.iter().any(|facts| facts.last_rejected.is_some()))
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Node;
 use super::replica::Replica;
-use crate::wire::{FromStation, PeerBody, ToStation};
+use crate::wire::{FromStation, HostRequest, PeerBody, ToStation};
 use crate::{Action, End, HostId, SessionId, StationId, StationList, StationRecord, Time};
 
 /// How long a host is passed a station's answers after it last asked.
@@ -33,6 +33,11 @@ impl Node {
         let (session, record) = match message {
             FromStation::Record { session, record } => (session, *record),
             FromStation::Poll(poll) => return self.on_poll(now, from, *poll),
+            FromStation::ForStation(number, message) => {
+                let request = HostRequest::FromStation(from.number, message);
+                let message = ToStation { session: SessionId::default(), request };
+                return self.host.act(Action::SendToStation { to: StationId { number, ..from }, message });
+            }
         };
         let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
         for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {

@@ -19,6 +19,9 @@ pub(super) struct StationLink {
     pub shows_loss: bool,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
+    pub answered_at: Option<Time>,
+    /// Since when its answers have shown a record that is not [whole](StationRecord::is_whole).
+    pub needs_refill_since: Option<Time>,
     /// When it was first asked since its last answer.
     unanswered_since: Option<Time>,
     /// The host that brought the last answer, unless that came directly.
@@ -35,6 +38,8 @@ impl StationLink {
             highest_mark: None,
             shows_loss: false,
             asked_at: None,
+            answered_at: None,
+            needs_refill_since: None,
             unanswered_since: None,
             relay: None,
             tried: (0, Time::ZERO),
@@ -56,9 +61,16 @@ impl StationLink {
         self.asked_at = Some(ctx.now);
     }
 
-    pub fn on_answer(&mut self, record: StationRecord, relay: Option<HostId>) {
+    pub fn on_answer(&mut self, now: Time, record: StationRecord, relay: Option<HostId>) {
+        self.answered_at = Some(now);
+        self.needs_refill_since = (!record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
         self.highest_mark = self.highest_mark.max(record.mark);
         (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
+    }
+
+    /// For how long it has been unable to note.
+    pub fn useless_for(&self, now: Time) -> Duration {
+        self.unanswered_for(now).max(now.since(self.needs_refill_since.unwrap_or(now)))
     }
 
     pub fn unanswered_for(&self, now: Time) -> Duration {

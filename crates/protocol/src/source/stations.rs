@@ -1,5 +1,7 @@
 //! What a source asks of its site's stations: to note its commits, or to grant its recovery.
 
+mod refill;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ pub(super) struct Stations {
     links: BTreeMap<u32, StationLink>,
     /// See [`StationRecord::is_relied_on`].
     relied_on: BTreeSet<u32>,
+    /// The site has never had a station. One whose stations are all revoked shows nothing, since they may have had a close.
+    has_never_had_any: bool,
     /// The other hosts that are in range, and so can relay.
     pub in_range: Vec<HostId>,
     /// Where the log ended when this term began. An earlier commit is no mark, since a dead log that lacks it can have a
@@ -66,7 +70,7 @@ pub(super) enum Marks {
     Ahead(Vec<StationId>),
     /// These have yet to answer, and any of them might have.
     Unread(Vec<StationId>),
-    /// None that is relied on has a mark.
+    /// None that is relied on has a mark, or one that may have noted more has lost its record or been revoked.
     Missing,
     /// The log holds every mark.
     Held,
@@ -81,6 +85,7 @@ impl Stations {
             site,
             links: BTreeMap::new(),
             relied_on: founding.collect(),
+            has_never_had_any: false,
             in_range: Vec::new(),
             inherited: consensus.end().index - 1,
             committed: None,
@@ -111,6 +116,7 @@ impl Stations {
         let list = &ctx.host.stations;
         list.at(self.site).for_each(|number| self.add(number));
         self.links.retain(|_, link| !list.revoked.contains(&link.id));
+        self.has_never_had_any = self.links.is_empty() && !list.revoked.iter().any(|it| it.site == self.site);
         // Every earlier station has been revoked, so none is left to list this one.
         self.relied_on.extend(self.links.keys().next());
     }
@@ -127,7 +133,7 @@ impl Stations {
         relay: Option<HostId>,
     ) {
         let Some(link) = self.links.get_mut(&from.number).filter(|link| link.id == from) else { return };
-        link.on_answer(record.clone(), relay);
+        link.on_answer(ctx.now, record.clone(), relay);
         if record.is_relied_on {
             self.relied_on.extend(record.stations.iter().chain([&from.number]));
         }
@@ -162,7 +168,7 @@ impl Stations {
     }
 
     pub fn is_noted(&self, rank: Rank) -> bool {
-        self.links.is_empty() || self.ranks.noted >= Some(rank)
+        self.has_never_had_any || self.ranks.noted >= Some(rank)
     }
 
     /// Whether anything at all has been noted in this term.
@@ -173,7 +179,7 @@ impl Stations {
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
-        self.links.is_empty() || self.effects.noted >= effect
+        self.has_never_had_any || self.effects.noted >= effect
     }
 
     /// A station passes nothing on until it has a mark, so one that has lost its own must not wait for the next second.
@@ -183,10 +189,11 @@ impl Stations {
 
     /// All of them, if none is answering. Nothing is then shown.
     pub fn all_silent(&self, now: Time) -> Option<Vec<StationId>> {
-        let mut useful =
-            self.links.values().filter(|link| self.relied_on.contains(&link.id.number)).peekable();
-        useful.peek()?;
-        useful.map(|link| (link.unanswered_for(now) > SILENT_AFTER).then_some(link.id)).collect()
+        if self.has_never_had_any {
+            return None;
+        }
+        let useful = self.links.values().filter(|link| self.relied_on.contains(&link.id.number));
+        useful.map(|link| (link.useless_for(now) > SILENT_AFTER).then_some(link.id)).collect()
     }
 
     /// The latest generation that any station has granted. A crew of an earlier one is shut out.
@@ -233,6 +240,8 @@ impl Stations {
                     is_awaited
                         || is_unanswered
                         || self.late_grant(link).is_some()
+                        || link.needs_refill_since.is_some()
+                        || self.holds_up_a_refill(link)
                         || self.prompted.contains(&number)
                         || record.as_ref().is_some_and(is_untold)
                 }
@@ -246,10 +255,16 @@ impl Stations {
             if let Some(grant) = self.late_grant(&self.links[&number]) {
                 self.send(ctx, number, grant);
             }
+            // Without its lease, a source may lack commits that a later one has shown.
+            if let Some(refill) =
+                self.refill_for(&self.links[&number]).filter(|_| consensus.has_lease(ctx.now))
+            {
+                self.send(ctx, number, HostRequest::Refill(refill.into()));
+            }
             let request = self.committed.map_or(HostRequest::Read, |rank| HostRequest::Note {
                 rank,
                 last_effect: self.committed_effects,
-                stations: self.links.keys().copied().collect(),
+                stations: self.list_for(number),
                 is_relied_on: self.relied_on.contains(&number),
             });
             self.prompted.remove(&number);
@@ -277,6 +292,7 @@ impl Stations {
             _ if !self.records().any(|(_, record)| record.is_some_and(|it| it.is_relied_on)) => {
                 Marks::Missing
             }
+            _ if self.has_lost_a_record() => Marks::Missing,
             _ => Marks::Held,
         }
     }

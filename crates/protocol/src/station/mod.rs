@@ -4,6 +4,7 @@
 //! sessions has got before anyone is shown that, and every recovery needs its grant. [`record`] has the rules. This file
 //! makes sure that nothing is answered before the disk has what the answer promises.
 
+mod catch_up;
 #[cfg(test)]
 mod facts_tests;
 mod list;
@@ -13,11 +14,12 @@ mod refill;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use statite_sky::ProcessId;
 
+use self::catch_up::Site;
 pub use self::list::StationList;
 pub use self::record::StationRecord;
 use self::refill::Refill;
@@ -42,6 +44,11 @@ pub enum StationInput<P> {
     },
     /// The hosts' processes to which the station is connected. Give it once a second, and whenever one connects.
     InReach(Vec<(ProcessId, P)>),
+    /// The station's own number, and those that the configuration lists for its site. Give it first, and at any change.
+    Site {
+        own: u32,
+        listed: BTreeSet<u32>,
+    },
     /// Every write up to this ticket is on disk.
     Synced(Ticket),
 }
@@ -90,6 +97,7 @@ pub struct Station<P> {
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
     refill: Refill<P>,
+    site: Site,
 }
 
 impl<P: Clone> Station<P> {
@@ -98,6 +106,7 @@ impl<P: Clone> Station<P> {
         let records = BTreeMap::from_iter(records);
         Self {
             refill: Refill::new(&records),
+            site: Site::default(),
             records,
             changed: BTreeMap::new(),
             ticket: Ticket(1),
@@ -116,12 +125,29 @@ impl<P: Clone> Station<P> {
                 self.promised.retain(|_, written| *written > ticket);
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
+            StationInput::Site { own, listed } => {
+                if !listed.contains(&own) {
+                    self.refill.allow_for_earlier_sessions();
+                }
+                self.site.follow_list(own, listed);
+            }
             _ if self.is_disk_stalled(now) => {}
             StationInput::Host {
                 message: ToStation { request: HostRequest::Holdings(holdings), .. },
                 ..
             } => {
                 self.on_holdings(now, *holdings);
+            }
+            StationInput::Host {
+                from,
+                message: ToStation { request: HostRequest::FromStation(other, message), .. },
+            } => self.on_catch_up(from, other, *message),
+            // A recovery hears from every station itself.
+            StationInput::Host { from, message }
+                if !self.site.is_current(message.session)
+                    && !matches!(message.request, HostRequest::Read | HostRequest::Grant { .. }) =>
+            {
+                self.ask_other_stations_about(message.session, &from);
             }
             StationInput::Host { from, message: ToStation { session, request } } => {
                 let record = self.update(session, |record| record.apply(session, request)).into();
@@ -132,7 +158,10 @@ impl<P: Clone> Station<P> {
                 );
             }
             StationInput::Operator { from, request } => self.operate(now, from, request),
-            StationInput::InReach(hosts) => self.on_in_reach(now, hosts),
+            StationInput::InReach(hosts) => {
+                hosts.iter().for_each(|(_, host)| self.ask_other_stations(host));
+                self.on_in_reach(now, hosts);
+            }
         }
     }
 
@@ -140,7 +169,8 @@ impl<P: Clone> Station<P> {
     /// Carry out the next poll's actions before giving it.
     pub fn pass(&mut self, now: Time, session: SessionId, message: HostMessage) -> Option<HostMessage> {
         let HostMessage::ToNote { rank, message } = message else { return Some(message) };
-        if self.is_disk_stalled(now) || self.promised.contains_key(&session) {
+        if self.is_disk_stalled(now) || self.promised.contains_key(&session) || !self.site.is_current(session)
+        {
             return None;
         }
         // A first mark comes from a source's own note, which it sends as soon as it hears the client.

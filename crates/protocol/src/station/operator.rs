@@ -13,7 +13,17 @@ impl<P: Clone> Station<P> {
             StationRequest::Announce(session, facts) => {
                 let name = facts.label.as_ref().map(|it| it.name.clone()).unwrap_or_default();
                 self.refill.expect(session);
-                self.update(session, |record| record.facts.merge(*facts));
+                if !self.records.contains_key(&session) {
+                    self.site.begin(session);
+                }
+                let listed = self.site.listed.clone();
+                self.update(session, |record| {
+                    record.facts.merge(*facts);
+                    // Nothing has been shown yet, so the record is whole.
+                    if record.mark.is_none() {
+                        record.stations.extend(listed);
+                    }
+                });
                 self.refill.hear_of(now, session);
                 self.poll_hosts(now);
                 Wanted::Named(name)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::HostRequest;
+use crate::wire::{HostRequest, Refill};
 use crate::{End, Facts, Rank, Seq, SessionId, Term};
 
 /// The default is the record of a session that the station has never heard of, or has forgotten.
@@ -17,7 +17,7 @@ pub struct StationRecord {
     /// The last effect that a source of the mark's generation may have sent. Its key must not be used again.
     pub last_effect: Seq,
     /// The numbers of all the site's stations that a source has known. A recovery asks them too, even if its hosts
-    /// have a configuration from before they were added.
+    /// have a configuration from before they were added. Empty until the record is [whole](Self::is_whole).
     pub stations: BTreeSet<u32>,
     /// Every recovery will ask this station, so what it has noted may be shown. One that was added is relied on once an
     /// earlier station lists it.
@@ -31,14 +31,45 @@ impl StationRecord {
         self.is_relied_on && self.generation == rank.generation && self.mark >= Some(rank)
     }
 
+    /// Whether it has all that this station has ever answered for, unless its disk is old. It has been kept since the
+    /// session was announced, or a source has refilled it.
+    pub fn is_whole(&self) -> bool {
+        self.is_relied_on || !self.stations.is_empty()
+    }
+
+    /// For a record of which a later version may have been lost. Its mark still refuses a shorter log.
+    pub fn require_refill(&mut self) {
+        self.is_relied_on = false;
+        self.stations.clear();
+    }
+
+    /// Takes in another station's record. That makes nothing whole, since this station may have noted more. Nor does it
+    /// copy a grant, which each station must judge by its own mark.
+    pub(super) fn merge(&mut self, session: SessionId, other: Self) {
+        if other.is_relied_on && other.mark.is_some_and(|mark| self.note(session, mark)) {
+            self.last_effect = self.last_effect.max(other.last_effect);
+        }
+        self.facts.merge(other.facts.for_another_station());
+    }
+
     pub(super) fn apply(&mut self, session: SessionId, request: HostRequest) {
         match request {
-            HostRequest::Read | HostRequest::Holdings(_) => {}
+            HostRequest::Read | HostRequest::Holdings(_) | HostRequest::FromStation(..) => {}
             HostRequest::Note { rank, last_effect, mut stations, is_relied_on } => {
                 if self.note(session, rank) {
                     self.last_effect = self.last_effect.max(last_effect);
-                    self.stations.append(&mut stations);
-                    self.is_relied_on |= is_relied_on;
+                    if self.is_whole() {
+                        self.stations.append(&mut stations);
+                        self.is_relied_on |= is_relied_on;
+                    }
+                }
+            }
+            HostRequest::Refill(refill) => {
+                let Refill { rank, last_effect, stations, revoked, is_relied_on, facts } = *refill;
+                self.facts.merge(facts);
+                if self.takes_notes_of(rank.generation) {
+                    self.stations = &(&self.stations | &stations) - &revoked;
+                    self.apply(session, HostRequest::Note { rank, last_effect, stations, is_relied_on });
                 }
             }
             HostRequest::Grant { generation, rank, accepts_loss } => {
@@ -48,7 +79,8 @@ impl StationRecord {
             }
             HostRequest::Facts { generation, mut facts } => {
                 // A close is recorded before it is logged, so this is the last chance to stop one.
-                if generation < self.generation || (self.facts.is_saved && !facts.is_saved) {
+                let may_miss_a_save = (self.facts.is_saved || !self.is_whole()) && !facts.is_saved;
+                if generation < self.generation || may_miss_a_save {
                     facts.end = End::Open;
                 }
                 self.facts.merge(*facts);
@@ -58,13 +90,17 @@ impl StationRecord {
 
     /// Returns whether the note is accepted.
     pub(super) fn note(&mut self, session: SessionId, rank: Rank) -> bool {
-        // The mark may be the only proof that a recovery which other stations granted has lost something.
-        let needs_grant = self.is_relied_on && rank.generation > self.generation;
-        let is_accepted = rank.generation >= self.generation && !needs_grant && !self.facts.shut_out(session);
+        let is_accepted = self.takes_notes_of(rank.generation) && !self.facts.shut_out(session);
         if is_accepted {
             self.raise_mark(rank);
         }
         is_accepted
+    }
+
+    fn takes_notes_of(&self, generation: Term) -> bool {
+        // The mark may be the only proof that a recovery which other stations granted has lost something.
+        let needs_grant = self.is_relied_on && generation > self.generation;
+        generation >= self.generation && !needs_grant
     }
 
     /// What an accepted note does to the record. Most writes to a station's disk say only that this has happened.
@@ -84,8 +120,8 @@ impl StationRecord {
     /// Whether nothing may be shown on this record's word until its change from `earlier` is synced. That leaves out
     /// facts, and the rise of an existing mark.
     pub(super) fn has_new_promise(&self, earlier: &Self) -> bool {
-        let promises = |it: &Self| (it.generation, it.mark.is_some(), it.stations.len(), it.is_relied_on);
-        promises(self) != promises(earlier)
+        let promises = |it: &Self| (it.generation, it.mark.is_some(), it.is_relied_on);
+        promises(self) != promises(earlier) || self.stations != earlier.stations
     }
 
     /// The crew is left out. It changes at every handover, and only says whom to ask about a silent session.

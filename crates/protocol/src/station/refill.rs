@@ -52,6 +52,11 @@ impl<P> Refill<P> {
         self.announced.iter_mut().for_each(|announced| _ = announced.insert(session));
     }
 
+    /// A station that is being added is younger than its site.
+    pub fn allow_for_earlier_sessions(&mut self) {
+        self.announced = None;
+    }
+
     /// Takes a record that is new or has changed.
     pub fn track(&mut self, session: SessionId, StationRecord { mark, facts, .. }: &StationRecord) {
         if mark.is_none() && facts.label.is_none() {

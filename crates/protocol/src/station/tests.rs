@@ -29,8 +29,12 @@ fn sync(station: &mut Station<()>) -> Vec<StationAction<()>> {
     poll(station, ms(0))
 }
 
+fn announced() -> Station<()> {
+    Station::new([(SESSION, StationRecord { stations: [1].into(), ..StationRecord::default() })])
+}
+
 fn marked_at(index: u64) -> Station<()> {
-    let mut station = Station::new([]);
+    let mut station = announced();
     send(&mut station, ms(0), note(rank(Term(0), index)));
     sync(&mut station);
     station
@@ -43,8 +47,20 @@ fn passes(station: &mut Station<()>, now: Time, rank: Rank) -> bool {
 }
 
 #[test]
+fn after_a_start_only_a_new_session_is_noted_before_the_other_station_is_heard() {
+    for (mut station, is_new) in [(announced(), false), (Station::new([]), true)] {
+        station.handle(ms(0), StationInput::Site { own: 1, listed: [1, 2].into() });
+        let request = StationRequest::Announce(SESSION, Box::default());
+        station.handle(ms(0), StationInput::Operator { from: (), request });
+        send(&mut station, ms(0), note(rank(Term(0), 5)));
+        sync(&mut station);
+        assert_eq!(passes(&mut station, ms(0), rank(Term(0), 6)), is_new);
+    }
+}
+
+#[test]
 fn a_first_mark_and_a_grant_are_synced_before_the_answer_and_a_later_mark_is_only_written() {
-    let (mut station, first) = (Station::new([]), rank(Term(0), 5));
+    let (mut station, first) = (announced(), rank(Term(0), 5));
     let grant = HostRequest::Grant { generation: Term::FIRST_GENERATION, rank: first, accepts_loss: false };
     for request in [note(first), grant] {
         let actions = send(&mut station, ms(0), request);
@@ -88,7 +104,7 @@ fn what_is_passed_is_written_first_and_a_late_message_lowers_no_mark() {
 
 #[test]
 fn a_station_passes_nothing_until_it_is_relied_on() {
-    let (mut station, rank) = (Station::new([]), rank(Term(0), 5));
+    let (mut station, rank) = (announced(), rank(Term(0), 5));
     assert!(!passes(&mut station, ms(0), rank));
     for is_relied_on in [false, true] {
         send(
@@ -141,7 +157,7 @@ fn nothing_of_an_earlier_generation_is_passed_after_a_grant_even_below_the_mark(
 
 #[test]
 fn a_longer_list_of_stations_and_being_relied_on_are_each_synced_before_the_answer() {
-    let (mut station, rank, last_effect) = (Station::new([]), rank(Term(0), 5), Seq(0));
+    let (mut station, rank, last_effect) = (announced(), rank(Term(0), 5), Seq(0));
     for (count, is_relied_on) in [(1, false), (2, false), (2, true)] {
         let note = HostRequest::Note { rank, last_effect, stations: (1..=count).collect(), is_relied_on };
         assert!(matches!(send(&mut station, ms(0), note)[..], [StationAction::Write { .. }]));

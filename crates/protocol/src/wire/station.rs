@@ -34,6 +34,35 @@ pub enum HostRequest {
     Facts { generation: Term, facts: Box<Facts> },
     /// The answer to a [`Poll`]. It is about no one session, and is not answered.
     Holdings(Box<Holdings>),
+    /// Makes the record [whole](StationRecord::is_whole).
+    Refill(Box<Refill>),
+    /// From the site's station with this number. It is about no one session.
+    FromStation(u32, Box<PeerStationMessage>),
+}
+
+/// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Refill {
+    pub rank: Rank,
+    pub last_effect: Seq,
+    pub stations: BTreeSet<u32>,
+    /// Recoveries no longer need what these had noted.
+    pub revoked: BTreeSet<u32>,
+    pub is_relied_on: bool,
+    /// What the other stations have recorded.
+    pub facts: Facts,
+}
+
+/// Between two stations of a site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerStationMessage {
+    /// For the records from this session on.
+    Ask(SessionId),
+    Page {
+        from: SessionId,
+        records: Vec<(SessionId, StationRecord)>,
+        next: Option<SessionId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +73,8 @@ pub enum FromStation {
         record: Box<StationRecord>,
     },
     Poll(Box<Poll>),
+    /// The host is to pass it on to the site's station with this number.
+    ForStation(u32, Box<PeerStationMessage>),
 }
 
 /// What a station asks and tells each host in its reach, once a second.

@@ -1,7 +1,7 @@
 //! Stations note what is shown, and grant recoveries.
 
 use statite_protocol::wire::{PeerBody, Request, Response, Resume, State};
-use statite_protocol::{ClientId, Notice, Term};
+use statite_protocol::{ClientId, End, Facts, Notice, SessionId, StationRecord, Term};
 
 use crate::stage::{Disk, Fate, Stage};
 
@@ -28,6 +28,13 @@ fn expect_reopening(stage: &mut Stage) {
     assert!(stage.now - began < 5000, "it took {} ms", stage.now - began);
 }
 
+#[track_caller]
+fn give_word_that_disks_are_current(stage: &mut Stage) {
+    stage.run(6000);
+    assert_eq!(stage.state(), Some(State::Unmarked { has_stations: true }));
+    assert_eq!(stage.seed_mark(), Response::Done);
+}
+
 fn accepting_loss() -> Resume {
     Resume { accept_loss: true, ..Resume::default() }
 }
@@ -46,6 +53,9 @@ fn without_a_note_no_client_service_or_operator_is_shown_anything() {
     stage.await_state(|it| matches!(it, State::Unnoted(silent) if silent.len() == 2));
 
     stage.start_station(1);
+    stage.expect_no_service_for(400);
+    assert!(stage.applied.is_empty());
+    stage.revoke_station(0);
     stage.expect_service();
     stage.run_until("the operator is answered", |stage| {
         stage.source().is_some_and(|source| stage.operate(source, bar.clone()) == Response::Done)
@@ -190,6 +200,9 @@ fn a_power_cut_of_everything_needs_no_client_bystander_or_service() {
         stage.restart_with(2, Disk::default());
         stage.restart_stations_with(stage.station_disks());
         emptied.into_iter().for_each(|station| stage.restart_station_with(station, Default::default()));
+        if emptied.is_some() {
+            give_word_that_disks_are_current(&mut stage);
+        }
         expect_reopening(&mut stage);
         stage.client_away = false;
         stage.expect_service();
@@ -212,7 +225,8 @@ fn a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_r
         if returns {
             stage.start_station(1)
         } else {
-            stage.revoke_station(1)
+            stage.revoke_station(1);
+            give_word_that_disks_are_current(&mut stage);
         }
         stage.expect_service();
     }
@@ -507,4 +521,70 @@ fn a_station_that_did_not_grant_a_recovery_stops_it_unless_the_log_holds_its_mar
         stage.run(2100);
         assert!(stage.mark(0).unwrap().generation > Term(0) && stage.state() == Some(State::Serving));
     }
+}
+
+/// R901.
+#[test]
+fn a_station_that_was_down_does_not_speak_for_one_that_is_emptied_or_revoked() {
+    for is_revoked in [false, true] {
+        let mut stage = Stage::serving();
+        stage.clients_at = Some(0);
+        stage.kill_station(1);
+        let old = serve_and_leave(&mut stage);
+        stage.restart_with_disks(old);
+        stage.run(20);
+        stage.start_station(1);
+        if is_revoked {
+            stage.revoke_station(0)
+        } else {
+            stage.restart_station_with(0, Default::default())
+        }
+        stage.run(6000);
+        assert_eq!(stage.state(), Some(State::Unmarked { has_stations: true }));
+    }
+}
+
+/// O902.
+#[test]
+fn a_restarted_station_lets_nothing_be_shown_until_the_other_has_been_heard_or_revoked() {
+    for (is_emptied, is_revoked) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut stage = Stage::serving();
+        stage.kill_station(1);
+        let disk = if is_emptied { Default::default() } else { stage.station_disks().remove(0) };
+        stage.restart_station_with(0, disk);
+        stage.run(3000);
+        assert!(matches!(stage.state(), Some(State::Unnoted(_))));
+        if is_revoked {
+            stage.revoke_station(1)
+        } else {
+            stage.start_station(1)
+        }
+        stage.expect_service();
+    }
+}
+
+/// O902 and O903.
+#[test]
+fn a_station_on_an_old_disk_and_a_new_one_copy_closes_that_no_host_knows() {
+    let mut stage = Stage::serving();
+    let closed =
+        StationRecord { facts: Facts { end: End::Discarded, ..Facts::default() }, ..Default::default() };
+    let sessions = (0..200).map(|it| SessionId([it; 16]));
+    let mut disks = stage.station_disks();
+    disks[1].extend(sessions.clone().map(|it| (it, closed.clone())));
+    stage.restart_stations_with(disks);
+    stage.add_station();
+    stage.run(2000);
+    for disk in stage.station_disks() {
+        assert!(sessions.clone().all(|it| disk.get(&it) == Some(&closed)));
+    }
+}
+
+#[test]
+fn a_power_cut_needs_nobody_once_a_source_has_heard_of_a_revocation() {
+    let mut stage = Stage::serving();
+    stage.revoke_station(1);
+    stage.run(1100);
+    stage.cut_power();
+    expect_reopening(&mut stage);
 }

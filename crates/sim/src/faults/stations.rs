@@ -134,6 +134,14 @@ impl World {
         self.note_stale_disks();
     }
 
+    /// Whether a station has lost its disk, and no source has made up for that since.
+    pub(crate) fn has_lost_a_record(&self, session: usize) -> bool {
+        let is_current = |number: &u32| self.stations.iter().any(|it| it.number == *number);
+        let mut records = self.stations.iter().map(|it| it.process.written(self.sessions[session].id));
+        self.faults.has_station_lost_its_disk
+            && !records.all(|it| it.is_some_and(|it| it.is_whole() && it.stations.iter().all(is_current)))
+    }
+
     /// Old disks of former members can start a second history only together with a station's.
     pub(crate) fn note_stale_disks(&mut self) {
         let has_forgotten = self.faults.has_station_lost_its_disk;

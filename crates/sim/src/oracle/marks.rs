@@ -21,7 +21,7 @@ struct Memory {
     generation: Option<Term>,
     /// Every generation that it has ever had, in the order in which it first had them.
     grants: Vec<Term>,
-    /// Its last mark in each generation, less what it has forgotten. No recovery may go back behind these.
+    /// Its last mark in each generation, less what an old disk or a power cut has taken. No recovery may go back behind these.
     binding: BTreeMap<Term, Position>,
 }
 
@@ -33,8 +33,9 @@ impl Oracle {
         memory.generation = record.map(|it| it.generation);
         memory.grants.extend(memory.generation.filter(|it| !memory.grants.contains(it)));
         let earlier = std::mem::replace(&mut memory.mark, mark);
-        if mark < earlier {
-            memory.binding.retain(|&generation, &mut end| Some(Rank { generation, end }) <= mark);
+        // A station that has lost its whole record can tell, so that excuses nothing.
+        if let Some(kept) = record.filter(|it| it.is_whole()) {
+            memory.binding.retain(|&generation, &mut end| Some(Rank { generation, end }) <= kept.mark);
         }
         let Some(Rank { generation, end }) = mark.filter(|_| mark != earlier) else { return Ok(()) };
         ensure!(

@@ -384,6 +384,8 @@ impl Oracle {
 
 #[cfg(test)]
 mod tests {
+    use statite_protocol::StationRecord;
+
     use super::*;
     use crate::terminal::tests::calm_world;
 
@@ -399,7 +401,8 @@ mod tests {
         (oracle.sink_seen, oracle.sink_keeps_position) = (oracle.end().index, sink_keeps_position);
         oracle.requests.accepted_loss = accepted.0;
         if forgets {
-            (0..2).for_each(|station| oracle.station_holds(station, None).unwrap());
+            let old = StationRecord { stations: [1, 2].into(), ..StationRecord::default() };
+            (0..2).for_each(|station| oracle.station_holds(station, Some(&old)).unwrap());
         }
         oracle.roll_back(Position::GENESIS, Term(accepted.1), has_heard_sink).is_ok()
     }
@@ -413,6 +416,14 @@ mod tests {
                 .map(|(keeps, asked, recovery)| is_passed(false, keeps, has_heard_sink, (asked, recovery)));
             assert_eq!(passed, [false, false, false, false, true]);
         }
+    }
+
+    #[test]
+    fn emptied_stations_excuse_no_loss() {
+        let mut world = calm_world();
+        let oracle = &mut world.sessions[0].oracle;
+        (0..2).for_each(|station| oracle.station_holds(station, None).unwrap());
+        assert!(oracle.roll_back(Position::GENESIS, Term(0), false).is_err());
     }
 
     #[test]

@@ -177,6 +177,7 @@ impl World {
         for number in 0..self.plan.sessions {
             let spec = self.draw_spec(number)?;
             self.sessions.push(Session::new(&spec, self.terminals.len(), &self.plan));
+            self.announce(spec.id());
             for founder in spec.founders {
                 self.operate(founder.host(), Request::Found(spec.clone()))?;
             }

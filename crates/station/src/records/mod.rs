@@ -6,8 +6,9 @@ mod format;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use statite_protocol::{SessionId, StationRecord};
 
@@ -24,14 +25,13 @@ pub(crate) type Records = BTreeMap<SessionId, StationRecord>;
 pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), StationError> {
     let (files, mut records, mut damaged) = (numbered_files(directory)?, Records::new(), Vec::new());
     for (_, path) in &files {
-        let bytes = fs::read(path).map_err(at(path))?;
+        let bytes = read_around_bad_sectors(path).map_err(at(path))?;
         let contents = format::parse(&bytes).map_err(|_| StationError::OtherFormat(path.clone()))?;
         let mut found = contents.frames.into_iter();
         if let Some(count) = contents.before_damage {
-            // What is lost may have been a later record of any of these. Their marks still refuse a shorter log, but
-            // nothing may rely on them until a running source has noted again.
+            // What is lost may have been a later record of any of these.
             found.by_ref().take(count).for_each(|frame| apply(&mut records, frame));
-            records.values_mut().for_each(|record| record.is_relied_on = false);
+            records.values_mut().for_each(StationRecord::require_refill);
             damaged.push((path.clone(), bytes));
         }
         found.for_each(|frame| apply(&mut records, frame));
@@ -54,6 +54,21 @@ pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), Stati
     file.sync()?;
     remove_before(directory, &file)?;
     Ok((records, file))
+}
+
+/// What the disk cannot read comes back as zeros, and so counts as any other damage.
+fn read_around_bad_sectors(path: &Path) -> io::Result<Vec<u8>> {
+    const PAGE: usize = 4096;
+    const EIO: i32 = 5;
+    let file = fs::File::open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    for (page, offset) in bytes.chunks_mut(PAGE).zip((0..).step_by(PAGE)) {
+        match file.read_exact_at(page, offset) {
+            Err(error) if error.raw_os_error() == Some(EIO) => page.fill(0),
+            outcome => outcome?,
+        }
+    }
+    Ok(bytes)
 }
 
 fn apply(records: &mut Records, frame: Frame) {

@@ -43,8 +43,8 @@ pub struct Args {
     wait: Duration,
     // It reopens sessions that no station can vouch for. There is no gain to measure. It is off because only the operator
     // knows whether disks were put back. Give it after an upgrade from a build without stations. See journal/stations.md.
-    /// First reopen the sessions that no station has a record of. This is your word that no host has been put back on an
-    /// older disk. If one has, acknowledged inputs may be lost
+    /// First reopen the sessions whose record some station lacks. This is your word that no host has been put back on
+    /// an older disk. If one has, acknowledged inputs may be lost
     #[arg(long)]
     disks_are_current: bool,
 }

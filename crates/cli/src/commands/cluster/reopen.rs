@@ -1,4 +1,4 @@
-//! Reopens the sessions of which no station has a mark, on the operator's word that their disks are current.
+//! Reopens the sessions whose record some station lacks, on the operator's word that their disks are current.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

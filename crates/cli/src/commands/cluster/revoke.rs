@@ -18,6 +18,7 @@ use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
 
 const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
+const COPYING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Target {
@@ -61,6 +62,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
                 file.book.stations.contains(&station) || file.revoked.stations.contains(&station),
                 "the cluster has no station {station}; `statite status` lists its stations"
             );
+            if !file.revoked.stations.contains(&station) {
+                ensure_records_outlast(&mut change.operator, station)?;
+            }
             revoked.stations.insert(station);
         }
         Target::Credential { file_or_fingerprint: it } => _ = revoked.credentials.insert(fingerprint(&it)?),
@@ -85,6 +89,21 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
     }
     out.print(json, &text);
     Ok(exit::verdict(outcome.is_success()))
+}
+
+/// Stations alone know of a close by force or a takeover while the session's crew is out of reach.
+fn ensure_records_outlast(operator: &mut Operator, station: StationId) -> Result<()> {
+    ensure!(
+        operator.stations_at(station.site) != [station],
+        "{station} is its site's last station, and nothing would be served without one. Run `statite cluster \
+         add-stations` first. To shut it out at once, revoke its credential"
+    );
+    ensure!(
+        operator.within(COPYING_TIME, |it| (!it.is_being_copied(station)).then_some(())).is_some(),
+        "no other station has finished copying the records of {station}; repeat the command later. To shut it out at \
+         once, revoke its credential"
+    );
+    Ok(())
 }
 
 fn fingerprint(text: &str) -> Result<Fingerprint> {

@@ -45,10 +45,14 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             named(stations)
         ),
         Some(State::Unmarked { has_stations: true }) => {
-            "an operator, because no station has a record of how far it had got".into()
+            "an operator, because no station has a record of how far it had got, or one has lost its record or been \
+             revoked. If no host's disk was put back, run `statite cluster add-stations --disks-are-current`".into()
         }
         Some(State::Unmarked { has_stations: false }) => {
             format!("an operator, because {} has no station to say how far it had got", session.status().site)
+        }
+        Some(State::Unnoted(stations)) if stations.is_empty() => {
+            "`statite cluster add-stations`, since every station of its site has been revoked".into()
         }
         Some(State::Unnoted(stations)) => {
             format!("{} to answer, since nothing is shown until a station has noted it", named(stations))
@@ -139,7 +143,9 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         State::AwaitsStations(_) => {
             "start each of them, on an empty disk if need be, or revoke one that is gone for good"
         }
-        State::Unnoted(_) => "start one of them, on an empty disk if need be",
+        State::Unnoted(_) => {
+            "start them. One that has restarted must first hear from another, so revoke any that is gone for good"
+        }
         State::BehindStations(_) => {
             "start its hosts on their newest disks; `session resume` says what carrying on without those would risk"
         }

@@ -48,7 +48,14 @@ impl Stage {
         self.announce_stations();
     }
 
+    /// Every station's record begins before the session is founded.
+    pub(super) fn announce_session(&mut self) {
+        let now = self.time();
+        self.stations.iter_mut().for_each(|it| it.process.announce(now, 0, self.spec.id()));
+    }
+
     fn announce_stations(&mut self) {
+        (0..self.stations.len()).for_each(|station| self.configure_station(station));
         let now = self.time();
         for node in self.hosts.iter_mut().filter_map(|host| host.node.as_mut()) {
             node.handle(now, Input::Stations(self.station_list.clone()));
@@ -64,6 +71,13 @@ impl Stage {
 
     pub fn start_station(&mut self, station: usize) {
         self.stations[station].process.start();
+        self.configure_station(station);
+    }
+
+    fn configure_station(&mut self, station: usize) {
+        let (now, own) = (self.time(), self.station_id(station).number);
+        let listed = self.station_list.at(self.spec.site).collect();
+        self.stations[station].process.handle(now, StationInput::Site { own, listed });
     }
 
     pub fn restart_station_with(&mut self, station: usize, disk: StationDisk) {
