@@ -1,14 +1,16 @@
-Fixed. **R1110: A source that sets while it runs a backlog hands over late, and its client is refused.**
+Partly fixed. **R1110: A source that sets while it runs a backlog hands over late, and its client is refused.**
 
 Found by the simulator, when new messages between stations changed the random delays of seed 24995. It has not been shown with real processes.
 
-A client returned after 35 s, 2 s before the source set. The successor replayed at half the source's speed, and so was not hot when the handover was due. Nothing was served for 0.5 s, and the client then reported a refusal, with no fault of any host.
+A client returned after 35 s, 1.2 s before the source set. The successor replayed at half the source's speed, and so was not hot when the handover was due. Nothing was served for 0.5 s, and the client then reported a refusal, with no fault of any host.
 
 ## Cause
-No follower makes a delta sync while the source runs a backlog, since it expects to catch up afterwards. That held until the source was out of range.
+No follower makes a delta sync while the source runs a backlog, since it expects to catch up afterwards. That held until the source was out of range. A copy that had been hot also waited until it was 0.8 s behind.
 
 ## Fix
 In the source's last second, a successor that is behind may make its delta sync at once. One that takes longer than a second still ends after the source has set, as for any successor that is late.
+
+Still open, by reading, and with no test: the seed's hosts always catch up by pages. Those that choose for themselves still replay a lag of under 3 s, and may hand over as late. That needs the source to slow to its successor's pace.
 
 ## Cost
 That delta sync slows a source that is busy.
