@@ -18,10 +18,9 @@ The rollback itself is R901. A service that goes by `Statite-Effect` alone can s
 
 Found by a review of the code and the journal, and then reproduced.
 
-## Fix
 With an emptied station the recovery now waits, by the fix of [R901](r901-one-station-hides-a-rollback.md).
 
-Still open: if that station is put back with the hosts, nobody sees the rollback, and the key is used again (`the_station_is_put_back_too`).
+If that station is put back with the hosts, nobody sees the rollback, but the key is new (`the_station_is_put_back_too`).
 
 ## Test
 `audit/cases/run effect_key_is_used_again`. Line numbers above are those of `193c9407`.
