@@ -48,7 +48,7 @@ Waits are half of the silence so far, so about a dozen requests are open at most
 The Idempotency-Key draft makes the value a quoted string. Statite's documents give it as `SESSION/NUMBER`, and all three services written from them here (the lab's, the audit's and the commands' tests') compare or parse exactly that.
 A service that treats the key as opaque would take `"k"` and `k` for two keys, and apply twice any effect that was unanswered at an upgrade, or is in an older save. Sending both makes a list, which neither kind accepts.
 Quoting only new sessions' keys avoids the second problem and not the first. A strict service refuses the plain key with 400, which is seen at once and applies nothing.
-So the form stays, unless a service refuses it in so many words ([O176](bugs/o176-key-without-quotes.md)). Named services have no old keys, and can quote theirs from the start.
+So the form stays ([O176](bugs/o176-key-without-quotes.md)). Named services have no old keys, and can quote theirs from the start.
 
 ## Malformed answers
 The client is `ureq`, and `trim.rs` only tidies what it would reject. A stricter library would reject more. No record says which forms were last seen to be repeated for ever, so the fix is a general one:

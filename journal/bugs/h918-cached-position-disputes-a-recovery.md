@@ -6,14 +6,15 @@ Found by a check against outside specifications and public reports.
 Every session asks for its position at one URL, and nothing forbade a cache to answer.
 
 ## Fix
-The request has `Cache-Control: no-cache, no-store`. Some caches ignore that, as Varnish does by default. So if a position comes with `Age`, which RFC 9111 requires of a cache, the host asks again with a random query.
-If the service does not know that address, the host goes back to the plain one, so that the check is not turned off unseen.
-
-The service must still send `no-store` if its cache ignores the request and sends no `Age`, or ignores queries, or if the service itself compares the whole path.
-Asking every service twice would cover the first, but would halve the time that a distant service has to object to a rollback.
+The request has `Cache-Control: no-cache, no-store`. A cache that ignores that, as Varnish does by default, still needs `no-store` from the service.
+A URL that differs each time would cover those, but services that compare the whole path would answer 404, which turns their check off unseen.
 
 ## Cost
-One more request in a recovery behind a cache.
+None.
 
 ## Tests
-`audit/cases/run H918`, and `a_position_from_a_cache_is_asked_for_again_at_a_new_address`.
+`audit/cases/run H918`.
+
+## A fix that was undone
+`b20520d0` asked again, with a random query, if a position came with `Age`. A tester read that this throws away a fresh position that proves a rollback, so old disks could serve if the second request was late. That was not run, but would be worse than this bug.
+`audit/cases/run H918` has caches with and without `Age`.

@@ -5,7 +5,6 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::io::Errno;
 use statite_protocol::{Index, Input, LeftOut, Position, SessionSpec};
 use statite_store::{Bases, Log};
 use statite_sys::Worker;
@@ -16,7 +15,6 @@ use crate::dependencies::Dependencies;
 /// Within the base directory.
 const DIRECTORY: &str = "left-out";
 const PART_BYTES: usize = 1 << 20;
-const BLOCK_BYTES: usize = 4096;
 
 pub(crate) struct LeftOutSaves {
     directory: PathBuf,
@@ -38,11 +36,7 @@ impl LeftOutSaves {
             let (session, end) = (left_out.spec.id(), left_out.end);
             let archive = Archive::at(&directory.join(format!("{session}-{}-{}", end.term, end.index)));
             let made = (archive.verify())
-                .or_else(|_| {
-                    archive.fill(|| {
-                        archive.copy_from_disk(&left_out, &log, &host).inspect_err(|_| archive.remove_files())
-                    })
-                })
+                .or_else(|_| archive.fill(|| archive.copy_from_disk(&left_out, &log, &host)))
                 .and_then(|_| [".", "..", "../.."].into_iter().try_for_each(|it| archive.sync(it)));
             match &made {
                 Ok(()) => report(&directory, &host),
@@ -78,9 +72,7 @@ impl Archive {
         let upgrades = it.bundles.iter().filter(|&&hash| it.bundles.len() > 1 || Some(hash) != first);
         let bundles = upgrades.map(|&hash| (upgrade_file(hash), hash));
         for (name, hash) in bundles.chain(first.map(|hash| (BUNDLE.into(), hash))) {
-            if let Some(bundle) =
-                unless_unreadable(|| host.bundles.get(&hash)).map_err(self.failed(&name))?.flatten()
-            {
+            if let Some(bundle) = host.bundles.get(&hash).map_err(self.failed(&name))? {
                 self.write(&name, &bundle)?;
                 files.push(name);
             }
@@ -119,7 +111,7 @@ impl Archive {
 
     fn copy_own_base(&self, it: &LeftOut, bases: &Bases) -> Result<(), ArchiveError> {
         let (mut file, mut offset) = (self.create(BASE)?, 0);
-        let read = |offset| read_what_is_left(bases, it, offset);
+        let read = |offset| bases.read_part(it.spec.id(), it.start, offset, PART_BYTES);
         while it.start != Position::GENESIS
             && let part = read(offset).map_err(self.failed(BASE))?
             && !part.is_empty()
@@ -129,24 +121,4 @@ impl Archive {
         }
         Ok(())
     }
-}
-
-/// The next part of the base, with zeros for a block that the disk cannot read. The base's own checksums show the gap.
-fn read_what_is_left(bases: &Bases, it: &LeftOut, offset: u64) -> io::Result<Vec<u8>> {
-    let session = it.spec.id();
-    for len in [PART_BYTES, BLOCK_BYTES] {
-        if let Some(part) = unless_unreadable(|| bases.read_part(session, it.start, offset, len))? {
-            return Ok(part);
-        }
-    }
-    tracing::error!(%session, offset, "a block of the base cannot be read, so it is saved as zeros");
-    Ok(vec![0; bases.size(session, it.start)?.saturating_sub(offset).min(BLOCK_BYTES as u64) as usize])
-}
-
-/// `None` if the disk reports damage three times running. Any other error may pass, so the save is tried again later.
-fn unless_unreadable<T>(read: impl Fn() -> io::Result<T>) -> io::Result<Option<T>> {
-    let is_damage = |error: &io::Error| {
-        matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
-    };
-    (0..3).map(|_| read()).find(|outcome| !outcome.as_ref().is_err_and(is_damage)).transpose()
 }

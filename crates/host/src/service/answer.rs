@@ -26,17 +26,6 @@ const RUNNING: [&str; 9] = [
     "concurrentrequest",
     "keyinuse",
 ];
-/// How a service says that it cannot read a key without quotes. Nothing here may also fit a key that it has seen before,
-/// as "invalid" would, since it may take the quoted key for a new one.
-const WANTS_QUOTES: [&str; 7] = [
-    "quoted",
-    "quotes",
-    "structuredfield",
-    "structuredheader",
-    "sfstring",
-    "idempotencykeyismissing",
-    "missingidempotencykey",
-];
 
 pub(super) fn postponement(response: &Response<Body>) -> Option<ServiceAnswer> {
     let status = response.status().as_u16();
@@ -67,7 +56,7 @@ pub(super) fn to_effect(
     is_broken: bool,
 ) -> ServiceAnswer {
     let (status, retry_after) = (response.status().as_u16(), retry_after(response));
-    let says_running = status >= 400 && (retry_after.is_some() || has_words(&body, &RUNNING));
+    let says_running = status >= 400 && (retry_after.is_some() || has_words_for_running(&body));
     let answer = match is_broken || body.len() > MAX_PAYLOAD {
         true => ServiceAnswer::Cut { number, status, body: body.into() },
         false => ServiceAnswer::Effect { number, status, body: body.into() },
@@ -78,14 +67,10 @@ pub(super) fn to_effect(
     }
 }
 
-pub(super) fn refuses_plain_key(answer: &ServiceAnswer) -> bool {
-    matches!(answer, ServiceAnswer::Effect { status: 400, body, .. } if has_words(body, &["idempotencykey"]) && has_words(body, &WANTS_QUOTES))
-}
-
-fn has_words(body: &[u8], any_of: &[&str]) -> bool {
+fn has_words_for_running(body: &[u8]) -> bool {
     let letters = body.iter().filter(|byte| byte.is_ascii_alphabetic());
     let letters: String = letters.map(|byte| char::from(byte.to_ascii_lowercase())).collect();
-    any_of.iter().any(|words| letters.contains(words))
+    RUNNING.iter().any(|words| letters.contains(words))
 }
 
 /// A date is read by the service's own clock, if it gives that.

@@ -56,19 +56,6 @@ pub(super) struct ServiceClient {
     agent: Mutex<Agent>,
     /// For the next attempt.
     connect_time: Mutex<Duration>,
-    /// The latest effect whose key the service has refused for having no quotes. A lease may end between two requests.
-    needs_quotes: Mutex<Option<Seq>>,
-    cache: Mutex<Cache>,
-}
-
-/// What is known of a cache that answers for the service's position although it is asked not to.
-#[derive(Clone, Copy, PartialEq)]
-enum Cache {
-    Unseen,
-    /// By a query that differs each time.
-    Bypassed,
-    /// The service does not know its path when that has a query.
-    Unavoidable,
 }
 
 impl ServiceClient {
@@ -91,8 +78,6 @@ impl ServiceClient {
             address: address.to_owned(),
             agent,
             connect_time: CONNECT_TIME.into(),
-            needs_quotes: None.into(),
-            cache: Cache::Unseen.into(),
         }
     }
 
@@ -139,27 +124,8 @@ impl ServiceClient {
         request.config().timeout_connect(Some(connect_time)).build()
     }
 
-    /// Every key goes out without quotes first, since the service may have applied its effect in that form.
     fn post(
         &self,
-        term: Term,
-        number: Seq,
-        generation: Term,
-        effect: &Effect,
-    ) -> Result<ServiceAnswer, Unanswered> {
-        if *self.needs_quotes.lock() != Some(number) {
-            let answer = self.post_with("", term, number, generation, effect)?;
-            if !answer::refuses_plain_key(&answer) {
-                return Ok(answer);
-            }
-            *self.needs_quotes.lock() = Some(number);
-        }
-        self.post_with("\"", term, number, generation, effect)
-    }
-
-    fn post_with(
-        &self,
-        quote: &str,
         term: Term,
         number: Seq,
         generation: Term,
@@ -182,7 +148,7 @@ impl ServiceClient {
         let request = self.with_timeouts(self.agent.lock().post(target));
         let suffix = if generation == Term(0) { String::new() } else { format!("/{}", generation.0) };
         let mut response = request
-            .header("Idempotency-Key", format!("{quote}{session}/{key}{suffix}{quote}"))
+            .header("Idempotency-Key", format!("{session}/{key}{suffix}"))
             .header("Statite-Session", session.to_string())
             .header("Statite-Effect", key.0)
             .header("Statite-Term", term.0)
@@ -228,36 +194,12 @@ impl ServiceClient {
         if !has_valid_origin(&self.address) {
             return Ok(ServiceAnswer::Position(None));
         }
-        loop {
-            let cache = *self.cache.lock();
-            let response = self.ask_for_position(session, term, cache)?;
-            let is_cached = response.headers().contains_key("Age");
-            let answer = self.read_position(response)?;
-            *self.cache.lock() = match (cache, &answer) {
-                (Cache::Unseen, ServiceAnswer::Position(Some(_))) if is_cached => Cache::Bypassed,
-                (Cache::Bypassed, ServiceAnswer::Position(None)) => Cache::Unavoidable,
-                _ => return Ok(answer),
-            };
-        }
-    }
-
-    fn ask_for_position(
-        &self,
-        session: SessionId,
-        term: Term,
-        cache: Cache,
-    ) -> Result<Response<Body>, ureq::Error> {
-        let mut address = format!("{}/.statite/position", self.address);
-        if cache == Cache::Bypassed {
-            address += &format!("?nonce={:016x}", rand::random::<u64>());
-        }
-        let request = self.with_timeouts(self.agent.lock().get(address));
+        let request =
+            self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position", self.address)));
         // A cache's answer may be old or another session's, and would not raise the term.
         let request = request.header("Cache-Control", "no-cache, no-store").header("Pragma", "no-cache");
-        request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()
-    }
-
-    fn read_position(&self, mut response: Response<Body>) -> Result<ServiceAnswer, Unanswered> {
+        let mut response =
+            request.header("Statite-Session", session.to_string()).header("Statite-Term", term.0).call()?;
         #[derive(Deserialize)]
         struct Stated {
             effects: Seq,

@@ -123,41 +123,6 @@ fn a_lease_runs_out_while_the_machine_is_suspended() {
     assert!(service.call(Term(3), &effect("/late"), lease).is_err());
 }
 
-#[test]
-fn a_key_is_quoted_only_after_the_service_has_refused_that_very_key_for_its_form() {
-    let refusal = ("400 Bad", "Idempotency-Key must be a quoted string");
-    let reused = ("400 Bad", "Invalid: this Idempotency-Key has been used");
-    let (service, requests) =
-        service_answering(&[refusal, ("503 Busy", ""), ("200 OK", ""), reused, refusal, refusal]);
-    let numbered = |number| Call::Effect {
-        number: Seq(number),
-        generation: Term(0),
-        effect: Effect { path: "/".into(), body: "".into() },
-    };
-    assert!(matches!(call(&service, &numbered(1)), Ok(ServiceAnswer::Postponed { .. })));
-    assert_eq!([1, 2, 3].map(|number| status(call(&service, &numbered(number)))), [200, 400, 400]);
-    let quoted = requests.try_iter().map(|it| it.contains(&format!("idempotency-key: \"{SESSION}/")));
-    assert_eq!(Vec::from_iter(quoted), [false, true, true, false, false, true]);
-}
-
-#[test]
-fn a_position_from_a_cache_is_asked_for_again_at_a_new_address() {
-    let cached = ("200 OK\r\nAge: 0", r#"{"effects": 3, "digest": "0", "term": 1}"#);
-    let own = ("200 OK\r\nAge: 0", r#"{"effects": 1, "digest": "0", "term": 3}"#);
-    let (service, requests) = service_answering(&[cached, own, own, ("404 None", ""), cached, cached]);
-    let effects = || match call(&service, &Call::Position) {
-        Ok(ServiceAnswer::Position(Some(position))) => position.effects.0,
-        other => panic!("{other:?}"),
-    };
-    assert_eq!([effects(), effects(), effects(), effects()], [1, 1, 3, 3]);
-    let paths = Vec::from_iter(requests.try_iter().map(|it| it.split(' ').nth(1).unwrap().to_owned()));
-    assert_eq!(
-        Vec::from_iter(paths.iter().map(|it| it.contains('?'))),
-        [false, true, true, true, false, false]
-    );
-    assert_ne!(paths[1], paths[2]);
-}
-
 #[derive(Debug)]
 struct SlowResolver(Duration);
 
