@@ -256,9 +256,10 @@ fn status_names_a_host_that_is_behind_and_a_file_that_was_never_signed_still_wor
     for name in ["installed.toml", "cluster.toml"] {
         fleet.edit_cluster(name, |file| file.version = 0);
     }
+    // A station that met a host from before the cut would learn version 1, and spread it.
     fleet.stations.clear();
-    fleet.start_stations();
     fleet.cut_power();
+    fleet.start_stations();
     eventually("every host is up", || fleet.output("status").1.contains("4 of 4"));
     let load = Load::start(fleet.client(&fleet.create_probe("job", &service), 0));
     fleet.edit_cluster("cluster.toml", add_site);

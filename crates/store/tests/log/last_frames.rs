@@ -66,13 +66,25 @@ fn expect_every_loss_noticed(disk: &MemoryDisk, last: u64) {
     }
 }
 
+/// The cleaner's first pass can come late, and copy older entries past the last. That log does not end in it.
+fn log_ending_in(count: u64, len: usize) -> MemoryDisk {
+    let holds_last =
+        |disk: &MemoryDisk, path: &PathBuf| contents(disk, path).windows(32).any(|it| it == [LAST; 32]);
+    let mut logs = (0..20).map(|_| {
+        let mut host = host_with(count);
+        host.write(session(0), last_write(count + 1, len));
+        let disk = cut_power(host, 0);
+        assert!(segments(&disk).iter().any(|it| holds_last(&disk, it)), "a synced entry was lost");
+        disk
+    });
+    logs.find(|disk| holds_last(disk, segments(disk).last().unwrap())).expect("the cleaner never waits")
+}
+
 /// The counts put the last frame at each place in a segment, the first included.
 #[test]
 fn a_last_frame_of_any_length_is_missed_at_once_whether_it_is_zeroed_or_overwritten() {
     for (count, len) in (0..20).flat_map(|count| [100, 1500, 20_000].map(|len| (count, len))) {
-        let mut host = host_with(count);
-        host.write(session(0), last_write(count + 1, len));
-        expect_every_loss_noticed(&cut_power(host, 0), count + 1);
+        expect_every_loss_noticed(&log_ending_in(count, len), count + 1);
     }
 }
 
