@@ -45,6 +45,19 @@ Bases come after the log, because the old release would take a new base for a da
 
 One mistake: the old logs' reader failed on a current log whose only segment had an unreadable header, so the host no longer started. Seven existing cases caught it. The reader now leaves such a directory to the store.
 
+## Version 5
+
+The fixes of R903 and R1140 added two last fields, a note and a message. At first only the fingerprint in `stored_types.rs` was changed with them. `193c9407` would have accepted the new directories, saves and peers,
+and then met records that it cannot decode. A review found that before any release.
+
+| Option | |
+|---|---|
+| Freeze version 4, and write every log and base again | A second reader of the current log, and room for a copy on each disk, to change one byte of each record |
+| Raise only the marks, saves and protocol | A directory whose mark an operator has deleted would not show its version |
+| **Raise those and each record's byte, and go on reading 4** | Chosen. The step is two renames, and either is enough for the old release to refuse |
+
+The costs: running code reads two versions, all processes are upgraded together, and going back needs a backup. Stations' records have not changed, and keep their version.
+
 ## Left alone
 
 - Version 1 did not record rejections, or answers that came during a close. They count as successes, as they did there. Its `cell-N` files are ignored.

@@ -5,6 +5,7 @@ harness/releases.py describes the sessions.
 
 import json
 import shutil
+import subprocess
 import time
 from pathlib import Path
 from typing import Any
@@ -41,11 +42,21 @@ def count_of(client: Client) -> int:
     return int.from_bytes(wait_for(receipts, "a receipt")[-1][:8], "little")
 
 
+def start_new_stations(cluster: Cluster, adding: subprocess.Popen[bytes]) -> None:
+    wait_for(cluster.stations.file("farm/2", "credential").exists, "the stations' credentials")
+    cluster.stations.install("farm/1", "farm/2")
+    cluster.stations.start("farm/1", "farm/2")
+    demand(adding.wait() == 0, "the stations were not added")
+
+
 def check_hosts(version: int) -> None:
-    cluster, (old, seen) = Cluster(4, start=False, stations=0), unpacked(version)
+    had_stations = version >= 4
+    cluster, (old, seen) = Cluster(4, start=False, stations=2 if had_stations else 0), unpacked(version)
     service = service_as_it_was(cluster, seen)
     install(cluster, old)
     cluster.start(*cluster.hosts, "t0")
+    marked = {int(mark.stem.rpartition("-v")[2]) for mark in cluster.directory.glob("data/*/*/*.owner")}
+    demand(min(marked) > version, "the earlier release would take these directories for its own")
 
     clients = {}
     for name, number, acknowledged, outputs, digest in seen["clients"]:
@@ -55,9 +66,10 @@ def check_hosts(version: int) -> None:
         client.latest = client.confirmed = (outputs, digest)
         client.come_back()
     names = {name for name, _ in clients}
-    for name in names:
-        wait_for_an_operator(cluster, name)
-    adding = cluster.operate_in_background("cluster", "add-stations", "--disks-are-current")
+    if not had_stations:
+        for name in names:
+            wait_for_an_operator(cluster, name)
+        adding = cluster.operate_in_background("cluster", "add-stations", "--disks-are-current")
     demand({each["id"] for each in cluster.sessions()} == {seen["ids"][name] for name in names}, "the sessions have changed")
     demand(wait(lambda: cluster.state("suspended") == "suspended", 60, 0.2), f"it is {cluster.state('suspended')}")
     cluster.operate("session", "resume", "suspended")
@@ -68,10 +80,8 @@ def check_hosts(version: int) -> None:
     demand(wait(lambda: apps.answered_effects(away) == [5, 6, 7, 8], 30), f"answers to {apps.answered_effects(away)}: {away}")
     demand(away.outputs()[:3] == [bytes(5)] * 3, "the client that was away lacks outputs")
     demand(service.applied(seen["ids"]["effects"]) == 5, "the service lacks effects")
-    wait_for(cluster.stations.file("farm/2", "credential").exists, "the stations' credentials")
-    cluster.stations.install("farm/1", "farm/2")
-    cluster.stations.start("farm/1", "farm/2")
-    demand(adding.wait() == 0, "the stations were not added")
+    if not had_stations:
+        start_new_stations(cluster, adding)
     # Every source notes at every station each second.
     time.sleep(2.5)
     cluster.operate("session", "close", "restored", "--discard-unsaved")
@@ -97,6 +107,9 @@ def check_saves(version: int) -> None:
         demand(count + UNCOUNTED[name] == acknowledged + 1, f"{name} has counted {count} inputs of {acknowledged + 1}")
     demand(wait(lambda: service.applied(seen["ids"]["effects"]) == 5, 30), "the unanswered effects are not sent under their keys")
     demand(contents() == before, "reading a save has changed it")
+    cluster.operate("session", "save", "command", "--out", cluster.directory / "save")
+    summary = (cluster.directory / "save/session.summary").read_bytes()
+    demand(int.from_bytes(summary[40:44], "little") > version, "the earlier release would take a new save for its own")
 
 
 @case("R240", seconds=30)
@@ -127,3 +140,13 @@ def hosts_of_version_3() -> None:
 @case("R240", seconds=30, cores=2)
 def saves_of_version_3() -> None:
     check_saves(3)
+
+
+@case("R240", seconds=30)
+def hosts_of_version_4() -> None:
+    check_hosts(4)
+
+
+@case("R240", seconds=30)
+def saves_of_version_4() -> None:
+    check_saves(4)

@@ -71,7 +71,7 @@ fn save_after(entries_in_base: usize) -> Vec<u8> {
     };
     // It lists no file, so that no hash hides a change to one.
     let body = wire::encode(&(saved, Vec::<()>::new()));
-    let summary = [b"STATSAVE", &4_u32.to_le_bytes()[..], &body].concat();
+    let summary = [b"STATSAVE", &5_u32.to_le_bytes()[..], &body].concat();
     let log = wire::encode(&vec![Entry { position: through, kind: EntryKind::Turns, data }]);
     [&summary[..], &header, &metadata, &log].join(SEPARATOR)
 }

@@ -133,6 +133,9 @@ def write(version: str, has_javascript: bool) -> None:
     data = cluster.directory / "data"
     seen = run_sessions(cluster, data / "saves", has_javascript)
     cluster.kill(*cluster.processes)
+    for name in cluster.stations.names:
+        cluster.stations.kill(name)
+        shutil.copytree(cluster.stations.data(name), data / "stations" / name)
     (data / "seen.json").write_text(json.dumps(seen, indent=1))
     pack(data, ARCHIVES / f"version-{version}.tar.xz")
 
@@ -145,15 +148,24 @@ def pack(data: Path, archive: Path) -> None:
 
 
 def install(cluster: Cluster, old: Path) -> None:
-    """Gives each host its directories from an archive, marked as this cluster's."""
+    """Gives each host and station its directories from an archive, marked as this cluster's."""
     cluster.start(0)
     cluster.kill(0)
     authority = next(cluster.data(0).glob("log/*.owner")).name.split("-")[3]
     cluster.empty(0)
+
+    def copy(source: Path, target: Path) -> None:
+        shutil.copytree(source, target)
+        for mark in list(target.rglob("*.owner")):
+            mark.rename(mark.with_name(mark.name.replace(mark.stem.split("-")[3], authority)))
+
     for host in cluster.hosts:
-        shutil.copytree(old / str(host), cluster.data(host))
-        for mark in list(cluster.data(host).glob("*/*.owner")):
-            mark.rename(mark.with_name(mark.name.replace(mark.name.split("-")[3], authority)))
+        copy(old / str(host), cluster.data(host))
+    for name in cluster.stations.names if (old / "stations").exists() else []:
+        cluster.stations.kill(name)
+        shutil.rmtree(cluster.stations.data(name))
+        copy(old / "stations" / name, cluster.stations.data(name))
+        cluster.stations.start(name)
 
 
 @contextmanager

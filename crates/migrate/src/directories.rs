@@ -29,14 +29,14 @@ pub fn migrate(disk: &dyn Disk, host: HostId, log: &Path, bases: &Path) -> Resul
             making_room(&|| migrate_base(disk, &path))?;
         }
     }
-    [log, bases].into_iter().try_for_each(|it| migrate_names(disk, it).map_err(at(it)))
+    [log, bases].into_iter().try_for_each(|it| making_room(&|| migrate_names(disk, it).map_err(at(it))))
 }
 
-/// The name that [`migrate`] gives the mark of a directory's owner. It used to end in the time of its first use.
+/// The name that [`migrate`] gives the mark of a directory's owner. Before version 4 it ended in the time of its first use.
 pub fn current_mark_name(name: &str) -> Option<String> {
-    let (start, time) = name.strip_suffix(".owner")?.rsplit_once('-')?;
+    let (start, end) = name.strip_suffix(".owner")?.rsplit_once('-')?;
     let is_mark = matches!(Vec::from_iter(start.split('-'))[..], ["log" | "bases", _, _, _, _]);
-    (is_mark && time.parse::<u64>().is_ok()).then(|| format!("{start}-v4.owner"))
+    (is_mark && (end == "v4" || end.parse::<u64>().is_ok())).then(|| format!("{start}-v5.owner"))
 }
 
 /// A base that is damaged or cannot be read stays as it is. The host then finds it unusable, as it would have before.
@@ -61,7 +61,8 @@ fn migrate_base(disk: &dyn Disk, path: &Path) -> Result<(), MigrationError> {
     }
 }
 
-/// Nothing depends on these changes being durable.
+/// The marks are all that changes in directories of version 4, and either one makes that release refuse both. The store
+/// syncs the directories as it opens them, so the names are durable before any new record is.
 fn migrate_names(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
     for path in disk.list(directory)? {
         let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();

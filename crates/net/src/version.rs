@@ -20,9 +20,9 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// What this build speaks. A release that changes any message raises `newest`, and goes on speaking the version
-    /// before to peers that need it, so that hosts can be upgraded one at a time.
-    pub const SPOKEN: Self = Self { oldest: 4, newest: 4 };
+    /// What this build speaks. A release that changes any message raises `newest`. Hosts can be upgraded one at a
+    /// time only if it goes on speaking the version before to peers that need it.
+    pub const SPOKEN: Self = Self { oldest: 5, newest: 5 };
 
     pub(crate) const NONE: Self = Self { oldest: 1, newest: 0 };
 

@@ -9,7 +9,7 @@ use crate::wire::{self, Tombstone};
 use crate::{Ancestor, BaseMetadata, Crew, Entry, Ledger, Note, Recording};
 
 /// The version, and the fingerprint of the types as the newest formats on disk have them.
-const KNOWN: (u8, &str) = (4, "38475f9fe3598814");
+const KNOWN: (u8, &str) = (5, "38475f9fe3598814");
 
 /// Notes how far the type reads into each of many fixed strings of bytes. That depends on every field and variant
 /// within it, and on no name. Most bytes are 0 or 1, which any tag or length accepts.
@@ -49,7 +49,7 @@ fn stored_types_change_only_with_the_version() {
         (wire::VERSION, &fingerprint.finalize().to_hex()[..16]),
         KNOWN,
         "the bytes of metadata, tombstones, entries or bases have changed. If a release has written the present \
-         version, raise it and freeze its types in crates/migrate. Either way, keep that crate's tests passing, \
-         update docs/formats.md, and put the left value into `KNOWN`"
+         version, raise it as docs/formats.md says. Either way, keep the tests of crates/migrate passing, update \
+         that document, and put the left value into `KNOWN`"
     );
 }

@@ -8,7 +8,9 @@ use statite_protocol::wire;
 use super::{Archive, ArchiveError, SUMMARY, Saved};
 
 const MAGIC: &[u8; 8] = b"STATSAVE";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
+/// Earlier saves are converted first.
+const OLDEST_READ: u32 = 4;
 
 type Hashes = BTreeMap<String, [u8; 32]>;
 
@@ -43,7 +45,7 @@ impl Archive {
         let versioned = rest.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk());
         let (version, body) = versioned.ok_or_else(|| self.damaged(SUMMARY, "it is short"))?;
         match u32::from_le_bytes(*version) {
-            VERSION => wire::decode(body).map_err(|problem| self.damaged(SUMMARY, problem)),
+            OLDEST_READ..=VERSION => wire::decode(body).map_err(|problem| self.damaged(SUMMARY, problem)),
             found => Err(ArchiveError::Version { path: self.directory.clone(), found, wanted: VERSION }),
         }
     }

@@ -1,5 +1,6 @@
-//! Hosts' directories that `171906a` (version 1), `0a8102bb` (2) and `bf8c219` (3) wrote, as audit/cases/harness/releases.py
-//! had them do. audit/cases/data_of_every_release.py runs hosts on them, and restores the saves.
+//! Hosts' directories that `171906a` (version 1), `0a8102bb` (2), `bf8c219` (3) and a build with the stored types of
+//! `193c9407` (4) wrote, as audit/cases/harness/releases.py had them do. audit/cases/data_of_every_release.py runs hosts on
+//! them, and restores the saves.
 
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -7,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use statite_migrate::MigrationError;
-use statite_protocol::{Entry, HostId, Position, SessionId, Stored};
+use statite_protocol::{Crew, Entry, EntryKind, Event, HostId, Position, Recording, SessionId, Stored, wire};
 use statite_store::{Disk, FileReader, MemoryDisk, Settings, Store};
 
+/// Those whose files are written again.
 const VERSIONS: [u32; 3] = [1, 2, 3];
 /// It joined last, so all its sessions have bases.
 const HOST: u32 = 3;
@@ -78,12 +80,15 @@ fn migrate(disk: &MemoryDisk, host: u32) -> Result<(), MigrationError> {
     statite_migrate::migrate(disk, HostId(host), Path::new("log"), Path::new("bases"))
 }
 
+fn settings() -> Settings {
+    Settings { segment_bytes: 8 << 10, ..Settings::default() }
+}
+
 /// What a host finds that starts on this disk.
 fn start(disk: MemoryDisk, host: u32) -> Found {
     migrate(&disk, host).unwrap();
-    let settings = Settings { segment_bytes: 8 << 10, ..Settings::default() };
     let disk = Arc::new(disk.after_power_loss(0));
-    let (store, stored) = Store::open(disk, Path::new("log"), Path::new("bases"), settings, drop).unwrap();
+    let (store, stored) = Store::open(disk, Path::new("log"), Path::new("bases"), settings(), drop).unwrap();
     let mut found = Found { stored, unexplained: store.unexplained, ..Found::default() };
     for stored in &found.stored {
         stored.check(HostId(host)).unwrap();
@@ -105,7 +110,7 @@ fn is_incomplete(stored: &Stored) -> bool {
 
 #[test]
 fn members_that_each_convert_their_own_disk_have_the_same_entries() {
-    for version in VERSIONS {
+    for version in VERSIONS.into_iter().chain([4]) {
         let [one, other] = [2, HOST].map(|host| start(disk_with(&files(version, host)), host));
         for found in [&one, &other] {
             assert!(found.unexplained.is_empty() && !found.stored.iter().any(is_incomplete));
@@ -145,6 +150,56 @@ fn a_power_cut_or_a_kill_at_any_step_loses_nothing_and_nor_does_a_second() {
                 assert!(step > 20);
                 break;
             }
+        }
+    }
+}
+
+#[test]
+fn entries_of_version_4_are_read_as_they_are() {
+    let entries = start(disk_with(&files(4, HOST)), HOST).entries;
+    for Entry { kind, data, .. } in entries.values().filter(|it| !it.data.is_empty()) {
+        assert_eq!(data[0], 4);
+        let again = match kind {
+            EntryKind::Turns => wire::encode(&wire::decode::<Recording>(data).unwrap()),
+            EntryKind::Crew => wire::encode(&wire::decode::<Crew>(data).unwrap()),
+        };
+        assert_eq!((again[0], &again[1..]), (5, &data[1..]));
+    }
+}
+
+/// The archive has no such entry, since a base followed its upgrade.
+#[test]
+fn an_entry_of_version_4_still_names_the_bundle_that_it_upgrades_to() {
+    let bundle = [7; 32];
+    let recording = Recording { turns: vec![(Event::Upgrade { bundle }, 0)], ..Recording::default() };
+    let data = [&[4], &wire::encode(&recording)[1..]].concat().into();
+    assert_eq!(Entry { position: Position::GENESIS, kind: EntryKind::Turns, data }.upgrade(), Some(bundle));
+}
+
+#[test]
+fn version_4_gets_durable_new_marks_and_no_other_change_despite_a_power_cut_or_a_kill() {
+    let old = files(4, HOST);
+    let renamed = |path: &Path| PathBuf::from(path.to_str().unwrap().replace("-v4.owner", "-v5.owner"));
+    let new: Files = old.iter().map(|(path, bytes)| (renamed(path), bytes.clone())).collect();
+    let marks = |files: &Files| Vec::from_iter(files.keys().filter(|it| has_extension(it, "owner")).cloned());
+    assert_ne!(marks(&old), marks(&new));
+    for step in 0.. {
+        let disk = disk_with(&old);
+        disk.fail_after(step);
+        let is_done = migrate(&disk, HOST).is_ok();
+        disk.heal();
+        for left in (0..8).map(|seed| disk.after_power_loss(seed)).chain([disk.clone()]) {
+            migrate(&left, HOST).unwrap();
+            assert!(files_on(&left) == new, "{step}");
+            let (log, bases) = (Path::new("log"), Path::new("bases"));
+            let _store = Store::open(Arc::new(left.clone()), log, bases, settings(), drop).unwrap();
+            for seed in 0..4 {
+                assert_eq!(marks(&files_on(&left.after_power_loss(seed))), marks(&new), "{step}");
+            }
+        }
+        if is_done {
+            assert!(step >= 2);
+            break;
         }
     }
 }
