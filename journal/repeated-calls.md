@@ -39,6 +39,16 @@ Now the host only reports how each request ends. `Attempts` notes what else may 
 
 These were reasoned about, not built. `attempts/schedules.rs` runs 3,000 seeded schedules against the rule that was. No message or stored format changed.
 
+## A former source that leaves the crew
+At first it just stopped reporting, which was thought to cost only time. It gave [a false answer](bugs/o1160-released-source-abandons-its-call.md), or [held a true one up](bugs/h1161-released-source-blocks-an-answer.md).
+
+| Option | Verdict |
+|---|---|
+| Keep it in the crew | The sky says when a voter must go, and a call may take minutes |
+| Release it, and have it go on reporting | It would need a second way to find the source, and a drain a second thing to wait for |
+| Have it put off its own release | It cannot tell whether the source has heard of the request's end |
+| **Report in its probes, and have the source put off the release** | Chosen, and the only one built. Probes already follow the crew and repeat, and a release answers a probe, so the source has heard of the end |
+
 ## Slow calls
 A limit that doubles hangs up on a request whose answer is on its way. That makes doubt with no fault, and a service that stops work when its caller leaves would need 5 + 10 + 20 + 40 + 60 s for a call of 60.
 One long limit makes a dead connection cost minutes. So the call is repeated after 5 s, as it always was, and the first request stays open on its own thread. A call of 6 s is answered in 6 s.
@@ -60,4 +70,3 @@ the status line is rewritten, no header can fail an answer, and a body that brea
 ## Left alone
 - Waits have no jitter, so sessions that fail together repeat together.
 - A service that does not store its answers, and takes over 75 s, is called again by each source.
-- An old source that leaves the crew stops reporting, and the doubt then runs from its last report.

@@ -1,4 +1,4 @@
-"""No fault: the source is drained during a call. It is released at once, so its successor hears no more of the request.
+"""No fault: the source is drained during a call. Its successor must go on hearing of the request until that ends.
 
 The service answers a running key with 202, which hosts ignore for as long as they know of an earlier request.
 """
@@ -6,7 +6,7 @@ The service answers a running key with 202, which hosts ignore for as long as th
 import threading
 import time
 
-from harness import Cluster, case, demand, expected_to_fail, need, wait, wait_for
+from harness import Cluster, case, demand, need, wait, wait_for
 from ordinary_services import reply, serve, statuses
 
 
@@ -43,7 +43,6 @@ def two_orders(is_drained):
 
 
 @case("O1160")
-@expected_to_fail("the app got [202, 201]")
 def the_former_source_is_drained():
     two_orders(is_drained=True)
 

@@ -1,15 +1,15 @@
-"""No fault: the source hands over and leaves the crew during a call of over 5 s. Nobody tells its successor when that ends.
+"""No fault: the source hands over and leaves the crew during a call of over 5 s. Its successor must hear when that ends.
 
 The service does as outside-service.md advises: 409 with `Retry-After` for a running key, and 422 for a true conflict.
 """
 
 import threading
 
-from harness import Cluster, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, case, demand, wait, wait_for
 from ordinary_services import reply, serve, statuses
 
 
-def two_orders(is_drained):
+def two_orders(is_drained, is_killed=False):
     cluster, answers, terms, lock, may_end = Cluster(4), {}, [], threading.Lock(), threading.Event()
 
     def post(headers, body):
@@ -30,6 +30,8 @@ def two_orders(is_drained):
     cluster.operate("session", "move", session, "--to", next(host for host in cluster.with_a_base(session) if host != source))
     if is_drained:
         cluster.attempt("host", "drain", source, "--wait", "15s")
+    if is_killed:
+        cluster.kill(source)
     wait_for(lambda: len(set(terms)) > 1, "the successor to repeat the call")
     may_end.set()
     wait(lambda: client.output_count >= 2, 25)
@@ -38,9 +40,13 @@ def two_orders(is_drained):
 
 
 @case("H1161", seconds=35)
-@expected_to_fail("the app has []")
 def the_former_source_is_drained():
     two_orders(is_drained=True)
+
+
+@case("H1161", seconds=35)
+def the_former_source_is_killed():
+    two_orders(is_drained=False, is_killed=True)
 
 
 @case("H1161")

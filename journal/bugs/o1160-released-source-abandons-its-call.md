@@ -1,4 +1,4 @@
-Open. **O1160: a source that is drained during a call abandons it. The app gets a false answer, and the next effect overtakes.**
+Fixed. **O1160: a source that is drained during a call abandons it. The app gets a false answer, and the next effect overtakes.**
 
 **Promise.** Promise 5: effects are applied in order, and the app gets only the final answer (Q58, Q61). outside-service.md: "After a planned handover the successor waits for its predecessor's attempt to end before it repeats the call, and hosts follow each request to its end", and "A 202 or a rejection counts only if no earlier request was open when its own was sent".
 
@@ -6,9 +6,15 @@ Open. **O1160: a source that is drained during a call abandons it. The app gets 
 
 **Harm.** The service rejects "open" with 422, and the app is told 202. "close" is carried out before "open". With the same move and no drain, both are right. A service that answers a running key with 409 and `Retry-After` should be safe from this, but not from H1161.
 
-**Cause,** read from the code. A former source tells its successor of an open request only in its member's reports (`node/replica.rs`). Its release does not wait for the request, and `retire` deletes its `Attempts` (`node/retirement.rs`). After `REPORT_WITHIN`, 2 s, the successor treats the planned handover as a lost source (`Attempts::on_call`). The overlap is then only `Possible`, so `judge` believes the 202. A fix to try: do not retire, or finish a drain, until the end of each open request has been reported.
+**Cause,** in the code as it was. A former source tells its successor of an open request only in its member's reports (`node/replica.rs`). Its release does not wait for the request, and `retire` deletes its `Attempts` (`node/retirement.rs`). After `REPORT_WITHIN`, 2 s, the successor treats the planned handover as a lost source (`Attempts::on_call`). The overlap is then only `Possible`, so `judge` believes the 202.
 
-**Runs.** It failed 3 of 3, and the control passed 3 of 3.
+**Fix.** A former member's probes carry what its reports did. The source does not release it while it has a request open for an unanswered effect (`source/histories.rs`). [The options](../repeated-calls.md#a-former-source-that-leaves-the-crew).
+
+**Cost.** A drain waits for such a request, for up to 5 minutes, and the host keeps its copy meanwhile. A host that stops because its `drain_time` is up still loses the answer. Probes have a new field, so all hosts must change builds together.
+
+**Tests.** The case below, and the story `a_former_source_is_not_released_until_its_request_has_ended`.
+
+**Runs.** Before the fix it failed 3 of 3, and the control passed 3 of 3.
 
 Found by the tester of records under faults.
 

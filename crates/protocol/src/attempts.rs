@@ -2,7 +2,7 @@
 //!
 //! An answer may only mean that another request with its key is still running (`verdict.rs`), so this follows a session's
 //! requests across terms. A fence passes on what its sender knows, and a former source reports on its last call until
-//! that has ended. See `journal/repeated-calls.md`.
+//! that has ended: in its reports while it is in the crew, and then in its probes. See `journal/repeated-calls.md`.
 
 mod verdict;
 
@@ -20,6 +20,8 @@ const LONGEST_BACKOFF_IF_BUSY: Duration = Duration::from_secs(5);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
 /// Another host's call is waited for until that host has been silent for this long.
 const REPORT_WITHIN: Duration = Duration::from_secs(2);
+/// The answer to another host's slow request counts as lost once there has been no news of it for this long.
+const LOST_AFTER: Duration = Duration::from_secs(10);
 /// After the answer to a request was lost, a conflict is put down to that request for as long as one may run.
 pub const LONGEST_REQUEST: Duration = Duration::from_secs(300);
 /// When this many answers to one effect have broken off, the next would too, so it counts as a cut one.
@@ -222,17 +224,24 @@ impl Attempts {
 
     /// What may be running now with the call's key, besides the open requests of the term `except`.
     fn overlap(&self, now: Time, except: Option<Term>) -> Overlap {
-        let is_recent = |since: Ago| since.age(now) < LONGEST_REQUEST;
-        let is_open = |(&(effect, term), open): (&(Seq, Term), &Option<Ago>)| {
-            effect == self.effect && Some(term) != except && open.is_some_and(is_recent)
-        };
-        if self.slow.iter().any(is_open) {
+        let slow = self.slow_requests(now).filter(|it| it.effect == self.effect && Some(it.term) != except);
+        let last_open = slow.filter_map(|it| it.open).min();
+        let lost = self.doubt.filter(|&(through, _)| self.effect <= through).map(|(_, since)| since.age(now));
+        if last_open.is_some_and(|age| age < LOST_AFTER) {
             Overlap::Open
-        } else if self.doubt.is_some_and(|(through, since)| self.effect <= through && is_recent(since)) {
+        } else if last_open.into_iter().chain(lost).any(|age| age < LONGEST_REQUEST) {
             Overlap::Possible
         } else {
             Overlap::None
         }
+    }
+
+    fn slow_requests(&self, now: Time) -> impl Iterator<Item = SlowRequests> {
+        self.slow.iter().map(move |(&(effect, term), open)| {
+            let is_open_here = self.open.values().chain(&self.own).any(|it| it.call == (effect, term));
+            let open = open.map(|since| if is_open_here { Duration::ZERO } else { since.age(now) });
+            SlowRequests { effect, term, open }
+        })
     }
 
     fn lose_track(&mut self, effect: Seq, since @ Ago(age, now): Ago) {
@@ -254,11 +263,6 @@ impl Attempts {
     pub fn state(&self, now: Time, me: HostId) -> Option<Box<CallState>> {
         let own = self.own.map(|_| (me, self.effect));
         let doubt = self.doubt.map(|(through, since)| (through, since.age(now)));
-        let describe = |(&(effect, term), open): (_, &Option<Ago>)| SlowRequests {
-            effect,
-            term,
-            open: open.map(|since| since.age(now)),
-        };
         let state = CallState {
             term: self.term,
             effect: self.effect,
@@ -268,7 +272,7 @@ impl Attempts {
             wait: self.not_before.since(now),
             running: own.or(self.other.map(|(host, effect, _)| (host, effect))),
             doubt: doubt.filter(|&(_, age)| age < LONGEST_REQUEST),
-            slow: self.slow.iter().map(describe).collect(),
+            slow: self.slow_requests(now).collect(),
         };
         (self.term > Term(0)).then(|| state.into())
     }

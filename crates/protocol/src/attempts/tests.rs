@@ -158,6 +158,26 @@ fn a_slow_request_is_doubted_until_its_host_says_that_it_has_ended() {
 }
 
 #[test]
+fn a_rejection_is_believed_once_the_host_of_a_slow_request_has_fallen_silent() {
+    let mut first = elected(0);
+    first.call(0, 1);
+    first.on_answer(at(5), Term(1), ServiceAnswer::Awaited(SLOW));
+    let believes_rejection = |source: &mut Attempts, now| {
+        source.call(now, 1);
+        source.on_answer(at(now), source.term, answer(422)) == Some(answer(422))
+    };
+    assert!(!believes_rejection(&mut first, 50));
+    let mut second = first.hand_over(60, A, B);
+    assert!(!believes_rejection(&mut second, 61));
+    second.on_report(at(100), A, &first.state(at(100), A).unwrap());
+    let mut third = second.hand_over(105, B, C);
+    third.on_report(at(108), B, &second.state(at(108), B).unwrap());
+    assert!(!believes_rejection(&mut third, 109));
+    assert!(!third.believes_conflict(110, 1, false), "the request may still be running");
+    assert!(believes_rejection(&mut third, 110));
+}
+
+#[test]
 fn a_slow_requests_answer_counts_whatever_its_repeat_is_told_and_whichever_comes_first() {
     for real in [201, 202, 303, 422] {
         for ends in [[answer(500), late(answer(real))], [late(answer(real)), answer(500)]] {

@@ -271,6 +271,7 @@ impl Recovery {
             alive: self.alive,
             committed: self.committed,
             about: self.crew.since,
+            call: ctx.call_state(),
         };
         let me = ctx.host.id;
         for host in self.crew.hosts().into_iter().filter(|&host| host != me) {

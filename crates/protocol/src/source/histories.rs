@@ -28,7 +28,13 @@ impl Source {
     /// keeps its base meanwhile, because a short fault would otherwise cost a transfer for each session. Whether it
     /// holds more than this crew is for its own host to judge. Until this source has a copy, no base of the crew's may
     /// have been read since a restart, and all of them may be rotten.
+    ///
+    /// One with a request open for an unanswered effect stays too, since no other host can say when that has ended.
     pub fn on_recovery_probe(&mut self, ctx: &mut Context, member: &Member, probe: &RecoveryProbe) {
+        let (now, host) = (ctx.now, probe.member.host());
+        probe.call.iter().for_each(|call| ctx.attempts().on_report(now, host, call));
+        let open_effect = probe.call.as_ref().and_then(|call| call.open_effect(host));
+        let is_calling = open_effect > member.ledger().map(|it| it.effects.settled());
         let crew = member.consensus.crew();
         // It may have a sound base, and be invited back.
         if probe.committed.term < crew.reformed {
@@ -42,11 +48,12 @@ impl Source {
             && self.pipeline.is_some()
             && self.tracker.is_self_sufficient(member)
             && self.upgrader.is_replicated(ctx.now, member, &self.tracker)
-            && !self.placement.may_invite(probe.member.host())
+            && !self.placement.may_invite(host)
+            && !is_calling
         {
             let tombstone = Box::new(Tombstone::released_by(crew.clone()));
             let is_in_doubt = self.life_cycle().is_some_and(LifeCycle::is_in_doubt);
-            ctx.send(probe.member.host(), PeerBody::Release { member: probe.member, tombstone, is_in_doubt });
+            ctx.send(host, PeerBody::Release { member: probe.member, tombstone, is_in_doubt });
         }
     }
 

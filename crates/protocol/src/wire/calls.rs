@@ -25,6 +25,16 @@ pub struct CallState {
     pub slow: Vec<SlowRequests>,
 }
 
+impl CallState {
+    /// The last effect for which `sender` has a request open.
+    pub(crate) fn open_effect(&self, sender: HostId) -> Option<Seq> {
+        let attempt = self.running.filter(|&(host, _)| host == sender).map(|(_, effect)| effect);
+        // What it has heard of other hosts' requests is older.
+        let slow = self.slow.iter().filter(|it| it.open == Some(Duration::ZERO));
+        slow.map(|it| it.effect).chain(attempt).max()
+    }
+}
+
 /// One term's requests for an effect, of which some outlasted their attempt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SlowRequests {

@@ -23,6 +23,29 @@ fn unanswered_effects_are_reissued_in_order_after_a_fence() {
     assert_eq!(reissued, (1..=10).map(Seq).collect::<Vec<_>>());
 }
 
+/// O1160. Host 0 was released at once, and host 1 took its silence for a loss and called beside its request.
+#[test]
+fn a_former_source_is_not_released_until_its_request_has_ended() {
+    let mut stage = Stage::serving();
+    (stage.payload, stage.withheld_answers) = ("effect", Some(Vec::new()));
+    stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
+    stage.payload = "input";
+    let answers = stage.withheld_answers.take().unwrap();
+    stage.move_to(1);
+    stage.wanted = vec![1, 2, 3];
+    stage.run_until("host 0 is replaced", |stage| stage.voters(1).is_some_and(|it| !it.contains(&0)));
+    stage.run(5_000);
+    stage.move_to(3);
+    stage.run(5_000);
+    assert_eq!(stage.calls, [(0, Seq(1))]);
+    assert!(stage.status(0).unwrap().needs_host());
+
+    stage.hosts[0].inbox.extend(answers);
+    stage.run(500);
+    assert_eq!(stage.calls[1], (3, Seq(1)));
+    assert!(stage.hosts[0].disk.is_retired());
+}
+
 /// An effect cannot be taken back, so it must never come from a turn that could be.
 #[test]
 fn an_effect_waits_for_its_entry_to_commit() {

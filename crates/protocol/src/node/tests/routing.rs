@@ -31,7 +31,8 @@ fn release(member: MemberId, ending: Option<CloseRecord>) -> PeerBody {
 }
 
 fn holding(alone: &mut Alone, about: Position) -> Holding {
-    let probe = RecoveryProbe { round: 7, member: member(1), alive: false, committed: about, about };
+    let probe =
+        RecoveryProbe { round: 7, member: member(1), alive: false, committed: about, about, call: None };
     match &alone.hear(1, PeerBody::RecoveryProbe(probe))[..] {
         [PeerBody::ProbeReply(reply)] if reply.round == 7 => reply.holding.clone(),
         other => panic!("{other:?}"),

@@ -124,7 +124,11 @@ impl statite_simhost::Host for Surroundings<'_> {
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Done {
         self.stage.sink_term = self.stage.sink_term.max(term);
         let answer = self.stage.call_sink(self.number, call);
-        self.answer(Input::Service { session, term, answer });
+        let input = Input::Service { session, term, answer };
+        match &mut self.stage.withheld_answers {
+            Some(withheld) => withheld.push(input),
+            None => self.answer(input),
+        }
         Ok(())
     }
 
