@@ -1,8 +1,8 @@
-"""A headset misses its last acknowledgements, and returns after `close --save`. It is told `closed`, with too low a count."""
+"""A headset misses its last acknowledgements, and returns after `close --save`. `closed` must not come with too low a count."""
 
 import json
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, need, wait_for
 from harness.clients import Client
 from harness.headset import Radio
 
@@ -37,7 +37,6 @@ def close(loses_acknowledgements):
 
 
 @case("O1163")
-@expected_to_fail("was told `closed`, saved through 1")
 def the_acknowledgements_were_lost():
     close(loses_acknowledgements=True)
 
