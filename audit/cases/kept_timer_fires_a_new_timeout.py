@@ -1,7 +1,7 @@
 """A JavaScript timeout throws, which suspends the session. The documented cure is to upgrade it and then resume it. The old
 version's timeouts are then to be ignored, and the new version's must not fire before they are due."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait_for
+from harness import Cluster, apps, case, demand, say, wait_for
 
 # A technician's lock on the rotor lapses after an hour. The first version has a typo in its reminder.
 MAIN = """let rotor = "free";
@@ -38,7 +38,6 @@ def upgrade(has_typo):
 
 
 @case("O1170", seconds=30, online=True)
-@expected_to_fail("a timeout of an hour has fired")
 def after_a_timeout_has_thrown():
     upgrade(has_typo=True)
 

@@ -1,4 +1,4 @@
-Open. **O1170: after an upgrade and a resumption, a JavaScript timeout of an hour fires at once.**
+Fixed. **O1170: after an upgrade and a resumption, a JavaScript timeout of an hour fires at once.**
 
 **Promise.** docs/javascript.md: the old version's timeouts "have no callbacks in the new version, so they are ignored". A timer fires when its deadline is reached.
 
@@ -12,4 +12,12 @@ Open. **O1170: after an upgrade and a resumption, a JavaScript timeout of an hou
 
 Found by the tester of apps, SDKs and clients.
 
-    audit/cases/run kept_timer_fires_a_new_timeout
+## Fix
+`timer_cancel` and `timer_set` withdraw the kept event of that timer. So an app in any language that reuses a number is covered, and none needs to be built again.
+A revision on the tape keeps earlier turns as they ran.
+
+## Cost
+One byte on the tape of such a turn.
+
+## Tests
+`audit/cases/run O1170`, and `a_kept_timer_that_is_set_again_does_not_fire_early_unless_the_log_says_that_it_did`.

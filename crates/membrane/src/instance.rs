@@ -127,6 +127,7 @@ impl Instance {
                 if let Event::Answer { body, .. } | Event::CutAnswer { body, .. } = &event {
                     store.data_mut().turn.payload = body.clone();
                 }
+                store.data_mut().turn.takes_kept_event = true;
                 self.call(store, &self.retry, -1)?;
                 self.handle(store, &event)?;
                 self.can_retry()

@@ -57,6 +57,8 @@ pub(crate) struct Turn {
     pub input_from: Option<ClientId>,
     /// The app has left work for the steps of a [retry](crate::unfinished).
     pub continues: bool,
+    /// The app is being given the oldest kept event, which is removed when this turn ends.
+    pub takes_kept_event: bool,
     pub asks_for_suspension: bool,
     /// The caller's own vector, which may hold earlier turns' emissions.
     pub emitted: Vec<Emission>,
@@ -189,6 +191,17 @@ impl Membrane {
         self.turn.emitted.push(Emission::Effect(effect));
         self.state.effects_emitted += 1;
         Ok(self.state.effects_emitted)
+    }
+
+    /// A failed turn is undone, so to the app a kept timer is still set, and can be moved or cancelled.
+    pub fn withdraw_kept_timer(&mut self, id: u64) -> Result<(), Failure> {
+        if let Some(place) = self.state.unfinished.find_timer(id)
+            && !(place == 0 && self.turn.takes_kept_event)
+            && self.tape.has(Revision::WithdrawnTimers)?
+        {
+            self.state.unfinished.withdraw(place);
+        }
+        Ok(())
     }
 
     pub fn input_continues(

@@ -48,6 +48,8 @@ pub(crate) enum Revision {
     StepsAfterImport = 22,
     /// A poll waits for the turn in which a line that is left over can be read.
     PolledLines = 23,
+    /// Setting or cancelling a timer withdraws its event, if that was kept after its turn failed.
+    WithdrawnTimers = 24,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.

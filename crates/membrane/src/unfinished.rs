@@ -63,6 +63,19 @@ impl Unfinished {
         self.events.push_back(event.clone());
     }
 
+    pub fn has_kept_event(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// The timer's place among the kept events.
+    pub fn find_timer(&self, id: u64) -> Option<usize> {
+        self.events.iter().position(|event| *event == Event::Timer { id })
+    }
+
+    pub fn withdraw(&mut self, place: usize) {
+        self.events.remove(place);
+    }
+
     /// What the app's next version takes over: the events that this one has not taken, each with a fresh attempt.
     pub fn for_next_version(mut self, has_timers: bool) -> Self {
         self.events.retain(|event| has_timers || !matches!(event, Event::Timer { .. }));

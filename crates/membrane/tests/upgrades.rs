@@ -183,3 +183,27 @@ fn an_event_whose_turn_failed_reaches_the_next_version_unless_the_log_has_it_as_
         "an earlier release's upgrade dropped the event"
     );
 }
+
+/// O1170.
+#[test]
+fn a_kept_timer_that_is_set_again_does_not_fire_early_unless_the_log_says_that_it_did() {
+    let old = version("", &format!(r#"(func (export "statite_timer") (param i64) unreachable) {EXPORT}"#));
+    let timer = Event::Timer { id: 5 };
+    for (id, is_kept) in [(5, false), (6, true)] {
+        let new =
+            version("", &importing(&format!("(drop (call $timer_set (i64.const {id}) (i64.const -2)))")));
+        let mut tape = Vec::new();
+        running(&old, &new, Engine::Winch).0.record(&timer, &mut tape, &mut Vec::new()).unwrap_err();
+        let [(mut source, upgrade), (mut follower, _), (mut earlier, _)] =
+            [(); 3].map(|()| running(&old, &new, Engine::Winch));
+        [&mut source, &mut follower, &mut earlier]
+            .into_iter()
+            .for_each(|copy| copy.on_failure(&timer, &tape));
+
+        let tape = record(&mut source, &upgrade).unwrap().tape;
+        replay(&mut follower, &upgrade, &tape).unwrap();
+        // The revision is the tape's last byte.
+        replay(&mut earlier, &upgrade, &tape[..tape.len() - usize::from(!is_kept)]).unwrap();
+        assert_eq!([source, follower, earlier].map(|copy| copy.holds_inputs()), [is_kept, is_kept, true]);
+    }
+}

@@ -84,12 +84,17 @@ fn random(mut caller: Caller, at: u32, len: u32) -> Result<()> {
     Ok(membrane.random(target)?)
 }
 
-fn timer_set(mut caller: Caller, id: u64, deadline: u64) -> i32 {
-    status(caller.data_mut().state.timers.set(id, deadline))
+fn timer_set(mut caller: Caller, id: u64, deadline: u64) -> Result<i32> {
+    let outcome = caller.data_mut().state.timers.set(id, deadline);
+    if outcome.is_ok() {
+        caller.data_mut().withdraw_kept_timer(id)?;
+    }
+    Ok(status(outcome))
 }
 
-fn timer_cancel(mut caller: Caller, id: u64) {
+fn timer_cancel(mut caller: Caller, id: u64) -> Result<()> {
     caller.data_mut().state.timers.clear(id);
+    Ok(caller.data_mut().withdraw_kept_timer(id)?)
 }
 
 fn log(mut caller: Caller, level: u32, at: u32, len: u32) -> Result<()> {
