@@ -1,7 +1,7 @@
 """An upgrade without `--fail-unfinished` is refused while the handler of an acknowledged input is waiting. That must hold
 for an input that a restored session has inherited too."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, wait_for
+from harness import Cluster, apps, case, demand, need, say, wait_for
 
 # A report is filed once an expert has approved it.
 MAIN = """let filed = [];
@@ -41,7 +41,6 @@ def restore(cluster):
 
 
 @case("O1171", seconds=40, online=True)
-@expected_to_fail("exited with 0 and abandoned inputs")
 def after_a_restore():
     upgrade_after(restore)
 

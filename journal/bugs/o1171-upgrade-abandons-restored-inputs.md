@@ -1,4 +1,4 @@
-Open. **O1171: a plain upgrade silently abandons acknowledged inputs that a restored session has inherited.**
+Fixed. **O1171: a plain upgrade silently abandons acknowledged inputs that a restored session has inherited.**
 
 **Promise.** docs/javascript.md: an upgrade "is refused if any handler ... has not returned". docs/app-interface.md: a restored session goes on with unfinished inputs.
 
@@ -12,4 +12,13 @@ Open. **O1171: a plain upgrade silently abandons acknowledged inputs that a rest
 
 Found by the tester of apps, SDKs and clients.
 
-    audit/cases/run upgrade_abandons_restored_inputs
+## Fix
+The tickets that the ledger knows are only a floor for the count. An ending lowers it by one at most.
+
+An app that ends a ticket which is not open can still lower the count of inherited inputs: see O1190. The JavaScript runtime never does that.
+
+## Cost
+None is known.
+
+## Tests
+`audit/cases/run O1171`. The form with an expired client takes the same line of code, and has no case.

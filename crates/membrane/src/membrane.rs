@@ -40,7 +40,7 @@ pub(crate) struct Membrane {
     pub reading: Reading,
     /// Those for which outputs are kept, if the host has said. Only recording reads it.
     pub clients: Option<Vec<ClientId>>,
-    /// The tickets of the unfinished inputs, if the host has said. Only recording depends on it.
+    /// The known tickets of unfinished inputs, if the host has said. Only recording depends on it.
     pub tickets: Option<BTreeSet<(ClientId, u64)>>,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
@@ -237,10 +237,11 @@ impl Membrane {
         failure: Option<String>,
     ) -> Result<(), Failure> {
         let fewer = self.state.unfinished.inputs.checked_sub(1);
-        // The ticket may be an earlier version's, or have been ended already.
+        // The ticket may be an earlier version's, or have been ended already. But the known tickets only set a floor:
+        // the ledger has none for inputs that came before a restore, or from a client that has expired.
         let correction = self.tickets.as_mut().and_then(|tickets| {
             let (was_open, left) = (tickets.remove(&(client, ticket)), tickets.len() as u32);
-            fewer.map_or(was_open, |fewer| fewer != left).then_some(left)
+            fewer.map_or(was_open, |fewer| fewer < left).then_some(left)
         });
         self.turn.spent.endings = self.turn.spent.endings.wrapping_add(1);
         if let Some(left) =

@@ -1,0 +1,13 @@
+Open. **O1190: in a restored session, ending a ticket twice lets an upgrade pass another unfinished input.** It is what the fixes of O930 and O1171 leave.
+
+**Promise.** docs/app-interface.md: "A ticket that is not open is ignored", and an upgrade is refused while any input is unfinished.
+
+**Trigger.** A session is restored with unfinished inputs. Its app calls `input_ended` for a ticket that is not open, which the JavaScript runtime never does. It is then upgraded. By the code, an expired client's inputs go the same way.
+
+**Harm.** The upgrade exits with 0, and the unfinished input's work is never done.
+
+**Cause.** The ledger has no tickets for inherited inputs, so `Membrane::input_ended` takes any unknown ticket for one of them. A fix to try: keep those tickets in the ledger across a restore and an expiry, which changes the stored format.
+
+Found by the author of the fix of O1171.
+
+    audit/cases/run inherited_ticket_ended_twice
