@@ -1,7 +1,8 @@
 """Each pass of a loop has its own `const`s. That must hold for a `try` block that ends in an exception too, or its callbacks act
 on the next pass's values, and nothing reports an error."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
+from js_continue_shares_a_loop_variable import each_must_count_to_three
 
 # Each line is a part's name and its reading. Every part is listed at the end, also if its reading was bad.
 MAIN = """export function input(client, payload) {
@@ -29,7 +30,6 @@ def list_parts(readings):
 
 
 @case("O1175", seconds=20, online=True)
-@expected_to_fail("the closures saw b'oil,bolts,bolts'")
 def with_a_caught_exception():
     list_parts(b"oil=1;brake=?;bolts=3")
 
@@ -37,3 +37,18 @@ def with_a_caught_exception():
 @case("O1175", seconds=20, online=True)
 def control():
     list_parts(b"oil=1;brake=2;bolts=3")
+
+
+BODIES = [
+    "try { { let i = n; keep(() => i); throw 0; } } catch {}",
+    "try { let i = n; keep(() => i); throw 0; } finally { continue; }",
+    "try { let i = n; keep(() => i); return; } finally { continue; }",
+    "try { try { throw n; } catch (i) { keep(() => i); throw 0; } } catch {}",
+    "try { throw n; } catch (i) { keep(() => i); throw 0; } finally { continue; }",
+    "try { for (const i of [n]) { keep(() => i); throw 0; } } catch {}",
+]
+
+
+@case("O1175", seconds=20, online=True)
+def on_every_way_out_of_a_block():
+    each_must_count_to_three(f"for (const n of [1, 2, 3]) {body}" for body in BODIES)

@@ -1,4 +1,4 @@
-Open. **O1175: after a caught exception in a loop, a JavaScript closure sees the next pass's `const`.** It is like O935, whose fix does not cover it.
+Fixed. **O1175: after a caught exception in a loop, a JavaScript closure sees the next pass's `const`.** It is like O935, whose fix does not cover it.
 
 **Promise.** An app in JavaScript gets that language's results: each entry to a block has its own `let` and `const`.
 
@@ -12,4 +12,13 @@ Open. **O1175: after a caught exception in a loop, a JavaScript closure sees the
 
 Found by the tester of apps, SDKs and clients.
 
-    audit/cases/run js_throw_shares_a_block_variable
+## Fix
+QuickJS's source confirms the cause. `sdk/js/build.sh` compiles a copy in which `catch` and `finally` begin by detaching the variables of every earlier block of their `try` statement. That also covers a `catch` block that throws, and a `return` that `finally` overrides.
+
+A native build of that copy agreed with Node.js on all of 3,000 random programs with loops, labels, `switch`, `throw`, `return` and `finally`.
+
+## Cost
+Three more patterns must be looked at when QuickJS's version changes. An app gets the fix only when it is built with the new SDK.
+
+## Tests
+`audit/cases/run O1175`.

@@ -29,8 +29,14 @@ done
 compile() {
     fetch
     # QuickJS's `continue` jumps past the place where a `for` loop makes the next pass's variables. This copy's does not.
+    # An exception skips the ends of blocks, where that is done for theirs. So `catch` and `finally` here begin by doing it.
+    leave='for (int i = first_scope; i < s->cur_func->scope_count; i++) emit_op(s, OP_leave_scope), emit_u16(s, i);'
     sed -e 's|pos_body = s->cur_func->byte_code.size;|& break_entry.label_cont = new_label(s);|' \
-        -e 's|/\* XXX: check continue case \*/|emit_label(s, break_entry.label_cont);|' $quickjs/quickjs.c >target/quickjs.c
+        -e 's|/\* XXX: check continue case \*/|emit_label(s, break_entry.label_cont);|' \
+        -e '/int label_catch, label_catch2, label_finally, label_end;/,/int saved_eval_ret_idx = 0;/{' \
+        -e 's|int label_catch,|int first_scope = s->cur_func->scope_count, label_catch,|' \
+        -e "s|emit_label(s, label_catch);|& $leave|" -e "s|int saved_eval_ret_idx = 0;|& $leave|" -e '}' \
+        $quickjs/quickjs.c >target/quickjs.c
     od -An -v -td1 "$sdk/prelude.js" | sed 's/[0-9][0-9]*/&,/g' >target/prelude.inc
     sh "$sdk/../c/build.sh" "$1" "$sdk/runtime.c" $grants -Itarget -I$quickjs -DNDEBUG -D_GNU_SOURCE \
         -D_WASI_EMULATED_SIGNAL "$sdk/jobs.c" $quickjs/dtoa.c $quickjs/libregexp.c $quickjs/libunicode.c
