@@ -1,7 +1,7 @@
 """After a turn that keeps a large block, the JavaScript runtime collects garbage as the next turn begins, unless there is room
 for a second such block. If that outlasts `turn_time` it is undone, and every later turn begins with the same collection."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, one_line, say, wait
+from harness import Cluster, apps, case, demand, need, one_line, say, wait
 
 # It keeps readings, and makes no garbage. An input "buffer" sets room aside for a recording, and any other only reads.
 MAIN = """const sensors = [];
@@ -42,9 +42,14 @@ def read_after_a_buffer(buffer_mib, state_mib=80, memory_mib=136, turn_time="250
 
 
 @case("H1172", seconds=60, cores=3, memory_gib=3, online=True)
-@expected_to_fail("an input that only reads failed")
 def with_no_room_for_a_second():
     read_after_a_buffer(32)
+
+
+@case("H1172", seconds=60, cores=3, memory_gib=3, online=True)
+def with_little_room_left():
+    """The input that makes the buffer must not be given a collection on both of its tries either."""
+    read_after_a_buffer(32, memory_mib=120)
 
 
 @case("H1172", seconds=40, cores=3, memory_gib=3, online=True)

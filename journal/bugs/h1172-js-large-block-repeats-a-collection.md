@@ -1,4 +1,4 @@
-Open. **H1172: after a large JavaScript app keeps one large buffer, every later input fails.** H906 is only partly fixed.
+Fixed. **H1172: after a large JavaScript app keeps one large buffer, every later input fails.** H906 is only partly fixed.
 
 **Promise.** A session holds about 256 MB (B2), and is not refused without a fault (P11). The app is within its limits, and its own turns are short.
 
@@ -14,4 +14,13 @@ Open. **H1172: after a large JavaScript app keeps one large buffer, every later 
 
 Found by the tester of apps, SDKs and clients.
 
-    audit/cases/run js_large_block_repeats_a_collection
+## Fix
+`statite_collect` clears `large_bytes`, so the second attempt does not collect.
+
+The related failure was reproduced with a limit of 120 MiB. `collect_in_time` ran inside the allocator, and set the threshold from a heap size that did not yet include the new block. The block itself then passed that threshold. It now counts the block.
+
+## Cost
+The input after the large block still costs one attempt that runs out of time, and a move, as in H906. An app gets the fix only when it is built with the new SDK.
+
+## Tests
+`audit/cases/run H1172`.

@@ -100,12 +100,13 @@ static void collect_after_large_blocks(void) {
 }
 
 /* QuickJS collects cycles once its heap has grown by half, which may be beyond the limit. A turn that runs out is undone,
- * garbage and all, so every later one would run out too. Free bytes may be scattered, so this tries for a block. */
-static void collect_in_time(void) {
+ * garbage and all, so every later one would run out too. Free bytes may be scattered, so this tries for a block.
+ * `uncounted` bytes have been taken already, and QuickJS has yet to add them to its heap's size. */
+static void collect_in_time(size_t uncounted) {
     size_t ample = memory_limit / AMPLE_SHARE, room = ample;
     if (can_grow_by(ample)) return;
     while (room > 2 * LEAST_GARBAGE_BYTES && !has_room(room)) room /= 2;
-    if (room < ample) collect_within(js, room / 2);
+    if (room < ample) collect_within(js, uncounted + room / 2);
 }
 
 /* An exception that nothing caught fails the turn. */
@@ -412,7 +413,8 @@ static void *granted(void *bytes, size_t size) {
     if (!bytes && size) statite_abort(message, sizeof message - 1);
     large_bytes += size_if_large(bytes);
     static size_t since_last_try;
-    if (js && (since_last_try += malloc_usable_size(bytes)) >= LEAST_GARBAGE_BYTES) since_last_try = 0, collect_in_time();
+    size_t taken = malloc_usable_size(bytes);
+    if (js && (since_last_try += taken) >= LEAST_GARBAGE_BYTES) since_last_try = 0, collect_in_time(taken);
     return bytes;
 }
 
@@ -529,7 +531,12 @@ int32_t statite_retry(int32_t failures) {
     return next_step != NOTHING;
 }
 
-void statite_collect(void) { collect(js), collect_in_time(); }
+/* This stands in for every collection that is due, since the next turn may have no time for one. */
+void statite_collect(void) {
+    collect(js);
+    large_bytes = 0;
+    collect_in_time(0);
+}
 
 void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
 
