@@ -13,3 +13,6 @@ Open. **O1173: restoring a suspended session drops its kept answer, although nob
 Found by the tester of apps, SDKs and clients.
 
     audit/cases/run restore_drops_a_kept_answer
+
+## What was tried
+The restored session inherited the suspension whenever the app had a kept event. The case then passed. But a session whose timer had failed no longer served once it was restored, and two tests in `crates/cli/tests/operator/owners.rs` depend on that, as operators' scripts may. So the change was left out.
