@@ -63,10 +63,6 @@ impl Unfinished {
         self.events.push_back(event.clone());
     }
 
-    pub fn has_kept_event(&self) -> bool {
-        !self.events.is_empty()
-    }
-
     /// The timer's place among the kept events.
     pub fn find_timer(&self, id: u64) -> Option<usize> {
         self.events.iter().position(|event| *event == Event::Timer { id })
