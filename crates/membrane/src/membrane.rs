@@ -40,7 +40,7 @@ pub(crate) struct Membrane {
     pub reading: Reading,
     /// Those for which outputs are kept, if the host has said. Only recording reads it.
     pub clients: Option<Vec<ClientId>>,
-    /// The tickets of the unfinished inputs, if the host has said. Only recording depends on it.
+    /// The known tickets of unfinished inputs, if the host has said. Only recording depends on it.
     pub tickets: Option<BTreeSet<(ClientId, u64)>>,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
@@ -57,6 +57,8 @@ pub(crate) struct Turn {
     pub input_from: Option<ClientId>,
     /// The app has left work for the steps of a [retry](crate::unfinished).
     pub continues: bool,
+    /// The app is being given the oldest kept event, which is removed when this turn ends.
+    pub takes_kept_event: bool,
     pub asks_for_suspension: bool,
     /// The caller's own vector, which may hold earlier turns' emissions.
     pub emitted: Vec<Emission>,
@@ -191,6 +193,17 @@ impl Membrane {
         Ok(self.state.effects_emitted)
     }
 
+    /// A failed turn is undone, so to the app a kept timer is still set, and can be moved or cancelled.
+    pub fn withdraw_kept_timer(&mut self, id: u64) -> Result<(), Failure> {
+        if let Some(place) = self.state.unfinished.find_timer(id)
+            && !(place == 0 && self.turn.takes_kept_event)
+            && self.tape.has(Revision::WithdrawnTimers)?
+        {
+            self.state.unfinished.withdraw(place);
+        }
+        Ok(())
+    }
+
     pub fn input_continues(
         &mut self,
         client: ClientId,
@@ -224,10 +237,11 @@ impl Membrane {
         failure: Option<String>,
     ) -> Result<(), Failure> {
         let fewer = self.state.unfinished.inputs.checked_sub(1);
-        // The ticket may be an earlier version's, or have been ended already.
+        // The ticket may be an earlier version's, or have been ended already. But the known tickets only set a floor:
+        // the ledger has none for inputs that came before a restore, or from a client that has expired.
         let correction = self.tickets.as_mut().and_then(|tickets| {
             let (was_open, left) = (tickets.remove(&(client, ticket)), tickets.len() as u32);
-            fewer.map_or(was_open, |fewer| fewer != left).then_some(left)
+            fewer.map_or(was_open, |fewer| fewer < left).then_some(left)
         });
         self.turn.spent.endings = self.turn.spent.endings.wrapping_add(1);
         if let Some(left) =
