@@ -244,7 +244,9 @@ impl Recovery {
     }
 
     fn take_census(&mut self, ctx: &mut Context) {
-        if self.hears_of_leader() {
+        // The leader of a crew that knows nothing of this one's recovery will never release the asker.
+        let is_led = |(holding, _): &(Holding, Time)| matches!(holding, Holding::Replica { leader: Some(_), crew, .. } if crew.reformed >= self.crew.reformed);
+        if self.answers.values().any(is_led) {
             self.census = None;
         } else if self.census.is_none()
             && (self.silent_hosts().is_empty() || ctx.is_due(self.since + CENSUS_AFTER))

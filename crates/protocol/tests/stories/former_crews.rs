@@ -209,6 +209,28 @@ fn a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_later_one_
     story.expect_one_history();
 }
 
+#[test]
+fn the_last_of_a_former_crew_is_deleted_although_another_has_joined_the_real_one() {
+    let mut story = moved_on();
+    story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
+    story.bring_back_the_founders(Disk::default());
+    story.stage.run(2000);
+    story.stage.heal();
+    story.stage.intercept(|from, to, _| if from == 0 || to == 0 { Fate::Lose } else { Fate::Deliver });
+    story.stage.run(3000);
+    for host in [1, 2] {
+        story.stage.kill(host);
+        story.stage.start(host);
+    }
+    story.stage.run_until("two are gone", |stage| stage.disks()[1..].iter().all(Disk::is_retired));
+    story.stage.wanted = [2, 3, 4].into();
+    story.stage.move_to(2);
+    story.stage.move_to(3);
+    story.stage.heal();
+    story.stage.run(10_000);
+    assert!(story.stage.hosts[0].disk.is_retired(), "the former crew keeps its last host");
+}
+
 /// A host of the former crew has come back empty, and is sent a base that is cut in that crew's own, higher term.
 #[test]
 fn a_former_crew_of_a_recovered_session_is_deleted_although_it_has_made_a_base() {
