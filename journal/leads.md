@@ -3,6 +3,12 @@
 Testers noticed these while reading the fixes that followed `193c9407`. None has been reproduced unless it says so.
 
 ## Leads
+- Refills and copied pages do not name a station's start, so one that is long delayed acts as an old disk.
+- With H905's limit on open requests reached, one stale request blocks its session's later effects for up to five minutes.
+- A closed session discards an absent client's outputs while both stations are down. That was seen.
+- With power cuts every 2 s, the third host was seen never to trim its log.
+- After a bit flip at the source and a power cut, a session was still `loading` 8 s later, with no documented remedy.
+- A directory of version 4 with an undecodable record gets its new marks before the host exits, although docs/formats.md says that such an exit changes no file.
 - A host that was seeded from a wrong source before the first objection still counts as independent of it.
 - `planted/emit-after-fence` and `copy-runs-before-it-owns` no longer apply.
 - Seen once: after a power cut between a restore's founding and its first note, the copy stayed `unconfirmed` and repeats were refused. Call `interrupt_and_repeat(True, (0, 1, 2), True)` in O914's case.
@@ -18,8 +24,10 @@ Testers noticed these while reading the fixes that followed `193c9407`. None has
 - In 3 of 25 runs under load, clients were refused with no known cause: twice on crowded cores, and once 11 s after a power cut.
 - `/health` does not show a failing save of left-out entries.
 
-## Cases on overloaded cores
-O902's `both_stations_are_up` once passed on overloaded cores, although the bug is open. `js_client_changes_station:the_first_is_killed` once failed on them, just after H909's fix, and that run was not traced.
+## Tests on overloaded cores
+With a load average of over 100 on 32 cores, three tests in `fleet`, two in `labs` and `one_station_of_two` failed, and then passed alone. They were not traced.
+
+`js_client_changes_station:the_first_is_killed` once failed on overloaded cores too, just after H909's fix, and that run was not traced.
 
 ## Noticed while fixing, by reading
 - Stations' clocks do not count the time for which their machine is suspended. Hosts' do (H1130).
@@ -33,4 +41,4 @@ Take each with `git cherry-pick`.
 
 | Commit | For | What it lacks |
 |---|---|---|
-| `7a111bf1` | R901, O902 to O904, H904, H916: a station that has lost its record has no say, and stations catch up | Any test run at all |
+| `de75e7ca` | O1009 | It changes a stored type. It can use version 5 while that is unreleased, if version 4's bytes still decode the same |

@@ -95,3 +95,9 @@ Its case runs from directories that `bf8c219` wrote, and no longer from that bin
 | `one_station_hides_a_rollback:it_once_started_before_its_disk_was_mounted` | Its set-up gives the station time to be refilled. It is still expected to fail, and would otherwise pass by chance |
 
 Nobody else has checked these.
+
+## Judged by a tester who did not write the changes
+- `audit/history.py`, `audit/safety.py` and the commands' test service accept R903's longer key even if there was no recovery. They do demand that an effect keeps its key.
+- `rollbacks.rs` has the same assertion, but `move_to(0)` makes one set-up easier.
+- `confirmed_change_is_dropped` and `station_keeps_a_change_to_itself` have the same demands in other scenarios. The first may now tell the stations, and the second no longer has a host that missed the change.
+- Nobody else has checked K1230's set-ups, `a_session_that_stops_owing_nothing_keeps_its_promises`, or the two forecast tests that K902's fix changed.

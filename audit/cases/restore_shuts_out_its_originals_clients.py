@@ -1,6 +1,6 @@
 """No fault: a suspended session is saved and restored. Its clients can collect nothing, and its close deletes their outputs."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 # It passes each input on to client 1, and fails on an empty one.
 RELAY = f"""(module {apps.IMPORTS} (memory 1)
@@ -28,7 +28,6 @@ def close(is_restored):
 
 
 @case("O1162")
-@expected_to_fail("never got its outputs")
 def after_a_restore():
     close(is_restored=True)
 

@@ -1,4 +1,4 @@
-Open. **O1162: once a suspended session has been restored, its clients can collect nothing, and its close deletes their outputs.**
+Fixed. **O1162: once a suspended session has been restored, its clients can collect nothing, and its close deletes their outputs.**
 
 **Promise.** A plain close delivers connected clients' outputs (Q85). life-cycle.md: "a suspended or closing session still delivers what earlier turns emitted". It shuts a former owner out only "if no confirmed log of the former owner made the record".
 
@@ -13,3 +13,6 @@ Open. **O1162: once a suspended session has been restored, its clients can colle
 Found by the tester of records under faults.
 
     audit/cases/run restore_shuts_out_its_originals_clients
+
+## Fix
+It had the same cause as [O1103](o1103-former-owner-does-not-close.md). The command now remembers across rounds that it had the confirmed log make the record. That costs nothing.

@@ -9,4 +9,4 @@ Fixed. **R1203: a read error that passes ruins the last copy of acknowledged inp
 Found by the tester of keys and services. Test: `audit/cases/run passing_read_error_ruins_the_last_copy`
 
 ## Fix
-H915's fix was undone, so the host keeps its base until it can read it. The cost is that H915 is open again.
+H915's fix was undone, so the host keeps its base until it can read it. A failed save removes its files, which would block the next try. The cost is that H915 is open again.

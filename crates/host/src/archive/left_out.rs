@@ -36,7 +36,11 @@ impl LeftOutSaves {
             let (session, end) = (left_out.spec.id(), left_out.end);
             let archive = Archive::at(&directory.join(format!("{session}-{}-{}", end.term, end.index)));
             let made = (archive.verify())
-                .or_else(|_| archive.fill(|| archive.copy_from_disk(&left_out, &log, &host)))
+                .or_else(|_| {
+                    archive.fill(|| {
+                        archive.copy_from_disk(&left_out, &log, &host).inspect_err(|_| archive.remove_files())
+                    })
+                })
                 .and_then(|_| [".", "..", "../.."].into_iter().try_for_each(|it| archive.sync(it)));
             match &made {
                 Ok(()) => report(&directory, &host),

@@ -169,7 +169,7 @@ impl Archive {
         self.create(UNFINISHED).map(|_| lock)
     }
 
-    fn remove_files(&self) {
+    pub(super) fn remove_files(&self) {
         let _ = fs::remove_file(self.directory.join(SUMMARY));
         let is_ours = |name: &str| [BASE, LOG].contains(&name) || name.ends_with(".bundle");
         for file in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
