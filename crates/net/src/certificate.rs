@@ -1,5 +1,6 @@
 //! The public half of a credential, and what it says.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
@@ -7,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use data_encoding::HEXLOWER;
 use rustls::pki_types::{CertificateDer, UnixTime};
 
+use crate::Grant;
 use crate::identity::Identity;
 use crate::serde_text::serde_as_text;
 
@@ -75,6 +77,18 @@ pub(crate) fn has_signed(certificate: &CertificateDer<'_>, message: &[u8], signa
 impl Fingerprint {
     pub(crate) fn of(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// What a client's tokens share until it is revoked. A token is renewed without sight of the old one, so this follows
+    /// from the client alone, and from how often its tokens have been revoked.
+    pub fn of_tokens(grant: Grant, revoked: &BTreeSet<Self>) -> Self {
+        let numbered = |number: u64| {
+            Self::of(
+                &[&b"statite tokens"[..], &grant.session, &grant.client.to_be_bytes(), &number.to_be_bytes()]
+                    .concat(),
+            )
+        };
+        (0..u64::MAX).map(numbered).find(|it| !revoked.contains(it)).expect("fewer than that are revoked")
     }
 }
 

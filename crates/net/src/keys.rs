@@ -4,6 +4,7 @@
 //! certificate, inside the TLS handshake. So a token is never shown to a host, and no connection is
 //! ever open with its peer still unknown.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::SystemTime;
@@ -118,6 +119,17 @@ impl ClusterKey {
 
     pub fn issue(&self, identity: Identity, expires: Option<SystemTime>) -> Credential {
         self.certify(Seed(rand::random()), identity, None, expires)
+    }
+
+    /// A token that renews every other of its client, but for those that are `revoked`. Whatever revokes one revokes all.
+    pub fn next_token(
+        &self,
+        grant: Grant,
+        revoked: &BTreeSet<Fingerprint>,
+        expires: Option<SystemTime>,
+    ) -> Credential {
+        let shared = Fingerprint::of_tokens(grant, revoked);
+        self.certify(Seed(rand::random()), Identity::Client(grant), Some(shared), expires)
     }
 
     /// Whatever revokes the old credential revokes this one too. It has a new key, because a host shows its

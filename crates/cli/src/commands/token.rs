@@ -7,7 +7,6 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
 use statite_admin::{NameError, Operator, OperatorError};
 use statite_client::{CellId, Grant};
-use statite_net::Identity;
 use statite_protocol::SessionId;
 
 use super::cluster::by_urgency;
@@ -85,7 +84,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     };
     let grant = Grant { session: session.0, client: args.client, site, cell };
-    println!("{}", key.issue(Identity::Client(grant), args.expires.end(operator.time())));
+    println!(
+        "{}",
+        key.next_token(grant, &cluster.file.revoked.credentials, args.expires.end(operator.time()))
+    );
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,5 +1,6 @@
 //! `statite cluster revoke`. It is not refused for what it does to a crew.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
 use std::thread;
@@ -63,7 +64,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
             );
             revoked.stations.insert(station);
         }
-        Target::Credential { file_or_fingerprint: it } => _ = revoked.credentials.insert(fingerprint(&it)?),
+        Target::Credential { file_or_fingerprint: it } => {
+            revoked.credentials = fingerprints(&it, &change.current().revoked.credentials)?
+        }
     }
     // While a key is being replaced, the old key alone may have signed it, so it is always signed again.
     let mut current = change.current();
@@ -87,8 +90,15 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
     Ok(exit::verdict(outcome.is_success()))
 }
 
-fn fingerprint(text: &str) -> Result<Fingerprint> {
-    text.parse().or_else(|_| Ok(read_credential(Path::new(text))?.certificate().fingerprint))
+fn fingerprints(text: &str, revoked: &BTreeSet<Fingerprint>) -> Result<BTreeSet<Fingerprint>> {
+    if let Ok(fingerprint) = text.parse() {
+        return Ok([fingerprint].into());
+    }
+    let credential = read_credential(Path::new(text))?;
+    let own = credential.certificate().fingerprint;
+    // A token of an earlier release does not share the fingerprint of its renewals. A repeat must spare its replacement.
+    let grant = credential.grant().filter(|_| !revoked.contains(&own));
+    Ok(grant.map(|it| Fingerprint::of_tokens(it, revoked)).into_iter().chain([own]).collect())
 }
 
 pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
