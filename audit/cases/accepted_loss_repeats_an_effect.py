@@ -1,0 +1,88 @@
+"""An app places one order, on a timer. The hosts' disks go back to before it, and an operator resumes without the service.
+
+`resume` says that new effects may reuse keys, and that the service "will not apply those". So the one order must be applied
+once, and a later power cut that harms no disk must need nobody.
+"""
+
+import shutil
+import time
+
+from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, one_line, say, wait_for
+
+# An input of one byte sets the timer. The answer is announced to every client.
+APP = f"""(module {apps.TIMER_IMPORTS}
+ (import "statite_v1" "effect" (func $effect (param i32 i32 i32 i32) (result i64)))
+ (import "statite_v1" "broadcast" (func $broadcast (param i32 i32) (result i32)))
+ (memory 1) (data (i32.const 16) "/orders") (data (i32.const 64) "order one blade!")
+ (func (export "statite_input") (param i32 i32)
+  (if (i32.eq (local.get 1) (i32.const 1))
+   (then (drop (call $timer_set (i64.const 1) (i64.add (call $clock) (i64.const 4000000000)))))))
+ (func (export "statite_timer") (param i64) (drop (call $effect (i32.const 16) (i32.const 7) (i32.const 64) (i32.const 16))))
+ (func (export "statite_answer") (param i64 i32 i32) (drop (call $broadcast (i32.const 64) (i32.const 16)))))"""
+
+
+def order_once(rolls_back):
+    cluster = Cluster()
+    service, data, backup = Service(cluster, keeps_position=True), cluster.directory / "data", cluster.directory / "backup"
+    session, client = cluster.serve("job", apps.from_text(APP, f'clock = true\ntimers = true\nservice = "{service.url}"'))
+    client.must_be_served(b"!")
+    client.leave()
+    cluster.freeze(*cluster.hosts)
+    shutil.copytree(data, backup)
+    need(not service.applied(session), "the backup came too late")
+    cluster.thaw(*cluster.hosts)
+    wait_for(lambda: service.applied(session), "the order")
+    time.sleep(1)
+
+    cluster.kill(*cluster.hosts)
+    if rolls_back:
+        shutil.rmtree(data)
+        backup.rename(data)
+    service.without_position[session] = 503
+    cluster.start(*cluster.hosts)
+    if rolls_back:
+        began = time.time()
+        wait_for(lambda: cluster.state(session) == "unconfirmed", "the stations to catch the old disks")
+        time.sleep(3)
+        resumed = cluster.attempt("session", "resume", session, "--accept-loss", "--without-service")
+        say(resumed.text)
+        need(resumed.status == 0, "it was not resumed")
+        wait_for(lambda: service.record.of("request", since=began), "the timer to fire again")
+    client.come_back()
+    client.must_be_served()
+    service.without_position.clear()
+    return cluster, service, session, client
+
+
+def demand_one_order(service, session):
+    keys = sorted({key[len(session) :] for *_, key, _, _ in service.record.of("request")})
+    demand(service.applied(session) == 1, f"the app's one order was applied under each of the keys {keys}")
+
+
+def cut_the_power(cluster, session, client):
+    cluster.restart(*cluster.hosts)
+    if not client.is_served(10):
+        resumed = cluster.attempt("session", "resume", session, "--accept-loss", "--without-service")
+        say(one_line(resumed.text))
+        demand(False, f"after a plain power cut it is {cluster.state(session)}, and `resume` exits with {resumed.status}")
+
+
+@case("R1210", seconds=25)
+@expected_to_fail("the app's one order was applied under each")
+def it_is_applied_twice():
+    _, service, session, _ = order_once(rolls_back=True)
+    demand_one_order(service, session)
+
+
+@case("R1210", seconds=35)
+@expected_to_fail("after a plain power cut it is disputed")
+def the_next_power_cut_stops_the_session():
+    cluster, _, session, client = order_once(rolls_back=True)
+    cut_the_power(cluster, session, client)
+
+
+@case("R1210", seconds=20)
+def control():
+    cluster, service, session, client = order_once(rolls_back=False)
+    demand_one_order(service, session)
+    cut_the_power(cluster, session, client)
