@@ -21,7 +21,7 @@ APP = f"""(module {apps.TIMER_IMPORTS}
  (func (export "statite_answer") (param i64 i32 i32) (drop (call $broadcast (i32.const 64) (i32.const 16)))))"""
 
 
-def order_once(rolls_back):
+def order_once(rolls_back, recovers_first=False):
     cluster = Cluster()
     service, data, backup = Service(cluster, keeps_position=True), cluster.directory / "data", cluster.directory / "backup"
     session, client = cluster.serve("job", apps.from_text(APP, f'clock = true\ntimers = true\nservice = "{service.url}"'))
@@ -30,7 +30,10 @@ def order_once(rolls_back):
     cluster.freeze(*cluster.hosts)
     shutil.copytree(data, backup)
     need(not service.applied(session), "the backup came too late")
-    cluster.thaw(*cluster.hosts)
+    if recovers_first:
+        cluster.restart(*cluster.hosts)
+    else:
+        cluster.thaw(*cluster.hosts)
     wait_for(lambda: service.applied(session), "the order")
     time.sleep(1)
 
@@ -68,17 +71,22 @@ def cut_the_power(cluster, session, client):
 
 
 @case("R1210", seconds=25)
-@expected_to_fail("the app's one order was applied under each")
 def it_is_applied_twice():
     _, service, session, _ = order_once(rolls_back=True)
     demand_one_order(service, session)
 
 
 @case("R1210", seconds=35)
-@expected_to_fail("after a plain power cut it is disputed")
 def the_next_power_cut_stops_the_session():
     cluster, _, session, client = order_once(rolls_back=True)
     cut_the_power(cluster, session, client)
+
+
+@case("R1210", seconds=25)
+@expected_to_fail("the app's one order was applied under each")
+def a_recovery_is_lost_too():
+    _, service, session, _ = order_once(rolls_back=True, recovers_first=True)
+    demand_one_order(service, session)
 
 
 @case("R1210", seconds=20)

@@ -50,6 +50,8 @@ pub(super) struct Confirmation {
     dispute: Dispute,
     /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
     waiver: Option<Resume>,
+    /// An earlier source logged such an acceptance in the crew, and did not get as far as the ledger.
+    was_waived: bool,
     rivals: Rivals,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
@@ -81,6 +83,7 @@ impl Confirmation {
             awaited: newest.clients.connected().collect(),
             dispute,
             waiver: None,
+            was_waived: crew.loss_accepted == crew.reformed,
             rivals: Rivals { is_early: true, ..Rivals::default() },
             is_concluded: false,
         }
@@ -322,10 +325,17 @@ impl Confirmation {
         })
     }
 
+    /// If an operator has done without the service, that may have applied effects which the log lacks. The app may make
+    /// those again, so they must get the keys that they had. The crew does not record which options the operator gave.
+    fn reuses_keys(&self) -> bool {
+        self.was_waived || self.waiver.as_ref().is_some_and(|it| it.without_service)
+    }
+
     /// What the ledger must be told of the confirmation.
     pub fn into_notes(self) -> Vec<Note> {
+        let generation = (!self.reuses_keys()).then_some(Note::Generation(self.reformed));
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
-        barred.chain([Note::Generation(self.reformed), Note::Vouched(self.reformed)]).collect()
+        barred.chain(generation).chain([Note::Vouched(self.reformed)]).collect()
     }
 
     fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, local_clients: &LocalClients) -> bool {
@@ -434,6 +444,16 @@ mod tests {
         let crews = [None, Some(Resume::default())].map(concluded);
         assert!(crews.iter().all(|it| it.is_confirmed() && !it.is_joint()));
         assert_eq!(crews.map(|it| it.loss_accepted), [Term(0), Term(9)]);
+    }
+
+    #[test]
+    fn a_source_that_inherits_an_accepted_loss_keeps_the_keys() {
+        let crew = recovered_crew(at(1, 5), 9);
+        let changes_keys = [crew.accepting_loss(), crew].map(|crew| {
+            let notes = Confirmation::of(&Ledger::default(), &crew, ms(0)).unwrap().into_notes();
+            notes.contains(&Note::Generation(Term(9)))
+        });
+        assert_eq!(changes_keys, [false, true]);
     }
 
     #[test]

@@ -276,7 +276,8 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
     }
     if resume.without_service {
         risks.push(
-            "New effects may reuse keys that the outside service has seen, and it will not apply those."
+            "New effects may reuse keys that the outside service has seen, and it will not apply those. If an \
+             earlier recovery is among what is lost, the keys differ, and it may apply an effect twice."
                 .into(),
         );
     }
