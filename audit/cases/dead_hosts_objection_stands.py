@@ -7,7 +7,7 @@ Later a power cut leaves all three logs, and only the source's base. The session
 import os
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, wait_for
+from harness import Cluster, apps, case, demand, machine, need, wait_for
 
 # It counts its inputs, just after the mark that files/flipped_memory.c looks for.
 APP = f"""(module {apps.IMPORTS} (memory 37)
@@ -59,7 +59,6 @@ def lose_a_follower_and_later_two_bases(diverges):
 
 
 @case("R1211", seconds=45, cores=1)
-@expected_to_fail("after 20 s it is")
 def after_a_divergence():
     lose_a_follower_and_later_two_bases(diverges=True)
 

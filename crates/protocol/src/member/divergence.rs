@@ -81,15 +81,23 @@ impl Divergences {
         self.heard.retain(|&host, it| host != from || now.since(*it.at.get_or_insert(now)) <= LOST_AFTER);
     }
 
+    /// Drops each objection that is no longer repeated, if a host other than the author has got past the entry. Its host
+    /// may never report here again. `hot` are the hosts that have got to the log's end. Returns whether any was dropped.
+    pub fn drop_outvoted(&mut self, now: Time, hot: &[HostId]) -> bool {
+        let is_upheld = |&author: &Option<HostId>| hot.iter().any(|&host| allows(author, host, hot.len()));
+        let before = self.heard.len();
+        self.heard.retain(|_, it| it.is_recent(now) || !it.authors.iter().all(is_upheld));
+        self.heard.len() < before
+    }
+
     pub fn is_objecting(&self, host: HostId) -> bool {
         self.heard.contains_key(&host)
     }
 
     /// `copies` is how many hosts have got to the log's end. Of two, at least one is not the entry's author.
-    pub fn allow_donor(&self, now: Time, host: HostId, copies: usize) -> bool {
-        let standing = self.heard.values().filter(|it| copies < 2 || it.is_recent(now));
+    pub fn allow_donor(&self, host: HostId, copies: usize) -> bool {
         self.may_take_from(host, copies)
-            && standing.flat_map(|it| &it.authors).all(|&it| allows(it, host, copies))
+            && self.heard.values().flat_map(|it| &it.authors).all(|&it| allows(it, host, copies))
     }
 
     /// The same by this member's own replay alone, which the source may not have heard of yet.
@@ -111,7 +119,7 @@ mod tests {
     fn each_entry_bars_its_own_author_and_not_the_latest_source() {
         let mut divergences = Divergences::default();
         (1..=3).for_each(|it| divergences.note_source(Term(it.into()), HostId(it)));
-        let allowed = |it: &Divergences| [1, 2, 3].map(|host| it.allow_donor(Time::ZERO, HostId(host), 1));
+        let allowed = |it: &Divergences| [1, 2, 3].map(|host| it.allow_donor(HostId(host), 1));
         divergences.note(at(2, 9));
         assert_eq!(allowed(&divergences), [true, false, true]);
         divergences.note(at(1, 5));

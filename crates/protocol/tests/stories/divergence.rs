@@ -1,8 +1,12 @@
 //! When copies disagree, replay decides which is right.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use statite_protocol::wire::{MemberMessage, PeerBody};
 use statite_protocol::{App, ClientId, Event, Notice, Position};
 
-use crate::stage::{Stage, Tally};
+use crate::stage::{Fate, Stage, Tally};
 
 /// Every host has a base, and nothing runs until the client that is returned sends an input.
 fn at_rest() -> (Stage, usize) {
@@ -140,4 +144,40 @@ fn an_objection_stands_while_its_host_is_cut_off_and_ends_when_its_disk_is_empti
     stage.send(client, "later");
     stage.run(20_000);
     stage.settle(client);
+}
+
+#[test]
+fn a_dead_hosts_objection_ends_once_a_third_member_has_replayed_the_entry() {
+    for moves in [false, true] {
+        let (mut stage, client) = at_rest();
+        corrupt_copy(&mut stage, 2);
+        stage.hosts[2].disk.bases.values_mut().for_each(|(app, _)| corrupt(app));
+        let has_objected = Rc::new(Cell::new(false));
+        let flag = has_objected.clone();
+        stage.intercept(move |_, _, body| {
+            flag.set(
+                flag.get() || matches!(body, PeerBody::Member { message: MemberMessage::Diverged(_), .. }),
+            );
+            Fate::Deliver
+        });
+        await_divergence(&mut stage, client, &[2]);
+        stage.run_until("host 2 objects", |_| has_objected.get());
+        stage.run(5);
+        stage.kill(2);
+        stage.wanted = vec![0, 1, 3];
+        if moves {
+            stage.move_to(1);
+        }
+        stage.run(10_000);
+        assert_eq!(stage.voters(0), Some(vec![0, 1, 3]));
+
+        for host in [0, 1, 3] {
+            let mut disk = stage.hosts[host].disk.clone();
+            disk.bases.retain(|_, _| host == 0);
+            stage.restart_with(host, disk);
+        }
+        stage.send(client, "later");
+        stage.run(20_000);
+        stage.settle(client);
+    }
 }

@@ -6,7 +6,7 @@ use crate::member::bounds::LogBounds;
 use crate::member::former_logs::FormerLogs;
 use crate::member::metadata::{ReplicaMetadata, Versions};
 use crate::wire::{self, Tombstone};
-use crate::{BundleHash, Ticket, Write};
+use crate::{BundleHash, HostId, Ticket, Write};
 
 impl Consensus {
     pub fn former_logs(&self) -> &FormerLogs {
@@ -87,6 +87,12 @@ impl Consensus {
     pub fn record_divergences(&mut self, ctx: &mut Context) {
         self.in_metadata = None;
         self.write_metadata(ctx);
+    }
+
+    pub fn drop_outvoted_objections(&mut self, ctx: &mut Context, hot: &[HostId]) {
+        if self.divergences.drop_outvoted(ctx.now, hot) {
+            self.record_divergences(ctx);
+        }
     }
 
     pub fn knows_closed(&self) -> bool {
