@@ -1,9 +1,9 @@
 """A headset sends an input of 170 kB, which is over the limit. Only its own connection may end.
 
-The abort comes from a debug assertion, so the marked function needs a build that has those, as the cases' default has.
+The abort came from a debug assertion, so this needs a build that has those, as the cases' default has.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, wait
 
 
 def send_too_much(size):
@@ -18,7 +18,6 @@ def send_too_much(size):
 
 
 @case("H1213")
-@expected_to_fail("one oversized input ended the terminal")
 def over_the_limit_on_frames():
     send_too_much(170_000)
 

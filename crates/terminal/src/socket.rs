@@ -1,6 +1,6 @@
 //! A headset's WebSocket, which never blocks, and how its connection ends.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,8 @@ pub(crate) enum End {
     /// The connection is gone, or the headset has been sent its final message.
     Over,
     Fault(Fault),
+    /// The library has given up partway through a message, and must not be asked for another.
+    TooLong(Fault),
 }
 
 impl From<Fault> for End {
@@ -28,14 +30,22 @@ impl From<Fault> for End {
 
 /// Takes up to a second. Failure only means that nobody is listening.
 pub(crate) fn close(mut socket: Socket, end: End) {
-    if let End::Fault(fault) = end {
+    let is_readable = !matches!(end, End::TooLong(_));
+    if let End::Fault(fault) | End::TooLong(fault) = end {
         tracing::info!(code = ?fault.code, "{}", fault.message);
         let _ = socket.write(ToHeadset::Error(fault).into());
     }
     let _ = socket.close(None);
     // Closing with unread input would reset the connection, and could take the last message with it.
     let deadline = Instant::now() + CLOSE_WITHIN;
-    while read_by(&mut socket, deadline).is_ok() {}
+    let read = if is_readable { Socket::read } else { discard_input };
+    while retry_until(&mut socket, deadline, read).is_ok() {}
+}
+
+/// Reads past the library, until the stream ends or would block.
+fn discard_input(socket: &mut Socket) -> tungstenite::Result<Message> {
+    io::copy(socket.get_mut(), &mut io::sink())?;
+    Err(tungstenite::Error::ConnectionClosed)
 }
 
 /// `None` if the socket would block. What was being written is then buffered, not lost.
@@ -43,16 +53,24 @@ pub(crate) fn blocked<T>(result: tungstenite::Result<T>) -> Result<Option<T>, En
     match result {
         Ok(value) => Ok(Some(value)),
         Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-        Err(tungstenite::Error::Capacity(error)) => Err(Code::BadMessage.because(error).into()),
+        Err(tungstenite::Error::Capacity(error)) => Err(End::TooLong(Code::BadMessage.because(error))),
         Err(_) => Err(End::Over),
     }
 }
 
 /// Waits for a message on a socket that is in no event loop.
 pub(crate) fn read_by(socket: &mut Socket, deadline: Instant) -> Result<Message, End> {
+    retry_until(socket, deadline, Socket::read)
+}
+
+fn retry_until(
+    socket: &mut Socket,
+    deadline: Instant,
+    read: fn(&mut Socket) -> tungstenite::Result<Message>,
+) -> Result<Message, End> {
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         socket.get_mut().renew_allowance();
-        if let Some(message) = blocked(socket.read())? {
+        if let Some(message) = blocked(read(socket))? {
             return Ok(message);
         }
         let mut wanted = PollFlags::POLLIN;

@@ -78,9 +78,10 @@ fn the_terminal_says_why_it_turns_a_client_away() {
     first.input(2, b"nor did the open that did not fit");
     assert_eq!(first.expect("acknowledged")["through"], 2);
 
-    let breaches: [fn(&mut Connection); 4] = [
+    let breaches: [fn(&mut Connection); 5] = [
         |connection| connection.input(2, b"skips a number"),
         |connection| connection.input(1, &[0; 65_537]),
+        |connection| connection.input(1, &[0; 170_000]),
         |connection| connection.control(json!({ "type": "confirm" })),
         |connection| connection.control(json!({ "type": "open", "token": "again" })),
     ];
