@@ -14,7 +14,7 @@ Fixed. **R903: A new effect gets a used key, and the app the old answer.**
 
 The rollback itself is R901. A service that goes by `Statite-Effect` alone can still take the new effect for the old. Waiting for the service's position would not help one that keeps none.
 
-**Cost:** a service that parses the key must accept a third part, which comes after any recovery, an upgrade's too. No key of the old form could be new, since its number is the effect's, and a recovery cannot know that it has been rolled back. The lab's service, that of the commands' tests, and the audit's two checkers all had to change. The last three now demand that an effect always has the same key.
+**Cost:** a service that parses the key must accept a third part, which comes after any recovery, an upgrade's too. No key of the old form could be new, since its number is the effect's, and a recovery cannot know that it has been rolled back. The lab's service, that of the commands' tests, and the audit's two checkers all had to change. They and the simulator's service now demand that an effect always has the same key.
 
 Found by a review of the code and the journal, and then reproduced.
 

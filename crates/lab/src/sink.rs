@@ -37,6 +37,8 @@ struct SinkState {
 
 struct SessionEffects {
     journal: Arc<Journal>,
+    /// The number and generation in each key that has been applied.
+    keys: BTreeSet<(Seq, Term)>,
     applied: Seq,
     digest: Digest,
     term: Term,
@@ -69,7 +71,13 @@ impl Sink {
     }
 
     pub fn register(&self, session: SessionId, journal: Arc<Journal>) {
-        let effects = SessionEffects { journal, applied: Seq(0), digest: Digest::default(), term: Term(0) };
+        let effects = SessionEffects {
+            journal,
+            keys: BTreeSet::new(),
+            applied: Seq(0),
+            digest: Digest::default(),
+            term: Term(0),
+        };
         self.state.sessions.lock().insert(session, effects);
     }
 
@@ -136,26 +144,23 @@ impl SinkState {
                 format!(r#"{{"effects":{applied},"digest":"{digest}","term":{term}}}"#),
             );
         }
-        let key = request.header("idempotency-key");
-        let number = key
-            .and_then(|key| key.strip_prefix(&format!("{session}/"))?.split('/').next()?.parse().ok())
-            .map(Seq);
-        let (Some(effect), Some(term)) = (number, term) else {
+        let key = request.header("idempotency-key").and_then(|key| parse_key(session, key));
+        let (Some((effect, generation)), Some(term)) = (key, term) else {
             return Response::text(
                 StatusCode::BAD_REQUEST,
                 "an effect needs the headers Idempotency-Key and Statite-Term",
             );
         };
-        let (applied, response) = effects.take(effect, term, &body);
+        let (applied, response) = effects.take(effect, generation, term, &body);
         effects.journal.add(self.clock.now(), Event::Effect { term, effect, body, applied });
         response
     }
 }
 
 impl SessionEffects {
-    /// Returns whether the effect was applied. An effect that skips a number is applied, so that the checker sees the
-    /// gap.
-    fn take(&mut self, effect: Seq, term: Term, body: &Bytes) -> (bool, Response) {
+    /// Returns whether the effect was applied. Every new key is, so that the checker sees an effect that skips a number
+    /// or comes again with another key.
+    fn take(&mut self, effect: Seq, generation: Term, term: Term, body: &Bytes) -> (bool, Response) {
         if term < self.term {
             return (
                 false,
@@ -164,13 +169,23 @@ impl SessionEffects {
             );
         }
         self.term = term;
-        let new = effect > self.applied;
+        let new = self.keys.insert((effect, generation));
         if new {
             (self.applied, self.digest) = (effect, self.digest.chain(body));
         }
         let (status, answer) = answer_to(effect);
         (new, Response::text(StatusCode::from_u16(status).expect("it is a constant"), answer))
     }
+}
+
+/// The generation is zero if the key has none.
+fn parse_key(session: SessionId, key: &str) -> Option<(Seq, Term)> {
+    let rest = key.strip_prefix(&format!("{session}/"))?;
+    let (number, generation) = match rest.split_once('/') {
+        Some((number, generation)) => (number, generation.parse().ok().filter(|&it| it > 0)?),
+        None => (rest, 0),
+    };
+    Some((Seq(number.parse().ok()?), Term(generation)))
 }
 
 fn header<T: FromStr>(request: &Request, name: &str) -> Option<T> {
@@ -180,4 +195,17 @@ fn header<T: FromStr>(request: &Request, name: &str) -> Option<T> {
 /// The answer follows from the key, so repeating it needs nothing stored.
 pub(crate) fn answer_to(effect: Seq) -> (u16, String) {
     (200, effect.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_effect_that_comes_with_another_key_is_applied_again() {
+        let (journal, keys, applied, digest, term) = Default::default();
+        let mut effects = SessionEffects { journal, keys, applied, digest, term };
+        let is_applied = [7, 7, 0, 8].map(|it| effects.take(Seq(1), Term(it), Term(9), &Bytes::new()).0);
+        assert_eq!(is_applied, [true, false, true, true]);
+    }
 }

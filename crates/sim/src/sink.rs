@@ -15,8 +15,8 @@ pub struct Sink {
     applied: Seq,
     digest: Digest,
     term: Term,
-    /// The latest bodies, newest first.
-    bodies: VecDeque<Bytes>,
+    /// The latest effects' bodies and the generations in their keys, newest first.
+    latest: VecDeque<(Bytes, Term)>,
 }
 
 impl Sink {
@@ -30,7 +30,7 @@ impl Sink {
     }
 
     pub fn serve(&mut self, term: Term, call: Call, keeps_position: bool) -> Checked<ServiceAnswer> {
-        let Call::Effect { number, effect, .. } = call else {
+        let Call::Effect { number, generation, effect } = call else {
             self.term = self.term.max(term);
             let position = ServicePosition { effects: self.applied, digest: self.digest, term: self.term };
             return Ok(ServiceAnswer::Position(keeps_position.then_some(position)));
@@ -42,11 +42,30 @@ impl Sink {
         ensure!(number <= self.applied.next(), EffectsOnce, "effect {number} came after {}", self.applied);
         if number > self.applied {
             (self.applied, self.digest) = (number, self.digest.chain(&effect.body));
-            self.bodies.truncate(REMEMBERED);
-            self.bodies.push_front(effect.body);
-        } else if let Some(first) = self.bodies.get(self.applied.beyond(number) as usize) {
-            ensure!(*first == effect.body, OneValuePerNumber, "effect {number} came again with another body");
+            self.latest.truncate(REMEMBERED);
+            self.latest.push_front((effect.body, generation));
+        } else if let Some((body, first)) = self.latest.get(self.applied.beyond(number) as usize) {
+            ensure!(*body == effect.body, OneValuePerNumber, "effect {number} came again with another body");
+            ensure!(*first == generation, EffectsOnce, "effect {number} came again with another key");
         }
         Ok(ServiceAnswer::Effect { number, status: 200, body: Self::answer_to(number) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::Effect;
+
+    use super::*;
+
+    #[test]
+    fn an_effect_must_keep_its_key() {
+        let mut sink = Sink::default();
+        let passes = [7, 7, 0, 8].map(|generation| {
+            let effect = Effect { path: "/".into(), body: Bytes::new() };
+            let call = Call::Effect { number: Seq(1), generation: Term(generation), effect };
+            sink.serve(Term(9), call, true).is_ok()
+        });
+        assert_eq!(passes, [true, true, false, false]);
     }
 }
