@@ -1,4 +1,4 @@
-Open. **O1173: restoring a suspended session drops its kept answer, although nobody has resumed it.**
+Fixed. **O1173: restoring a suspended session drops its kept answer, although nobody has resumed it.**
 
 **Promise.** docs/app-interface.md: an answer whose turn fails is kept, and "is tried once more when the session is resumed". docs/sessions.md: it is dropped if it fails again, "so upgrade a faulty app first".
 
@@ -12,4 +12,13 @@ Open. **O1173: restoring a suspended session drops its kept answer, although nob
 
 Found by the tester of apps, SDKs and clients.
 
-    audit/cases/run restore_drops_a_kept_answer
+## Fix
+If the saved app has a kept event and an operator has yet to resume it, the restored session inherits the suspension, and `session restore` says so. It is `restoring` until it owns the state, like any other.
+Other suspensions are left behind as before, since running the app then uses up nothing.
+
+## Cost
+Such a session serves only after `session resume`. That is so for an app with `statite_retry` too, whose faulty version would otherwise take the event.
+If the original was upgraded between the failure and the save, `replay` of the restored session tries the failed turn in the new version.
+
+## Tests
+`audit/cases/run O1173`.

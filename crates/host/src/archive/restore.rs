@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};
 use statite_membrane::Engine;
-use statite_protocol::{Ancestor, BaseMetadata, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
+use statite_protocol::{
+    Ancestor, BaseMetadata, Ledger, Needs, Seq, SessionSpec, SiteId, Suspension, Term, wire,
+};
 use statite_transfer::Base;
 
 use super::replay::{Run, app_error};
@@ -33,8 +35,16 @@ impl Archive {
         if let Some(divergence) = divergence {
             return Err(ArchiveError::Diverged(divergence));
         }
-        let (ledger, base_metadata) =
+        let (ledger, mut base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
+        // A kept event has only one more attempt, and the operator may want to upgrade the app first.
+        if let Some(suspension) = ledger.suspension.clone()
+            && !suspension.awaits_memory
+            && machine.app.has_kept_event()
+        {
+            base_metadata.ledger.suspension =
+                Some(Suspension { position: base_metadata.position, ..suspension });
+        }
         machine.app.leave_session(ledger.last_answer_told());
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
@@ -65,6 +75,10 @@ impl SavedState {
     /// Those of them that it calls, unless another session has had them rejected since.
     pub fn effects_to_call(&self) -> Vec<Seq> {
         self.base_metadata.ledger.effects_to_call().collect()
+    }
+
+    pub fn stays_suspended(&self) -> bool {
+        self.base_metadata.ledger.suspension.is_some()
     }
 
     /// Founds a session with this state. The caller must have made sure that the original cannot emit.

@@ -329,6 +329,13 @@ fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>, repe
     }
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
+    if state.stays_suspended() {
+        lines.push(
+            "It is suspended, and keeps the event on which the original failed. Upgrade a faulty app, and then run \
+             `statite session resume`."
+                .into(),
+        );
+    }
     if repeated > 0 {
         lines.push(format!(
             "It sends {} again, under the original's keys.",
