@@ -42,3 +42,4 @@ Take each with `git cherry-pick`.
 | Commit | For | What it lacks |
 |---|---|---|
 | `de75e7ca` | O1009 | It changes a stored type. It can use version 5 while that is unreleased, if version 4's bytes still decode the same |
+| `0b21afd6` | O1173 | Two tests in `operator/owners.rs` expect such a restored session to serve at once |
