@@ -3,6 +3,7 @@
 Testers noticed these while reading the fixes that followed `193c9407`. None has been reproduced unless it says so.
 
 ## Leads
+- Once, a headset that returned 9 s after a close was told `discarded`.
 - Refills and copied pages do not name a station's start, so one that is long delayed acts as an old disk.
 - With H905's limit on open requests reached, one stale request blocks its session's later effects for up to five minutes.
 - A closed session discards an absent client's outputs while both stations are down. That was seen.

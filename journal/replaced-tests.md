@@ -101,3 +101,8 @@ Nobody else has checked these.
 - `rollbacks.rs` has the same assertion, but `move_to(0)` makes one set-up easier.
 - `confirmed_change_is_dropped` and `station_keeps_a_change_to_itself` have the same demands in other scenarios. The first may now tell the stations, and the second no longer has a host that missed the change.
 - Nobody else has checked K1230's set-ups, `a_session_that_stops_owing_nothing_keeps_its_promises`, or the two forecast tests that K902's fix changed.
+
+Another tester read the changes that came with the stations' catching up, and judged these looser:
+- H916, H917, `in_place_of_one_that_is_gone`, and the stories `a_power_cut_of_everything…` and `a_recovery_waits…` now supply an operator. `without_a_note…` now needs a revocation. That is the cost of giving a station with a lost record no say.
+- The simulator's `needs_operator` excuses the wait after one lost record.
+- `vouch_for_disks` passes `--stations 1`, which the advised command does not.
