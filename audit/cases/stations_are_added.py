@@ -3,7 +3,8 @@
 import time
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, wait, wait_for
+from harness import Cluster, apps, case, demand, wait
+from harness.before_stations import must_open, upgraded
 
 
 def waits_for(cluster, session, words):
@@ -18,40 +19,26 @@ def survive_a_power_cut(cluster, client):
     demand(client.is_served(15), f"with stations, a power cut still needs an operator: {client}")
 
 
-def add_in_one_step(cluster, client):
-    demand("add-stations --disks-are-current" in cluster.attempt("status").text, "`status` does not name the step")
-    adding = cluster.operate_in_background("cluster", "add-stations", "--disks-are-current")
-    demand(client.is_served(15), f"the session waits for its stations to be started: {client}")
-    wait_for(cluster.stations.file("farm/2", "credential").exists, "the credentials")
-    cluster.stations.install("farm/1", "farm/2")
-    cluster.stations.start("farm/1", "farm/2")
-    demand(adding.wait() == 0, "the stations were not added")
-    survive_a_power_cut(cluster, client)
-
-
 @case("stations", seconds=15)
 def to_a_cluster_that_serves():
-    cluster = Cluster(stations=0)
+    cluster = Cluster(stations=1)
     _, client = cluster.serve("notes", apps.notes())
-    demand("cluster add-stations" in cluster.operate("status"), "`status` does not say what is missing")
     began = time.time()
     client.stream(20, b"hello")
     demand(cluster.attempt("cluster", "add-stations", "--wait", "0s").status == 1, "it succeeded, and no station runs")
     time.sleep(3)
-    cluster.stations.add("farm/1", "farm/2")
+    cluster.stations.add("farm/2")
     demand(client.is_served(5) and not client.refusals(began), f"the session stopped until its stations ran: {client}")
     client.stream(0)
     survive_a_power_cut(cluster, client)
 
 
-@case("stations", seconds=15)
+@case("stations", seconds=25)
 def to_a_cluster_whose_hosts_have_all_restarted():
-    cluster = Cluster(stations=0)
-    session, client = cluster.serve("notes", apps.notes())
-    client.must_be_answered(b"hello")
-    cluster.restart(*cluster.hosts)
-    demand(waits_for(cluster, session, "has no station"), "with no station, the recovery did not wait for an operator")
-    add_in_one_step(cluster, client)
+    cluster, _, client, _ = upgraded()
+    demand("add-stations --disks-are-current" in cluster.attempt("status").text, "`status` does not name the step")
+    must_open(cluster, client)
+    survive_a_power_cut(cluster, client)
 
 
 @case("stations", seconds=20)

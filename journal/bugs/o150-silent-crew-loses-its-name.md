@@ -1,4 +1,4 @@
-Partly fixed. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
+Fixed. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
 
 ## How it showed
 Found by the review of `bf8c219`, by freezing the three members of a session among eight hosts.
@@ -41,7 +41,7 @@ The command [refuses while silent hosts could hide this](../silence-without-stat
 
 **Cost:** under such a sky, and without stations, `list` exits with 1 and `create` needs `--name-is-unused` while those hosts are away.
 
-**Still open:** a crew that failed to hand over under unbroken cover, or that has been away for longer. Counting every host that has set would refuse every `create` on a train.
+**The last form,** a crew that failed to hand over under unbroken cover, ended with [sites without stations](../no-sites-without-stations.md). Its case now has stations. Stations that are both emptied are [O911](o911-emptied-stations-give-a-name-away.md).
 
 Found by a review of the code and the journal, and then reproduced.
 

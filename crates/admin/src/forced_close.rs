@@ -29,9 +29,6 @@ pub enum CrewReached {
 impl ForcedClose {
     /// One station is enough to stop every recovery. A crew that is running needs only one too, so all must refuse it.
     pub fn is_closed(&self) -> bool {
-        if self.stations.has_no_stations() {
-            return !self.hosts.may_serve;
-        }
         let has_stopped = self.crew == CrewReached::Last && !self.hosts.may_serve;
         self.stations.silent().is_empty() || (has_stopped && self.stations.has_any_answer())
     }

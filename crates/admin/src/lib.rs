@@ -86,6 +86,10 @@ pub enum OperatorError {
     )]
     StationNeeded(StationId),
     #[error(
+        "site {0} has no station, so its sessions are kept as they are; run `statite cluster add-stations`"
+    )]
+    NoStations(statite_net::SiteName),
+    #[error(
         "host {} has a configuration without station {station}, which may know more of the session; run `statite \
          cluster apply` first",
         host.number()

@@ -2,7 +2,7 @@
 //!
 //! A state and the sessions restored from it have one owner at a time, and only the owner may run turns. The
 //! next owner is recorded in the present owner's log or tombstones, and then at every station of both sessions' sites.
-//! Without stations, the hosts of the earlier owners that lead to it have to answer too.
+//! If those have lost their records, the hosts of the earlier owners that lead to it have to answer too.
 
 use std::collections::BTreeSet;
 use std::thread;
@@ -63,6 +63,8 @@ pub enum OwnerError {
     Overtaken(SessionId),
     #[error("{}", OperatorError::StationNeeded(*.0))]
     SilentStation(StationId),
+    #[error("{}", OperatorError::NoStations(*.0))]
+    NoStations(SiteName),
     #[error(transparent)]
     Effects(#[from] CallError),
 }
@@ -243,6 +245,12 @@ impl Operator {
         let (mut owner, give_up) =
             (self.first_owner(search, records, closes, new_owner), self.give_up_after(DECISION_TIME));
         loop {
+            // Stations that are added later would not know of the takeover. Another cluster's site gets none here.
+            if let Some(site) = search.site_of(records, owner.session)
+                && self.cluster.sky.site_named(&site).is_some()
+            {
+                self.ensure_site_has_stations(site).or(Err(OwnerError::NoStations(site)))?;
+            }
             let record = self.read_ownership(search.survey, owner.session).given(closes);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
             let is_in_doubt = record.is_in_doubt();

@@ -24,11 +24,6 @@ const FOUNDING_ENTRIES: Index = Index(2);
 pub struct Records(Vec<(StationId, Option<StationAnswer>)>);
 
 impl Records {
-    /// Whether no station was asked, because none is listed.
-    pub fn has_no_stations(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn silent(&self) -> Vec<StationId> {
         self.0.iter().filter(|(_, answer)| answer.is_none()).map(|&(station, _)| station).collect()
     }
@@ -175,7 +170,7 @@ impl Operator {
     /// take an operator's word against all that they have recorded.
     pub fn ensure_source_lists_stations(&mut self, session: &SessionSurvey) -> Result<(), OperatorError> {
         let stations = self.stations_at(session.status().site);
-        let Some(source) = session.source().filter(|_| !stations.is_empty()) else { return Ok(()) };
+        let Some(source) = session.source() else { return Ok(()) };
         let host = source.in_cell(session.cell);
         let theirs = self.in_force_on(&[host])?;
         let listed: BTreeSet<_> =

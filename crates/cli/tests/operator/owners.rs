@@ -44,7 +44,7 @@ fn of_restores_that_race_one_serves_and_the_next_round_takes_over_from_it() {
 
 #[test]
 fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
-    let (mut fleet, service) = (Fleet::without_stations(), Service::start());
+    let (mut fleet, service) = (Fleet::start(), Service::start());
     let id = fleet.create_probe("job", &service).parse().unwrap();
     let crew = fleet.crew("job");
     fleet.json("session close job --save saved");
@@ -55,6 +55,7 @@ fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
         fleet.restart(host);
         eventually("the tombstone is replaced", || has_tombstone(&fleet, host));
     }
+    fleet.cut_power_and_empty_stations(2);
     let refusal = fleet.failure(2, "session restore job --from saved");
     assert!(refusal.contains("is closed, but"), "{refusal}");
     fleet.json("session restore job --from saved --original-will-never-run");

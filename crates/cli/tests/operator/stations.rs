@@ -7,7 +7,7 @@ use nix::unistd::Pid;
 use statite_cluster::ClusterFile;
 use statite_net::StationId;
 
-use crate::fleet::{Fleet, Process, eventually};
+use crate::fleet::{Fleet, HOSTS, Process, eventually};
 
 /// The stations' own copy of the cluster file.
 const INSTALLED: &str = "at-stations.toml";
@@ -23,6 +23,17 @@ impl Fleet {
             command.stdout(log.try_clone().unwrap()).stderr(log);
             self.stations.push((name, Process(command.spawn().unwrap())));
         }
+    }
+
+    /// Cuts all power, and empties so many stations' disks.
+    pub fn cut_power_and_empty_stations(&mut self, count: usize) {
+        (0..HOSTS).for_each(|host| self.kill(host));
+        let names = Vec::from_iter(self.stations.drain(..).map(|(name, _)| name));
+        for name in &names[..count] {
+            fs::remove_dir_all(self.path(&format!("{name}.data"))).unwrap();
+        }
+        self.start_stations();
+        (0..HOSTS).for_each(|host| self.restart(host));
     }
 
     /// `arguments` are those of `keys renew`. The stations get the operator's cluster file too.

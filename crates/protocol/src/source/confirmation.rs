@@ -146,13 +146,13 @@ impl Confirmation {
         }
     }
 
-    /// No operator can do without a station that is silent, since that would not shut earlier generations out.
+    /// No operator can do without the stations' grants, since only those shut earlier generations out.
     fn marks_agree(&self) -> bool {
         match self.marks {
             Marks::Held => true,
-            Marks::Unlisted | Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
+            Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
             Marks::Ahead(_) => self.waiver.is_some(),
-            Marks::Unread(_) => false,
+            Marks::Unlisted | Marks::Unread(_) => false,
         }
     }
 
@@ -190,6 +190,9 @@ impl Confirmation {
     }
 
     pub fn waive(&mut self, resume: Resume) -> Result<(), String> {
+        if self.marks == Marks::Unlisted {
+            return Err("its hosts know of no station, and one may know of a loss".into());
+        }
         if let Some(host) = self.rivals.running {
             return Err(format!(
                 "host {} is a member of a crew that holds more than the recovered log, and both would serve. \
@@ -207,7 +210,7 @@ impl Confirmation {
             Some((HostId(host), false)) => {
                 return Err(format!(
                     "host {host} knows of another recovery of the session that has served, and only a station's grant \
-                     can give that one up. Add a station to the site if it has none, and try again"
+                     can give that one up. Try again once its stations answer"
                 ));
             }
             None => {}
@@ -412,7 +415,7 @@ mod tests {
         let mut confirmation =
             Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9), ms(0)).unwrap();
         confirmation.set_rivals(Rivals::default());
-        confirmation
+        Confirmation { marks: Marks::Missing, ..confirmation }
     }
 
     fn with_silent_host() -> Confirmation {

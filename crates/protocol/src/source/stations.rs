@@ -25,8 +25,6 @@ pub(super) struct Stations {
     links: BTreeMap<u32, StationLink>,
     /// See [`StationRecord::is_relied_on`].
     relied_on: BTreeSet<u32>,
-    /// The site has never had a station. One whose stations are all revoked shows nothing, since they may have had a close.
-    has_never_had_any: bool,
     /// The other hosts that are in range, and so can relay.
     pub in_range: Vec<HostId>,
     /// Where the log ended when this term began. An earlier commit is no mark, since a dead log that lacks it can have a
@@ -85,7 +83,6 @@ impl Stations {
             site,
             links: BTreeMap::new(),
             relied_on: founding.collect(),
-            has_never_had_any: false,
             in_range: Vec::new(),
             inherited: consensus.end().index - 1,
             committed: None,
@@ -116,7 +113,6 @@ impl Stations {
         let list = &ctx.host.stations;
         list.at(self.site).for_each(|number| self.add(number));
         self.links.retain(|_, link| !list.revoked.contains(&link.id));
-        self.has_never_had_any = self.links.is_empty() && !list.revoked.iter().any(|it| it.site == self.site);
         // Every earlier station has been revoked, so none is left to list this one.
         self.relied_on.extend(self.links.keys().next());
     }
@@ -168,7 +164,7 @@ impl Stations {
     }
 
     pub fn is_noted(&self, rank: Rank) -> bool {
-        self.has_never_had_any || self.ranks.noted >= Some(rank)
+        self.ranks.noted >= Some(rank)
     }
 
     /// Whether anything at all has been noted in this term.
@@ -179,7 +175,7 @@ impl Stations {
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
-        self.has_never_had_any || self.effects.noted >= effect
+        self.effects.noted >= effect
     }
 
     /// A station passes nothing on until it has a mark, so one that has lost its own must not wait for the next second.
@@ -189,9 +185,6 @@ impl Stations {
 
     /// All of them, if none is answering. Nothing is then shown.
     pub fn all_silent(&self, now: Time) -> Option<Vec<StationId>> {
-        if self.has_never_had_any {
-            return None;
-        }
         let useful = self.links.values().filter(|link| self.relied_on.contains(&link.id.number));
         useful.map(|link| (link.useless_for(now) > SILENT_AFTER).then_some(link.id)).collect()
     }

@@ -133,11 +133,11 @@ fn a_former_crew_serves_nobody_and_leaves_the_service_alone_while_the_later_one_
 
 /// The first words that would stop it are lost.
 #[test]
-fn without_stations_a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_once_it_can_be_reached() {
-    let mut stage = Stage::founded_with_stations(0);
-    stage.client_away = true;
-    let mut story = moved_on_from(stage);
+fn a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_once_it_can_be_reached() {
+    let mut story = moved_on();
     story.stage.quit(story.present);
+    // The stations' answers would stop it too.
+    story.stage.stations.iter_mut().for_each(|it| it.cut_off_from = REAL.into());
     story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
     story.stage.wanted.clear();
     story.bring_back_the_founders(story.old[2].clone());
@@ -149,7 +149,7 @@ fn without_stations_a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_o
     assert_eq!(stage.operate(founder, Request::Resume { session: stage.spec.id(), resume }), Response::Done);
     stage.run(1000);
 
-    let is_lost = |body: &PeerBody| matches!(body, PeerBody::Contradiction { .. });
+    let is_lost = |body: &PeerBody| matches!(body, PeerBody::Contradiction { .. } | PeerBody::ToStation(..));
     stage.intercept(move |_, _, body| if is_lost(body) { Fate::Lose } else { Fate::Deliver });
     stage.run(6000);
     assert!(REAL.into_iter().any(|host| leads(&mut stage, host)));
@@ -160,7 +160,7 @@ fn without_stations_a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_o
 }
 
 #[test]
-fn with_stations_it_shows_nothing_more_although_it_is_never_reached() {
+fn it_shows_nothing_more_although_it_is_never_reached() {
     let mut story = moved_on();
     story.stage.processes[story.present].cut_off = true;
     story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });

@@ -121,7 +121,8 @@ fn only_a_client_that_is_not_at_a_station_waits_for_a_round_trip_to_one() {
         stage.run(500);
         stage.worst_wait
     };
-    let bare = wait(0, None);
+    // To the source, to a follower and back, with their syncs.
+    let bare = 4 * crate::stage::HOP + 2;
     assert_eq!([wait(2, Some(0)), wait(2, None)], [bare, bare + 2 * crate::stage::HOP]);
 }
 
@@ -234,7 +235,7 @@ fn a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_r
 
 #[test]
 fn without_any_mark_a_recovery_needs_an_operator_who_need_accept_no_loss() {
-    let mut stage = Stage::serving_with_stations(0);
+    let mut stage = Stage::from_before_stations();
     (0..6).for_each(|host| stage.kill(host));
     (0..2).for_each(|_| stage.add_station());
     (0..6).for_each(|host| stage.start(host));
@@ -350,14 +351,18 @@ fn a_crew_that_has_set_does_not_skip_the_service_after_a_loss() {
 }
 
 #[test]
-fn without_stations_a_session_is_served_and_its_recovery_needs_an_operator() {
-    let mut stage = Stage::serving_with_stations(0);
-    stage.cut_power();
+fn without_stations_a_session_is_not_served_whatever_an_operator_says() {
+    let mut stage = Stage::founded_with_stations(0);
+    stage.run(3000);
+    assert!(stage.emissions.is_empty());
+    assert_eq!(stage.state(), Some(State::Unnoted(Vec::new())));
+
+    let mut stage = Stage::from_before_stations();
+    stage.expect_no_service_for(6000);
+    assert!(matches!(stage.resume(accepting_loss()), Response::Refused(_)));
+    stage.seed_mark();
     stage.expect_no_service_for(6000);
     assert_eq!(stage.state(), Some(State::Unmarked { has_stations: false }));
-    assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
-    assert_eq!(stage.resume(accepting_loss()), Response::Done);
-    stage.expect_service();
 }
 
 #[test]
@@ -439,13 +444,13 @@ fn a_new_source_has_nothing_noted_until_all_that_it_inherited_is_committed() {
 }
 
 #[test]
-fn on_an_operators_word_a_session_is_served_before_its_site_has_stations() {
-    let mut stage = Stage::serving_with_stations(0);
+fn on_an_operators_word_a_session_is_served_once_its_site_has_stations() {
+    let mut stage = Stage::from_before_stations();
     stage.cut_power();
     stage.await_state(|it| matches!(it, State::Unmarked { .. }));
     assert_eq!(stage.seed_mark(), Response::Done);
-    stage.expect_service();
     (0..2).for_each(|_| stage.add_station());
+    stage.expect_service();
     stage.run(1200);
     stage.cut_power();
     expect_reopening(&mut stage);

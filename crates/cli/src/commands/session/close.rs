@@ -69,11 +69,12 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         true => operator.survey_for(&args.session).map(|survey| (survey, args.wait)),
         false => operator.survey_within(&args.session, args.wait),
     };
-    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(&args.session)?, survey, wait)));
-    let (mut session, survey);
-    (session, survey, args.wait) = match found {
+    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(&args.session)?, wait)));
+    let mut session;
+    (session, args.wait) = match found {
         Ok(found) => found,
         Err(OperatorError::Name(NameError::Unheld(session))) if args.force => {
+            operator.ensure_site_has_stations(session.site).into_diagnostic()?;
             return Ok(forced_close::of_unheld(&session, operator, out));
         }
         // A closed session is soon deleted, and its tombstones know it only by its id.
@@ -97,6 +98,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             return Ok(ExitCode::SUCCESS);
         }
     };
+    operator.ensure_site_has_stations(session.status().site).into_diagnostic()?;
     operator.set_cell(session.cell);
     if args.force && !args.discard_unsaved {
         doubtful_bases::ensure_all_are_kept(&session, out.cluster_path())?;
@@ -134,13 +136,9 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         // Nothing is known to be saved by it.
         None => (is_remembered || unlogged.exists()).then_some(Saving::Through(Index(0))),
     };
-    let would_discard = saved.is_none() && saving.is_none() && !args.discard_unsaved;
-    let gap = operator
-        .gap_hiding_a_save(&survey, &session)
-        .filter(|_| would_discard && session.is_open() && !has_stopped(&session));
     let may_close = match saving {
         Some(saving) => operator.log_saving(&mut session, saving, args.wait),
-        None => saved.is_none() && gap.is_none(),
+        None => saved.is_none(),
     };
     let mut is_closed = may_close && closer.close(operator, &mut session);
     // Only once its turns have stopped: if this command were cut short, the note would also give up later inputs.
@@ -159,10 +157,6 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
-        _ if let Some(gap) = gap => format!(
-            "{name} has not begun to close, because a silent host may have given a save that lacks its last inputs: \
-             {gap}; or close it with --save DIRECTORY, or with --discard-unsaved if no save will be restored"
-        ),
         Some(error) if !matches!(error, CallError::Unlogged) && closer.has_asked => {
             format!("{name} is not closed: {}\n{MAY_STILL_CLOSE}.", explain_doubt(error))
         }

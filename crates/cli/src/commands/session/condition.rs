@@ -49,10 +49,10 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
              revoked. If no host's disk was put back, run `statite cluster add-stations --disks-are-current`".into()
         }
         Some(State::Unmarked { has_stations: false }) => {
-            format!("an operator, because {} has no station to say how far it had got", session.status().site)
+            format!("an operator, because {} has no station. Run `statite cluster add-stations`", session.status().site)
         }
         Some(State::Unnoted(stations)) if stations.is_empty() => {
-            "`statite cluster add-stations`, since every station of its site has been revoked".into()
+            "`statite cluster add-stations`, since its site has no station".into()
         }
         Some(State::Unnoted(stations)) => {
             format!("{} to answer, since nothing is shown until a station has noted it", named(stations))

@@ -79,6 +79,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
     let original = &state.saved.spec.clone();
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
+    operator.ensure_site_has_stations(site_name).into_diagnostic()?;
     if let Liveness::Alive(session) = operator.liveness(&survey, original.id()) {
         bail!("the original, {}", still_runs(&session));
     }

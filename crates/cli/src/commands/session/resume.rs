@@ -67,6 +67,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let (survey, wait) = operator.survey_within(&args.session, args.wait).into_diagnostic()?;
     operator.end_after(wait);
     let (name, mut session) = (&args.session, survey.find(&args.session).into_diagnostic()?);
+    operator.ensure_site_has_stations(session.status().site).into_diagnostic()?;
     operator.set_cell(session.cell);
     let bar = args.bar.iter().copied().map(ClientId).collect();
     let resume = Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service };
@@ -256,9 +257,6 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
             "The session went on beyond this log, as noted at {}. All that it did since is lost.",
             list(stations)
         ));
-    }
-    if session.state() == Some(&State::Unmarked { has_stations: false }) {
-        risks.push("If the session is running on hosts that did not answer, it will run twice.".into());
     }
     let held = match session.source().map(|source| operator.inspect(source, session.id())) {
         Some(Ok(Trace::Held { progress: Some(progress), .. })) if !progress.clients.is_empty() => {

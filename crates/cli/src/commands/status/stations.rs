@@ -72,8 +72,8 @@ impl Stations {
             line("Stations with a credential that expires within 30 days", &|row| row.expires_soon),
             (!without.is_empty()).then(|| {
                 format!(
-                    "\nRun `statite cluster add-stations` for these sites, which have no station, so that their recoveries \
-                     wait for an operator: {}\nAfter an upgrade, `statite cluster add-stations --disks-are-current` also reopens \
+                    "\nRun `statite cluster add-stations` for these sites, which have no station, and so serve \
+                     nothing: {}\nAfter an upgrade, `statite cluster add-stations --disks-are-current` also reopens \
                      their sessions",
                     list(without)
                 )
