@@ -447,6 +447,16 @@ fn inputs_that_were_not_run_are_handed_on_under_their_own_numbers() {
     );
 }
 
+/// Answers pile up while the app is in a long turn, or is suspended.
+#[test]
+fn answers_count_towards_the_size_of_a_batch() {
+    let mut connections = Connections::default();
+    for effect in (1..=256).map(Seq) {
+        connections.push(crate::Event::Answer { effect, status: 200, body: vec![0; 40_000].into() });
+    }
+    assert_eq!(super::batch::take_events(&mut connections, ms(0), 100, 64 << 10).0.len(), 2);
+}
+
 /// A call that an earlier pipeline of this term made can be answered at any time.
 #[test]
 fn only_the_answer_that_is_awaited_is_logged() {
