@@ -212,6 +212,10 @@ impl Membrane {
         if self.turn.input_from != Some(client) {
             return Ok(Err(Declined::Invalid));
         }
+        let is_open = self.tickets.as_ref().is_some_and(|tickets| tickets.contains(&(client, ticket)));
+        if self.tape.is_true_of(Kind::OpenTicket, ticket, is_open)? {
+            return Ok(Err(Declined::Invalid));
+        }
         let has_room = match self.state.unfinished.inputs.cmp(&limits::UNFINISHED_INPUTS) {
             Ordering::Less => true,
             // Otherwise no input could wake the others, and so make room.

@@ -7,7 +7,6 @@ use miette::{IntoDiagnostic, Result};
 use serde_json::{Value, json};
 use statite_host::archive::{Archive, FailedTurn, Replayed};
 use statite_membrane::{Engine, Reading, readings};
-use statite_protocol::Event;
 
 use crate::output::{list, print, printable};
 
@@ -86,7 +85,7 @@ fn failure_text(engine: Engine, turn: &FailedTurn) -> String {
 fn failure_json(turn: &FailedTurn) -> Value {
     let FailedTurn { entry, failure, discarded, suspends, here } = turn;
     json!({
-        "entry": entry, "event": failure.event.to_string(), "payload_hex": failure.event.payload().map(hex),
+        "entry": entry, "event": failure.event.to_string(), "payload_hex": failure.event.payload().map(|it| hex(it)),
         "host_calls": host_calls(turn, usize::MAX), "why": failure.why, "here": here,
         "discarded": discarded, "suspended": suspends,
     })

@@ -47,11 +47,13 @@ impl Node {
     /// The log's end, if `crew` lacks it. That holds even after an accepted loss, since the log may have gone on beyond what
     /// the operator was shown. Also the bases that the log does not lead to, unless their loss was accepted.
     fn ends_left_out_by(&self, crew: &Crew, session: SessionId) -> Vec<Position> {
-        let is_lacked = |&end: &Position| {
-            self.evidence(session).is_some_and(|it| crew.has_left_out_work_of(&it.crew, end))
-        };
         let bases = self.stray_bases(session).into_iter().filter(|&it| crew.may_lack(it, crew.since.term));
-        self.log_end(session).filter(is_lacked).into_iter().chain(bases).collect()
+        self.log_left_out_by(crew, session).into_iter().chain(bases).collect()
+    }
+
+    pub(super) fn log_left_out_by(&self, crew: &Crew, session: SessionId) -> Option<Position> {
+        let own = self.evidence(session)?.crew;
+        self.log_end(session).filter(|&end| crew.has_left_out_work_of(&own, end))
     }
 }
 

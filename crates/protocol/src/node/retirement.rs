@@ -37,7 +37,10 @@ impl Node {
         if tombstone.ending.is_none() && self.report_save(now, session, &tombstone.crew.hosts()) {
             return;
         }
-        if tombstone.ending.is_none() && !self.set_aside(now, session, &tombstone.crew) {
+        // A close deletes its own history, and stray bases that the operator was shown. It knew of no other log.
+        let may_hold_more =
+            tombstone.ending.is_none() || self.log_left_out_by(&tombstone.crew, session).is_some();
+        if may_hold_more && !self.set_aside(now, session, &tombstone.crew) {
             return;
         }
         // A host that never read the close from the log knows less of it.
