@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use statite_protocol::wire::{HostMessage, StationRequest};
+use statite_protocol::wire::{HostMessage, StartId, StationRequest};
 use statite_protocol::{SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time};
 
 pub type StationDisk = BTreeMap<SessionId, StationRecord>;
@@ -18,6 +18,7 @@ struct Unsynced {
 /// Call [`poll`](Self::poll) after every input, and at [`next_sync`](Self::next_sync).
 pub struct SimulatedStation<P> {
     process: Option<Station<P>>,
+    start: StartId,
     /// What has been synced. Replace it while the station is down to give that an old or an empty disk.
     pub disk: StationDisk,
     /// How long a sync takes, for the writes that are made from now on.
@@ -31,7 +32,8 @@ impl<P: Clone> SimulatedStation<P> {
     /// One that is running on an empty disk.
     pub fn new(sync_time: Duration) -> Self {
         Self {
-            process: Some(Station::new([])),
+            process: Some(Station::new(StartId(0), [])),
+            start: StartId(0),
             disk: StationDisk::new(),
             sync_time,
             is_disk_stalled: false,
@@ -41,7 +43,8 @@ impl<P: Clone> SimulatedStation<P> {
 
     pub fn start(&mut self) {
         self.kill();
-        self.process = Some(Station::new(self.disk.clone()));
+        self.start.0 += 1;
+        self.process = Some(Station::new(self.start, self.disk.clone()));
     }
 
     /// Ends the process. The operating system still stores all that it wrote.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use statite_client::LocalStation;
 use statite_cluster::{Cluster, Stamp};
 use statite_net::{Credential, ProcessId, Waker};
-use statite_protocol::wire::HostMessage;
+use statite_protocol::wire::{HostMessage, StartId};
 use statite_protocol::{SessionId, Station, StationAction, StationInput, Ticket, Time};
 
 use crate::error::StationError;
@@ -68,7 +68,7 @@ impl Witness {
         dish: Waker,
     ) -> Self {
         let state = State {
-            station: Station::new(records),
+            station: Station::new(StartId(rand::random()), records),
             file,
             written: Ticket(0),
             sync_at: None,

@@ -23,7 +23,7 @@ use self::catch_up::Site;
 pub use self::list::StationList;
 pub use self::record::StationRecord;
 use self::refill::Refill;
-use crate::wire::{FromStation, HostMessage, HostRequest, StationAnswer, StationRequest, ToStation};
+use crate::wire::{FromStation, HostMessage, HostRequest, StartId, StationAnswer, StationRequest, ToStation};
 use crate::{Rank, SessionId, Ticket, Time};
 
 /// A mark is written before anyone sees what it covers, and synced within this time. A sync for each would be a pause.
@@ -84,6 +84,7 @@ enum Change {
 
 /// It has no timers: call [`poll`](Self::poll) after any other call, and at no other time.
 pub struct Station<P> {
+    start: StartId,
     records: BTreeMap<SessionId, StationRecord>,
     /// The sessions that the next write is for, and its ticket.
     changed: BTreeMap<SessionId, Change>,
@@ -102,9 +103,10 @@ pub struct Station<P> {
 
 impl<P: Clone> Station<P> {
     /// `records` are those on its disk, which must have been synced. A later one replaces an earlier of its session.
-    pub fn new(records: impl IntoIterator<Item = (SessionId, StationRecord)>) -> Self {
+    pub fn new(start: StartId, records: impl IntoIterator<Item = (SessionId, StationRecord)>) -> Self {
         let records = BTreeMap::from_iter(records);
         Self {
+            start,
             refill: Refill::new(&records),
             site: Site::default(),
             records,

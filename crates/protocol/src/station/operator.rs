@@ -46,7 +46,11 @@ impl<P: Clone> Station<P> {
             }
             StationRequest::Read(wanted) => wanted,
         };
-        let answer = StationAnswer { records: self.find(&wanted), coverage: self.refill.coverage() };
+        let answer = StationAnswer {
+            records: self.find(&wanted),
+            coverage: self.refill.coverage(),
+            start: self.start,
+        };
         self.answers.push((self.awaited.values().max().copied(), StationAction::Answer { to: from, answer }));
     }
 

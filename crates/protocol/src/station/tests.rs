@@ -30,7 +30,7 @@ fn sync(station: &mut Station<()>) -> Vec<StationAction<()>> {
 }
 
 fn announced() -> Station<()> {
-    Station::new([(SESSION, StationRecord { stations: [1].into(), ..StationRecord::default() })])
+    Station::new(StartId(1), [(SESSION, StationRecord { stations: [1].into(), ..StationRecord::default() })])
 }
 
 fn marked_at(index: u64) -> Station<()> {
@@ -48,7 +48,7 @@ fn passes(station: &mut Station<()>, now: Time, rank: Rank) -> bool {
 
 #[test]
 fn after_a_start_only_a_new_session_is_noted_before_the_other_station_is_heard() {
-    for (mut station, is_new) in [(announced(), false), (Station::new([]), true)] {
+    for (mut station, is_new) in [(announced(), false), (Station::new(StartId(1), []), true)] {
         station.handle(ms(0), StationInput::Site { own: 1, listed: [1, 2].into() });
         let request = StationRequest::Announce(SESSION, Box::default());
         station.handle(ms(0), StationInput::Operator { from: (), request });

@@ -146,7 +146,12 @@ pub enum Wanted {
 pub struct StationAnswer {
     pub records: Vec<(SessionId, StationRecord)>,
     pub coverage: Coverage,
+    pub start: StartId,
 }
+
+/// Drawn at random each time that a station starts. Its disk can have been changed only if this has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartId(pub u64);
 
 /// How far the lack of a record shows that there is no such session. A station cannot tell whether its disk is old.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
