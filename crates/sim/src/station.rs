@@ -84,11 +84,8 @@ impl World {
             StationEvent::Message { from, message, .. } => {
                 station.process.handle(Time::at(now), StationInput::Host { from, message: *message })
             }
+            StationEvent::Pass { .. } if !station.process.is_up() => return Ok(()),
             StationEvent::Pass { terminal, from, message } => {
-                let session = self.sessions[self.terminals[terminal].session].id;
-                let passed = station.process.pass(Time::at(now), session, *message).map(Box::new);
-                self.poll_station(number)?;
-                let Some(message) = passed else { return Ok(()) };
                 return self.on_terminal_event(terminal, TerminalEvent::Message { from, message });
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use statite_protocol::wire::{HostMessage, StartId, StationRequest};
+use statite_protocol::wire::{StartId, StationRequest};
 use statite_protocol::{SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time};
 
 pub type StationDisk = BTreeMap<SessionId, StationRecord>;
@@ -77,11 +77,6 @@ impl<P: Clone> SimulatedStation<P> {
         }
     }
 
-    /// See [`Station::pass`]. A station that is down passes nothing.
-    pub fn pass(&mut self, now: Time, session: SessionId, message: HostMessage) -> Option<HostMessage> {
-        self.process.as_mut()?.pass(now, session, message)
-    }
-
     /// Ends the syncs that are due, carries out the station's writes, and returns its other actions.
     pub fn poll(&mut self, now: Time) -> Vec<StationAction<P>> {
         if !self.is_disk_stalled
@@ -94,9 +89,9 @@ impl<P: Clone> SimulatedStation<P> {
         let Some(station) = &mut self.process else { return actions };
         station.poll(now, &mut actions);
         actions.retain_mut(|action| {
-            let StationAction::Write { ticket, records, marks, longest_delay } = action else { return true };
+            let StationAction::Write { ticket, records, marks } = action else { return true };
             records.extend(marks.iter().map(|(session, _)| (*session, station.records()[session].clone())));
-            let due = now + *longest_delay + self.sync_time;
+            let due = now + self.sync_time;
             self.unsynced.push_back(Unsynced { ticket: *ticket, records: std::mem::take(records), due });
             false
         });

@@ -1,7 +1,6 @@
 //! The ground station: sockets, threads and a disk around [`statite_protocol::Station`], which makes every decision.
 //!
-//! One thread talks to the hosts in range (`dish`), and another syncs the disk (`syncer`). Clients that run in the
-//! station note their own messages, on their own threads. All of them meet in the [`Witness`].
+//! One thread talks to the hosts in range (`dish`), and another syncs the disk (`syncer`). They meet in the [`Witness`].
 
 mod configuration;
 mod directory;

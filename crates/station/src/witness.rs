@@ -1,7 +1,4 @@
 //! The station's state machine and its file, behind one lock.
-//!
-//! Whichever thread changes a record also writes it, before it lets go of the lock. So no thread can see a mark that is
-//! not with the operating system yet, and a client's message never has to wait for another thread.
 
 use std::ops::Bound;
 use std::sync::atomic::AtomicBool;
@@ -12,7 +9,7 @@ use std::time::{Duration, Instant};
 use statite_client::LocalStation;
 use statite_cluster::{Cluster, Stamp};
 use statite_net::{Credential, ProcessId, Waker};
-use statite_protocol::wire::{HostMessage, StartId};
+use statite_protocol::wire::StartId;
 use statite_protocol::{SessionId, Station, StationAction, StationInput, Ticket, Time};
 
 use crate::error::StationError;
@@ -33,7 +30,7 @@ pub(crate) struct Sender {
 
 /// The part of a station that its threads and its clients share.
 pub struct Witness {
-    /// Not `parking_lot`'s, which can hand the lock to a sleeping thread. Every client then waits until that has a core.
+    /// Not `parking_lot`'s, which can hand the lock to a sleeping thread. Every note then waits until that has a core.
     state: Mutex<State>,
     sync_wanted: Condvar,
     stopped: Condvar,
@@ -51,7 +48,7 @@ struct State {
     station: Station<Sender>,
     file: RecordFile,
     written: Ticket,
-    sync_at: Option<Instant>,
+    needs_sync: bool,
     /// For the thread that talks to hosts.
     to_send: Vec<StationAction<Sender>>,
     is_running: bool,
@@ -71,7 +68,7 @@ impl Witness {
             station: Station::new(StartId(rand::random()), records),
             file,
             written: Ticket(0),
-            sync_at: None,
+            needs_sync: false,
             to_send: Vec::new(),
             is_running: true,
             failure: None,
@@ -118,10 +115,13 @@ impl Witness {
         for action in actions {
             match action {
                 _ if !state.is_running => {}
-                StationAction::Write { ticket, records, marks, longest_delay } => {
+                StationAction::Write { ticket, records, marks } => {
                     match state.file.append(records.iter().map(|(session, record)| (session, record)), marks)
                     {
-                        Ok(()) => self.sync_within(state, ticket, longest_delay),
+                        Ok(()) => {
+                            (state.written, state.needs_sync) = (ticket, true);
+                            self.sync_wanted.notify_one();
+                        }
                         Err(failure) => self.end(state, Some(failure)),
                     }
                 }
@@ -131,26 +131,10 @@ impl Witness {
         state.is_running
     }
 
-    /// Half of the time is left for the sync itself.
-    fn sync_within(&self, state: &mut State, ticket: Ticket, time: Duration) {
-        state.written = ticket;
-        let at = Instant::now() + time / 2;
-        if state.sync_at.is_none_or(|planned| at < planned) {
-            state.sync_at = Some(at);
-            self.sync_wanted.notify_one();
-        }
-    }
-
-    /// Returns false once the station has stopped.
+    /// Waits for a write that no sync has begun to cover. Returns false once the station has stopped.
     pub(crate) fn wait_until_sync_is_due(&self) -> bool {
-        let mut state = self.lock();
-        while state.is_running && state.sync_at.take_if(|at| *at <= Instant::now()).is_none() {
-            state = match state.sync_at {
-                Some(at) => self.sync_wanted.wait_timeout(state, at - Instant::now()).expect(POISONED).0,
-                None => self.sync_wanted.wait(state).expect(POISONED),
-            };
-        }
-        state.is_running
+        let is_idle = |state: &mut State| state.is_running && !std::mem::take(&mut state.needs_sync);
+        self.sync_wanted.wait_while(self.lock(), is_idle).expect(POISONED).is_running
     }
 
     /// The file as it is now, and the last write that it has.
@@ -251,17 +235,7 @@ impl LocalStation for Witness {
         self.credential.lock().clone()
     }
 
-    fn pass(&self, messages: &mut [(SessionId, Option<HostMessage>)]) {
-        let (mut state, now) = (self.lock(), self.now());
-        for (session, message) in &mut *messages {
-            *message = message.take().and_then(|it| state.station.pass(now, *session, it));
-        }
-        if !self.act(&mut state) {
-            messages.iter_mut().for_each(|(_, message)| *message = None);
-        }
-    }
-
-    fn can_note(&self) -> bool {
-        !self.is_disk_stalled() && !self.is_rejected.load(Relaxed)
+    fn is_rejected(&self) -> bool {
+        self.is_rejected.load(Relaxed)
     }
 }

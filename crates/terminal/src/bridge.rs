@@ -44,7 +44,7 @@ pub(crate) struct Bridge {
     pub is_ready: bool,
     shared: Arc<Shared>,
     driver: Driver,
-    /// The station that notes this client's messages in passing.
+    /// The station whose connections this client shares.
     station: Option<Arc<dyn LocalStation>>,
     registration: Registration,
     /// A token that another thread is checking. Nothing more is read until it has.
@@ -76,8 +76,8 @@ impl Bridge {
             ..<_>::default()
         };
         let options = Options { start, settings, bind: shared.settings.bind };
-        // While this station cannot note, its headsets are served as a plain terminal's are, on the other's notes.
-        let station = shared.station.clone().filter(|station| station.can_note());
+        // While hosts reject this station, its headsets are served as a plain terminal's are.
+        let station = shared.station.clone().filter(|station| !station.is_rejected());
         let mut driver = match hub.open(token, options, station.clone()) {
             Ok(driver) => driver,
             Err(error) => {
@@ -258,10 +258,8 @@ impl Bridge {
             return Err(End::Over);
         }
         if now >= self.alive_at {
-            if self.station.as_ref().is_some_and(|station| !station.can_note()) {
-                return Err(Code::Unavailable
-                    .because("the station's disk is stuck, or hosts reject it; connect again")
-                    .into());
+            if self.station.as_ref().is_some_and(|station| station.is_rejected()) {
+                return Err(Code::Unavailable.because("hosts reject the station; connect again").into());
             }
             self.alive_at = now + ALIVE_INTERVAL;
             let unanswered_ms = self.driver.unanswered_for().as_millis() as u64;

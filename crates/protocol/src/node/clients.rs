@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::wire::{ClientMessage, Hello, HostMessage, Reason, Refusal, Tombstone};
-use crate::{ClientId, Ending, Seq, SessionId, StationId, Time};
+use crate::{ClientId, Ending, Seq, SessionId, Time};
 
 impl Node {
     pub(super) fn on_client(
@@ -10,13 +10,12 @@ impl Node {
         now: Time,
         session: SessionId,
         client: ClientId,
-        station: Option<StationId>,
         message: ClientMessage,
     ) {
         let ctx = &mut self.host.at(now, session);
         if let Some(replica) = self.replicas.get_mut(&session) {
             replica.wake = now;
-            return replica.on_client(ctx, client, station, message);
+            return replica.on_client(ctx, client, message);
         }
         // A hello never creates a session. A host that knows nothing of the session does not answer.
         let ClientMessage::Hello(hello) = message else { return };

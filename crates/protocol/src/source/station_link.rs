@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::wire::{HostRequest, PeerBody, ToStation};
-use crate::{Action, HostId, Rank, StationId, StationRecord, Time};
+use crate::{Action, HostId, Rank, Seq, StationId, StationRecord, Time};
 
 /// After this long without an answer, the next host in range is tried as a relay.
 const RELAY_AFTER: Duration = Duration::from_millis(50);
@@ -17,6 +17,11 @@ pub(super) struct StationLink {
     pub highest_mark: Option<Rank>,
     /// See [`Crew::has_lost_mark`](crate::Crew::has_lost_mark).
     pub shows_loss: bool,
+    /// How far it has noted this source's generation.
+    pub noted: Option<Rank>,
+    pub noted_effects: Seq,
+    /// Nothing waits for it until it notes again.
+    pub is_late: bool,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
     pub answered_at: Option<Time>,
@@ -37,6 +42,9 @@ impl StationLink {
             record: None,
             highest_mark: None,
             shows_loss: false,
+            noted: None,
+            noted_effects: Seq(0),
+            is_late: false,
             asked_at: None,
             answered_at: None,
             needs_refill_since: None,
@@ -66,6 +74,12 @@ impl StationLink {
         self.needs_refill_since = (!record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
         self.highest_mark = self.highest_mark.max(record.mark);
         (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
+    }
+
+    pub fn on_note(&mut self, record: &StationRecord) {
+        self.noted = self.noted.max(record.mark);
+        self.noted_effects = self.noted_effects.max(record.last_effect);
+        self.is_late = false;
     }
 
     /// For how long it has been unable to note.

@@ -1,15 +1,17 @@
 //! What a source asks of its site's stations: to note its commits, or to grant its recovery.
 
+mod noting;
 mod refill;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::noting::Noting;
 use super::station_link::StationLink;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
 use crate::wire::HostRequest;
-use crate::{HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
+use crate::{End, Facts, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
 
 /// Every station is sent a note this often, whether or not anything waits for it.
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -38,26 +40,8 @@ pub(super) struct Stations {
     committed_effects: Seq,
     ranks: Noting<Option<Rank>>,
     effects: Noting<Seq>,
-    /// The stations that may have started afresh.
-    prompted: BTreeSet<u32>,
-}
-
-/// How far something has been noted, how far that is waited for, and how far every station has been asked.
-#[derive(Default)]
-struct Noting<T> {
-    noted: T,
-    wanted: T,
-    sent: T,
-}
-
-impl<T: Ord + Copy> Noting<T> {
-    fn is_awaited(&self) -> bool {
-        self.wanted > self.noted
-    }
-
-    fn is_unsent(&self) -> bool {
-        self.wanted > self.noted.max(self.sent)
-    }
+    /// Some station has recorded a forced close, or another owner.
+    is_shut_out: bool,
 }
 
 /// What the stations say of a recovered log.
@@ -92,7 +76,7 @@ impl Stations {
             committed_effects: Seq(0),
             ranks: Noting::default(),
             effects: Noting::default(),
-            prompted: BTreeSet::new(),
+            is_shut_out: false,
         };
         stations.follow_list(ctx);
         stations
@@ -110,6 +94,7 @@ impl Stations {
             let marks = [link.highest_mark, link.record.as_ref().and_then(|it| it.mark)];
             link.shows_loss = marks.into_iter().flatten().any(|mark| crew.has_lost_mark(mark));
         }
+        self.count_notes(ctx.now);
     }
 
     fn follow_list(&mut self, ctx: &Context) {
@@ -125,25 +110,27 @@ impl Stations {
         self.links.entry(number).or_insert_with(|| StationLink::new(StationId { site: self.site, number }));
     }
 
+    /// `heard` is all that any station has said in this term.
     pub fn on_answer(
         &mut self,
         ctx: &Context,
         from: StationId,
         record: StationRecord,
         relay: Option<HostId>,
+        heard: &Facts,
     ) {
         let Some(link) = self.links.get_mut(&from.number).filter(|link| link.id == from) else { return };
         link.on_answer(ctx.now, record.clone(), relay);
         if record.is_relied_on {
             self.relied_on.extend(record.stations.iter().chain([&from.number]));
         }
-        if self
-            .committed
-            .is_some_and(|it| record.covers(Rank { generation: it.generation, end: Position::GENESIS }))
-        {
-            self.ranks.noted = self.ranks.noted.max(record.mark);
-            self.effects.noted = self.effects.noted.max(record.last_effect);
+        let first = self.committed.map(|it| Rank { generation: it.generation, end: Position::GENESIS });
+        // A close is shown by a commit after it, so this makes it wait for the same stations.
+        let lacks_close = record.facts.end == End::Open && heard.end != End::Open;
+        if first.is_some_and(|it| record.covers(it)) && !lacks_close {
+            link.on_note(&record);
         }
+        self.is_shut_out = heard.shut_out(ctx.session);
         record.stations.into_iter().for_each(|number| self.add(number));
         self.follow_list(ctx);
     }
@@ -180,11 +167,6 @@ impl Stations {
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
         self.has_never_had_any || self.effects.noted >= effect
-    }
-
-    /// A station passes nothing on until it has a mark, so one that has lost its own must not wait for the next second.
-    pub fn prompt(&mut self, station: StationId) {
-        self.prompted.extend(self.lists(station).then_some(station.number));
     }
 
     /// All of them, if none is answering. Nothing is then shown.
@@ -242,7 +224,6 @@ impl Stations {
                         || self.late_grant(link).is_some()
                         || link.needs_refill_since.is_some()
                         || self.holds_up_a_refill(link)
-                        || self.prompted.contains(&number)
                         || record.as_ref().is_some_and(is_untold)
                 }
             };
@@ -267,7 +248,6 @@ impl Stations {
                 stations: self.list_for(number),
                 is_relied_on: self.relied_on.contains(&number),
             });
-            self.prompted.remove(&number);
             self.send(ctx, number, request);
         }
         if is_new {

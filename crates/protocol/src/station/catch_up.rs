@@ -54,7 +54,7 @@ impl Site {
 impl<P: Clone> Station<P> {
     /// Whether this station is listed, and has since copied all the records of the one with this number.
     pub fn has_copied(&self, other: u32) -> bool {
-        let is_synced = self.awaited.values().all(|&ticket| Some(ticket) > self.site.last_write);
+        let is_synced = self.unsynced.front().is_none_or(|&(ticket, _)| Some(ticket) > self.site.last_write);
         self.site.is_listed && self.site.next.get(&other) == Some(&None) && is_synced
     }
 

@@ -23,12 +23,10 @@ use self::catch_up::Site;
 pub use self::list::StationList;
 pub use self::record::StationRecord;
 use self::refill::Refill;
-use crate::wire::{FromStation, HostMessage, HostRequest, StartId, StationAnswer, StationRequest, ToStation};
+use crate::wire::{FromStation, HostRequest, StartId, StationAnswer, StationRequest, ToStation};
 use crate::{Rank, SessionId, Ticket, Time};
 
-/// A mark is written before anyone sees what it covers, and synced within this time. A sync for each would be a pause.
-const SYNC_WITHIN: Duration = Duration::from_millis(20);
-/// A station whose sync is this late answers nothing, so that a power cut cannot make it forget more.
+/// A station whose sync is this late takes no requests, so that answers do not pile up.
 const LONGEST_SYNC_LAG: Duration = Duration::from_secs(1);
 
 /// Something that happened. `P` is whatever the caller needs in order to answer a sender, which it has authenticated.
@@ -56,14 +54,12 @@ pub enum StationInput<P> {
 /// Something to do, in the order given.
 #[derive(Debug, PartialEq)]
 pub enum StationAction<P> {
-    /// Replace these sessions' records. They must be with the operating system before any later action is taken, so
-    /// that they outlast the process. Their sync may wait `longest_delay`.
+    /// Replace these sessions' records, and sync them at once.
     Write {
         ticket: Ticket,
         records: Vec<(SessionId, StationRecord)>,
         /// The other sessions that have changed, each only by [`StationRecord::raise_mark`].
         marks: Vec<(SessionId, Rank)>,
-        longest_delay: Duration,
     },
     Send {
         to: P,
@@ -91,10 +87,8 @@ pub struct Station<P> {
     ticket: Ticket,
     /// The writes that are not synced, with when each was made.
     unsynced: VecDeque<(Ticket, Time)>,
-    /// For each session with a change that no answer may overtake, the write that has it.
+    /// For each session with a change that is not synced, the last write that has one. No answer may overtake that.
     awaited: BTreeMap<SessionId, Ticket>,
-    /// Likewise for the changes that no client's message may overtake.
-    promised: BTreeMap<SessionId, Ticket>,
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
     refill: Refill<P>,
@@ -114,7 +108,6 @@ impl<P: Clone> Station<P> {
             ticket: Ticket(1),
             unsynced: VecDeque::new(),
             awaited: BTreeMap::new(),
-            promised: BTreeMap::new(),
             answers: Vec::new(),
         }
     }
@@ -124,7 +117,6 @@ impl<P: Clone> Station<P> {
             StationInput::Synced(ticket) => {
                 self.unsynced.retain(|&(written, _)| written > ticket);
                 self.awaited.retain(|_, written| *written > ticket);
-                self.promised.retain(|_, written| *written > ticket);
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
             StationInput::Site { own, listed } => {
@@ -150,14 +142,20 @@ impl<P: Clone> Station<P> {
                     && !matches!(message.request, HostRequest::Read | HostRequest::Grant { .. }) =>
             {
                 self.ask_other_stations_about(message.session, &from);
+                // A source would take silence for a failure, and go on with the other station.
+                if let HostRequest::Note { rank, .. } = message.request
+                    && self
+                        .records
+                        .get(&message.session)
+                        .is_some_and(|it| it.shuts_out(message.session, rank.generation))
+                {
+                    self.send_record(from, message.session);
+                }
             }
             StationInput::Host { from, message: ToStation { session, request } } => {
-                let record = self.update(session, |record| record.apply(session, request)).into();
+                self.update(session, |record| record.apply(session, request));
                 self.refill.hear_of(now, session);
-                self.answer(
-                    session,
-                    StationAction::Send { to: from, message: FromStation::Record { session, record } },
-                );
+                self.send_record(from, session);
             }
             StationInput::Operator { from, request } => self.operate(now, from, request),
             StationInput::InReach(hosts) => {
@@ -167,26 +165,9 @@ impl<P: Clone> Station<P> {
         }
     }
 
-    /// Takes every message that a host sends to a client at this station, and returns what that client may be given.
-    /// Carry out the next poll's actions before giving it.
-    pub fn pass(&mut self, now: Time, session: SessionId, message: HostMessage) -> Option<HostMessage> {
-        let HostMessage::ToNote { rank, message } = message else { return Some(message) };
-        if self.is_disk_stalled(now) || self.promised.contains_key(&session) || !self.site.is_current(session)
-        {
-            return None;
-        }
-        // A first mark comes from a source's own note, which it sends as soon as it hears the client.
-        let record = self.records.get_mut(&session).filter(|record| record.mark.is_some())?;
-        if record.mark < Some(rank) && record.note(session, rank) {
-            self.changed.entry(session).or_insert(Change::Mark);
-        }
-        record.covers(rank).then(|| message.into())
-    }
-
     /// Appends what must be done now.
     pub fn poll(&mut self, now: Time, actions: &mut Vec<StationAction<P>>) {
         if !self.changed.is_empty() {
-            let is_awaited = self.awaited.values().any(|&ticket| ticket == self.ticket);
             let (mut records, mut marks) = (Vec::new(), Vec::new());
             for (session, change) in std::mem::take(&mut self.changed) {
                 match (change, &self.records[&session]) {
@@ -194,12 +175,7 @@ impl<P: Clone> Station<P> {
                     (_, record) => records.push((session, record.clone())),
                 }
             }
-            actions.push(StationAction::Write {
-                ticket: self.ticket,
-                records,
-                marks,
-                longest_delay: if is_awaited { Duration::ZERO } else { SYNC_WITHIN },
-            });
+            actions.push(StationAction::Write { ticket: self.ticket, records, marks });
             self.unsynced.push_back((self.ticket, now));
             self.ticket.0 += 1;
         }
@@ -211,33 +187,31 @@ impl<P: Clone> Station<P> {
         &self.records
     }
 
-    /// While it is, the station answers and passes nothing.
+    /// While it is, the station answers nothing.
     pub fn is_disk_stalled(&self, now: Time) -> bool {
         self.unsynced.front().is_some_and(|&(_, written_at)| now.since(written_at) > LONGEST_SYNC_LAG)
     }
 
-    /// Changes a session's record, has it written, and returns it.
-    fn update(&mut self, session: SessionId, change: impl FnOnce(&mut StationRecord)) -> StationRecord {
+    /// Changes a session's record, and has it written.
+    fn update(&mut self, session: SessionId, change: impl FnOnce(&mut StationRecord)) {
         let earlier = self.records.get(&session).cloned().unwrap_or_default();
         let mut record = earlier.clone();
         change(&mut record);
         if record != earlier {
             let change = if record.has_only_risen_from(&earlier) { Change::Mark } else { Change::More };
             self.changed.entry(session).and_modify(|it| *it = change.max(*it)).or_insert(change);
-            if record.has_new_promise(&earlier) {
-                self.promised.insert(session, self.ticket);
-            }
-            if record.has_new_promise(&earlier) || record.has_new_facts(&earlier) {
-                self.awaited.insert(session, self.ticket);
+            self.awaited.insert(session, self.ticket);
+            if change == Change::More || earlier.mark.is_none() {
                 self.refill.track(session, &record);
             }
-            self.records.insert(session, record.clone());
+            self.records.insert(session, record);
         }
-        record
     }
 
-    /// Takes the action once every change that has been made to the session's record may be told.
-    fn answer(&mut self, session: SessionId, action: StationAction<P>) {
-        self.answers.push((self.awaited.get(&session).copied(), action));
+    /// It leaves once it is synced.
+    fn send_record(&mut self, to: P, session: SessionId) {
+        let record = self.records.get(&session).cloned().unwrap_or_default().into();
+        let message = FromStation::Record { session, record };
+        self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));
     }
 }

@@ -26,7 +26,7 @@ pub struct StationRecord {
 }
 
 impl StationRecord {
-    /// Whether a crew that has got this far may show it, on this station's word alone.
+    /// Whether this station's note counts for a crew that has got this far.
     pub fn covers(&self, rank: Rank) -> bool {
         self.is_relied_on && self.generation == rank.generation && self.mark >= Some(rank)
     }
@@ -97,6 +97,10 @@ impl StationRecord {
         is_accepted
     }
 
+    pub(super) fn shuts_out(&self, session: SessionId, generation: Term) -> bool {
+        generation < self.generation || self.facts.shut_out(session)
+    }
+
     fn takes_notes_of(&self, generation: Term) -> bool {
         // The mark may be the only proof that a recovery which other stations granted has lost something.
         let needs_grant = self.is_relied_on && generation > self.generation;
@@ -115,18 +119,5 @@ impl StationRecord {
         let mut raised = earlier.clone();
         self.mark.into_iter().for_each(|mark| raised.raise_mark(mark));
         raised == *self
-    }
-
-    /// Whether nothing may be shown on this record's word until its change from `earlier` is synced. That leaves out
-    /// facts, and the rise of an existing mark.
-    pub(super) fn has_new_promise(&self, earlier: &Self) -> bool {
-        let promises = |it: &Self| (it.generation, it.mark.is_some(), it.is_relied_on);
-        promises(self) != promises(earlier) || self.stations != earlier.stations
-    }
-
-    /// The crew is left out. It changes at every handover, and only says whom to ask about a silent session.
-    pub(super) fn has_new_facts(&self, earlier: &Self) -> bool {
-        self.facts != earlier.facts
-            && self.facts != Facts { crew: self.facts.crew.clone(), ..earlier.facts.clone() }
     }
 }

@@ -1,7 +1,7 @@
 use super::*;
 use crate::fixtures::{at, ms};
-use crate::wire::{HostRequest, Reason, Refusal, Shown};
-use crate::{Holder, Rank, Seq, Term};
+use crate::wire::HostRequest;
+use crate::{Rank, Seq, Term};
 
 const SESSION: SessionId = SessionId([7; 16]);
 
@@ -40,10 +40,10 @@ fn marked_at(index: u64) -> Station<()> {
     station
 }
 
-fn passes(station: &mut Station<()>, now: Time, rank: Rank) -> bool {
-    let refusal = Refusal { reason: Reason::Overloaded, saved_through: Seq(1) };
-    let message = Shown::Refused { term: Term(1), holder: Holder::default(), refusal };
-    station.pass(now, SESSION, HostMessage::ToNote { rank, message }).is_some()
+/// Whether the answer to a note would let its source show `rank`.
+fn notes(station: &mut Station<()>, rank: Rank) -> bool {
+    let covers = |it: &StationAction<()>| matches!(it, StationAction::Send { message: FromStation::Record { record, .. }, .. } if record.covers(rank));
+    send(station, ms(0), note(rank)).iter().chain(&sync(station)).any(covers)
 }
 
 #[test]
@@ -54,27 +54,29 @@ fn after_a_start_only_a_new_session_is_noted_before_the_other_station_is_heard()
         station.handle(ms(0), StationInput::Operator { from: (), request });
         send(&mut station, ms(0), note(rank(Term(0), 5)));
         sync(&mut station);
-        assert_eq!(passes(&mut station, ms(0), rank(Term(0), 6)), is_new);
+        assert_eq!(notes(&mut station, rank(Term(0), 6)), is_new);
     }
 }
 
 #[test]
-fn a_first_mark_and_a_grant_are_synced_before_the_answer_and_a_later_mark_is_only_written() {
+fn every_mark_and_grant_is_synced_before_the_answer() {
     let (mut station, first) = (announced(), rank(Term(0), 5));
     let grant = HostRequest::Grant { generation: Term::FIRST_GENERATION, rank: first, accepts_loss: false };
-    for request in [note(first), grant] {
-        let actions = send(&mut station, ms(0), request);
-        assert!(matches!(actions[..], [StationAction::Write { longest_delay: Duration::ZERO, .. }]));
-        assert!(
-            send(&mut station, ms(0), HostRequest::Read).is_empty() && !passes(&mut station, ms(0), first)
-        );
+    let [second, third] = [8, 9].map(|index| note(rank(Term::FIRST_GENERATION, index)));
+    for request in [note(first), grant, second, third] {
+        assert!(matches!(send(&mut station, ms(0), request)[..], [StationAction::Write { .. }]));
+        assert_eq!(send(&mut station, ms(0), HostRequest::Read), []);
         assert!(matches!(sync(&mut station)[..], [StationAction::Send { .. }, StationAction::Send { .. }]));
     }
-    let actions = send(&mut station, ms(0), note(rank(Term::FIRST_GENERATION, 9)));
-    assert!(matches!(
-        actions[..],
-        [StationAction::Write { longest_delay: SYNC_WITHIN, .. }, StationAction::Send { .. }]
-    ));
+}
+
+#[test]
+fn a_station_that_has_not_caught_up_still_answers_a_note_that_it_refuses() {
+    let record = StationRecord { generation: Term::FIRST_GENERATION, ..StationRecord::default() };
+    let mut station = Station::new(StartId(1), [(SESSION, record)]);
+    station.handle(ms(0), StationInput::Site { own: 1, listed: [1, 2].into() });
+    let answer = send(&mut station, ms(0), note(rank(Term(0), 5))).pop();
+    assert!(matches!(answer, Some(StationAction::Send { message: FromStation::Record { .. }, .. })));
 }
 
 #[test]
@@ -87,7 +89,7 @@ fn a_grant_needs_a_new_generation_and_the_mark_unless_its_loss_is_accepted() {
             HostRequest::Grant { generation, rank: rank(Term(0), index), accepts_loss },
         );
         sync(&mut station);
-        !passes(&mut station, ms(0), rank(Term(0), 6))
+        !notes(&mut station, rank(Term(0), 6))
     };
     let first = Term::FIRST_GENERATION;
     assert!(grants(first, 5, false) && grants(first, 4, true));
@@ -95,36 +97,33 @@ fn a_grant_needs_a_new_generation_and_the_mark_unless_its_loss_is_accepted() {
 }
 
 #[test]
-fn what_is_passed_is_written_first_and_a_late_message_lowers_no_mark() {
-    let mut station = marked_at(5);
-    assert!(passes(&mut station, ms(0), rank(Term(0), 9)) && passes(&mut station, ms(0), rank(Term(0), 7)));
-    let [StationAction::Write { records, marks, .. }] = &poll(&mut station, ms(0))[..] else { panic!() };
+fn a_mark_that_rises_is_written_without_its_record() {
+    let actions = send(&mut marked_at(5), ms(0), note(rank(Term(0), 9)));
+    let [StationAction::Write { records, marks, .. }] = &actions[..] else { panic!() };
     assert_eq!((records.len(), &marks[..]), (0, &[(SESSION, rank(Term(0), 9))][..]));
 }
 
 #[test]
-fn a_station_passes_nothing_until_it_is_relied_on() {
+fn a_station_covers_nothing_until_it_is_relied_on() {
     let (mut station, rank) = (announced(), rank(Term(0), 5));
-    assert!(!passes(&mut station, ms(0), rank));
     for is_relied_on in [false, true] {
         send(
             &mut station,
             ms(0),
             HostRequest::Note { rank, last_effect: Seq(0), stations: [1, 2].into(), is_relied_on },
         );
-        sync(&mut station);
-        assert_eq!(passes(&mut station, ms(0), rank), is_relied_on);
+        assert_eq!(station.records[&SESSION].covers(rank), is_relied_on);
     }
 }
 
 #[test]
-fn a_station_whose_sync_is_a_second_late_is_silent_until_it_comes() {
-    let (mut station, rank) = (marked_at(5), rank(Term(0), 6));
-    send(&mut station, ms(0), note(rank));
-    assert!(passes(&mut station, ms(1000), rank));
-    assert!(!passes(&mut station, ms(1001), rank) && send(&mut station, ms(1001), note(rank)).is_empty());
+fn a_station_whose_sync_is_a_second_late_takes_no_request_until_it_comes() {
+    let mut station = marked_at(5);
+    let is_taken = [(0, 6), (1000, 7), (1001, 8)]
+        .map(|(now, index)| !send(&mut station, ms(now), note(rank(Term(0), index))).is_empty());
+    assert_eq!(is_taken, [true, true, false]);
     sync(&mut station);
-    assert!(passes(&mut station, ms(1002), rank));
+    assert!(notes(&mut station, rank(Term(0), 8)));
 }
 
 #[test]
@@ -148,11 +147,11 @@ fn grant(generation: Term) -> HostRequest {
 }
 
 #[test]
-fn nothing_of_an_earlier_generation_is_passed_after_a_grant_even_below_the_mark() {
+fn nothing_of_an_earlier_generation_is_noted_after_a_grant_even_below_the_mark() {
     let mut station = marked_at(5);
     send(&mut station, ms(0), grant(Term::FIRST_GENERATION));
     sync(&mut station);
-    assert!(!passes(&mut station, ms(0), rank(Term(0), 4)));
+    assert!(!notes(&mut station, rank(Term(0), 4)));
 }
 
 #[test]
@@ -172,10 +171,11 @@ fn the_sync_of_one_write_does_not_count_for_the_next() {
     send(&mut station, ms(0), note(rank(Term(0), 6)));
     send(&mut station, ms(0), grant(generation));
     station.handle(ms(0), StationInput::Synced(earlier));
+    assert_eq!(poll(&mut station, ms(0)).len(), 1);
     assert_eq!(send(&mut station, ms(0), HostRequest::Read), []);
-    assert!(!passes(&mut station, ms(0), rank(generation, 7)) && station.is_disk_stalled(ms(1001)));
+    assert!(station.is_disk_stalled(ms(1001)));
     assert_eq!(sync(&mut station).len(), 2);
-    assert!(passes(&mut station, ms(0), rank(generation, 7)));
+    assert!(notes(&mut station, rank(generation, 7)));
 }
 
 /// Otherwise every recovery after an accepted loss would seem to lack effects.

@@ -67,7 +67,7 @@ pub enum PeerStationMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromStation {
-    /// All of the record is synced, but for the last moments of the mark and of the crew.
+    /// All of the record is synced.
     Record {
         session: SessionId,
         record: Box<StationRecord>,

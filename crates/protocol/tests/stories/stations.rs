@@ -1,5 +1,7 @@
 //! Stations note what is shown, and grant recoveries.
 
+use std::time::Duration;
+
 use statite_protocol::wire::{PeerBody, Request, Response, Resume, State};
 use statite_protocol::{ClientId, End, Facts, Notice, SessionId, StationRecord, Term};
 
@@ -42,7 +44,6 @@ fn accepting_loss() -> Resume {
 #[test]
 fn without_a_note_no_client_service_or_operator_is_shown_anything() {
     let mut stage = Stage::serving();
-    stage.clients_at = None;
     stage.run(200);
     (0..2).for_each(|station| stage.kill_station(station));
     stage.payload = "effect";
@@ -86,20 +87,22 @@ fn a_crew_that_has_set_says_what_the_stations_know_of_its_log() {
 }
 
 #[test]
-fn a_creation_is_not_reported_until_a_station_has_synced_its_first_mark() {
+fn a_creation_is_not_reported_until_the_stations_have_synced_its_first_mark() {
     let mut stage = Stage::founded_with_stations(2);
     stage.stations.iter_mut().for_each(|it| it.process.is_disk_stalled = true);
     stage.run(500);
     assert!(!stage.status(0).unwrap().is_noted && stage.acknowledged == 0);
     stage.stations[1].process.is_disk_stalled = false;
     stage.run(100);
-    assert!(stage.status(0).unwrap().is_noted && stage.mark(1).is_some());
+    assert!(!stage.status(0).unwrap().is_noted && stage.mark(1).is_some());
+    stage.stations[0].process.is_disk_stalled = false;
+    stage.run(50);
+    assert!(stage.status(0).unwrap().is_noted && stage.mark(0).is_some());
 }
 
 #[test]
 fn what_was_held_is_not_sent_once_the_lease_has_ended() {
     let mut stage = Stage::serving();
-    stage.clients_at = None;
     stage.run(200);
     stage.stations.iter_mut().for_each(|it| it.frozen = true);
     stage.run(50);
@@ -111,25 +114,30 @@ fn what_was_held_is_not_sent_once_the_lease_has_ended() {
     assert_eq!(stage.emissions.len(), emitted);
 }
 
+/// R901.
 #[test]
-fn only_a_client_that_is_not_at_a_station_waits_for_a_round_trip_to_one() {
-    let wait = |stations, clients_at| {
-        let mut stage = Stage::serving_with_stations(stations);
-        stage.clients_at = clients_at;
-        stage.run(500);
-        stage.worst_wait = 0;
-        stage.run(500);
-        stage.worst_wait
-    };
-    let bare = wait(0, None);
-    assert_eq!([wait(2, Some(0)), wait(2, None)], [bare, bare + 2 * crate::stage::HOP]);
+fn what_is_acknowledged_is_on_the_disk_of_every_station_that_answers() {
+    for slow in 0..2 {
+        let mut stage = Stage::serving();
+        stage.stations[slow].process.sync_time = Duration::from_millis(150);
+        let old_station = stage.station_disks().remove(1 - slow);
+        stage.run(1000);
+        let (old, unacknowledged) = (stage.disks(), stage.acknowledged + stage.backlog() as u64);
+        stage.run_until("more is acknowledged", |stage| stage.acknowledged > unacknowledged);
+        stage.client_away = true;
+        (0..2).for_each(|station| stage.kill_station(station));
+        stage.restart_with_disks(old);
+        stage.run(20);
+        stage.start_station(slow);
+        stage.restart_station_with(1 - slow, old_station);
+        expect_behind(&mut stage, slow);
+    }
 }
 
 #[test]
-fn a_rollback_is_seen_on_either_path_although_only_one_station_was_up() {
-    for (clients_at, down) in [(Some(0), 1), (Some(1), 0), (None, 0), (None, 1)] {
+fn a_rollback_is_seen_although_only_one_station_was_up() {
+    for down in 0..2 {
         let mut stage = Stage::serving();
-        stage.clients_at = clients_at;
         stage.run(200);
         stage.kill_station(down);
         let old = serve_and_leave(&mut stage);
@@ -148,7 +156,7 @@ fn a_rollback_is_seen_on_either_path_although_only_one_station_was_up() {
 }
 
 #[test]
-fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
+fn a_fault_of_one_station_of_two_delays_a_client_once_and_no_handover() {
     let faults: [fn(&mut Stage, usize); 6] = [
         |stage, it| stage.kill_station(it),
         |stage, it| stage.stations[it].frozen = true,
@@ -162,13 +170,14 @@ fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
         },
     ];
     for (number, fault) in faults.into_iter().enumerate() {
-        for (victim, clients_at) in [(0, None), (1, None), (0, Some(1)), (1, Some(0))] {
+        for victim in 0..2 {
             let mut stage = Stage::serving();
-            stage.clients_at = clients_at;
             stage.run(300);
             stage.worst_wait = 0;
             fault(&mut stage, victim);
-            stage.run(1200);
+            stage.run(300);
+            assert!(std::mem::take(&mut stage.worst_wait) < 200 + 60, "fault {number} of station {victim}");
+            stage.run(900);
             stage.move_to(1);
             stage.run(1200);
             assert!(stage.worst_wait < 60, "fault {number} of station {victim}: {} ms", stage.worst_wait);
@@ -268,7 +277,6 @@ fn hosts_with_an_old_configuration_ask_a_station_that_was_added() {
     stage.add_station();
     stage.run(1200);
     stage.kill_station(0);
-    stage.clients_at = Some(1);
     stage.expect_service();
     let old = serve_and_leave(&mut stage);
     stage.station_list = old_list;
@@ -280,11 +288,10 @@ fn hosts_with_an_old_configuration_ask_a_station_that_was_added() {
 
 #[test]
 fn a_station_that_was_added_is_not_relied_on_until_an_earlier_one_lists_it_or_is_revoked() {
-    for (returns, clients_at) in [(true, None), (false, Some(1))] {
+    for returns in [true, false] {
         let mut stage = Stage::serving_with_stations(1);
         stage.kill_station(0);
         stage.add_station();
-        stage.clients_at = clients_at;
         stage.expect_no_service_for(3000);
         if returns {
             stage.start_station(0);
@@ -300,7 +307,6 @@ fn a_station_that_was_added_is_not_relied_on_until_an_earlier_one_lists_it_or_is
 #[test]
 fn a_source_that_no_station_hears_has_its_notes_and_grants_relayed() {
     let mut stage = Stage::serving();
-    stage.clients_at = None;
     stage.stations.iter_mut().for_each(|it| it.cut_off_from = vec![0, 1, 2, 3]);
     stage.run(100);
     stage.expect_service();
@@ -528,7 +534,6 @@ fn a_station_that_did_not_grant_a_recovery_stops_it_unless_the_log_holds_its_mar
 fn a_station_that_was_down_does_not_speak_for_one_that_is_emptied_or_revoked() {
     for is_revoked in [false, true] {
         let mut stage = Stage::serving();
-        stage.clients_at = Some(0);
         stage.kill_station(1);
         let old = serve_and_leave(&mut stage);
         stage.restart_with_disks(old);

@@ -152,20 +152,6 @@ impl Stage {
         }
     }
 
-    pub(super) fn client_input(&self, session: SessionId, client: ClientId, message: ClientMessage) -> Input {
-        match self.clients_at.map(|station| self.station_id(station)) {
-            Some(station) => Input::ClientAtStation { station, session, client, message },
-            None => Input::Client { session, client, message },
-        }
-    }
-
-    /// What a client gets of a host's message.
-    pub(super) fn pass(&mut self, session: SessionId, message: HostMessage) -> Option<HostMessage> {
-        let (now, Some(station)) = (self.time(), self.clients_at) else { return Some(message) };
-        let ground = &mut self.stations[station];
-        if ground.frozen { None } else { ground.process.pass(now, session, message) }
-    }
-
     pub(super) fn step_stations(&mut self) {
         let now = self.time();
         for station in (0..self.stations.len()).filter(|_| self.now % 1000 == 1) {
