@@ -76,7 +76,12 @@ impl Dish {
 
     fn site(&self) -> StationInput<Sender> {
         let listed = self.cluster.file.stations_at(self.id.site);
-        StationInput::Site { own: self.id.number, listed: listed.map(|it| it.number).collect() }
+        let revoked = self.cluster.file.revoked.stations.iter().filter(|it| it.site == self.id.site);
+        StationInput::Site {
+            own: self.id.number,
+            listed: listed.map(|it| it.number).collect(),
+            revoked: revoked.map(|it| it.number).collect(),
+        }
     }
 
     fn reach_if_due(&mut self) -> Option<StationInput<Sender>> {

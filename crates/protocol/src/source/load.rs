@@ -65,7 +65,7 @@ impl LoadMonitor {
                 *longest = queued.max(*longest);
                 if now.since(*since) >= SPAN {
                     // Back-pressure makes a full queue rise and fall, and by more on a longer round trip.
-                    let is_shrinking = queued * 10 <= *longest * 9 && waiting <= *were_waiting;
+                    let is_shrinking = queued * 10 <= *longest * 9 && waiting - waiting / 10 <= *were_waiting;
                     self.saturated = !is_shrinking && self.inherited_since.is_none();
                     self.span = Some((now, waiting, queued));
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::wire::{HostRequest, PeerBody, ToStation};
+use crate::wire::{HostRequest, PeerBody, StartId, StationReport, ToStation};
 use crate::{Action, HostId, Rank, Seq, StationId, StationRecord, Time};
 
 /// After this long without an answer, the next host in range is tried as a relay.
@@ -13,6 +13,9 @@ pub(super) struct StationLink {
     pub id: StationId,
     /// As of its last answer.
     pub record: Option<StationRecord>,
+    pub start: StartId,
+    /// The last [`HostRequest::Check`] that it has answered.
+    pub check: Option<u64>,
     /// The highest mark in any answer. The last may be from another process with its credential, which knows less.
     pub highest_mark: Option<Rank>,
     /// See [`Crew::has_lost_mark`](crate::Crew::has_lost_mark).
@@ -40,6 +43,8 @@ impl StationLink {
         Self {
             id,
             record: None,
+            start: StartId::default(),
+            check: None,
             highest_mark: None,
             shows_loss: false,
             noted: None,
@@ -69,7 +74,9 @@ impl StationLink {
         self.asked_at = Some(ctx.now);
     }
 
-    pub fn on_answer(&mut self, now: Time, record: StationRecord, relay: Option<HostId>) {
+    pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
+        let StationReport { record, start, check } = report;
+        (self.start, self.check) = (start, check.or(self.check));
         self.answered_at = Some(now);
         self.needs_refill_since = (!record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
         self.highest_mark = self.highest_mark.max(record.mark);

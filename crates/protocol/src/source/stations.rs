@@ -10,8 +10,10 @@ use self::noting::Noting;
 use super::station_link::StationLink;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
-use crate::wire::HostRequest;
-use crate::{End, Facts, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
+use crate::wire::{HostRequest, StationReport};
+use crate::{
+    Digest, End, Facts, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time,
+};
 
 /// Every station is sent a note this often, whether or not anything waits for it.
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -40,6 +42,8 @@ pub(super) struct Stations {
     effects: Noting<Seq>,
     /// Some station has recorded a forced close, or another owner.
     is_shut_out: bool,
+    /// The number in the last [`HostRequest::Check`] that was sent.
+    check: Option<u64>,
 }
 
 /// What the stations say of a recovered log.
@@ -74,6 +78,7 @@ impl Stations {
             ranks: Noting::default(),
             effects: Noting::default(),
             is_shut_out: false,
+            check: None,
         };
         stations.follow_list(ctx);
         stations
@@ -111,12 +116,13 @@ impl Stations {
         &mut self,
         ctx: &Context,
         from: StationId,
-        record: StationRecord,
+        report: StationReport,
         relay: Option<HostId>,
         heard: &Facts,
     ) {
         let Some(link) = self.links.get_mut(&from.number).filter(|link| link.id == from) else { return };
-        link.on_answer(ctx.now, record.clone(), relay);
+        let record = report.record.clone();
+        link.on_answer(ctx.now, report, relay);
         if record.is_relied_on {
             self.relied_on.extend(record.stations.iter().chain([&from.number]));
         }
@@ -238,6 +244,7 @@ impl Stations {
             let request = self.committed.map_or(HostRequest::Read, |rank| HostRequest::Note {
                 rank,
                 last_effect: self.committed_effects,
+                known: self.links.keys().copied().collect(),
                 stations: self.list_for(number),
                 is_relied_on: self.relied_on.contains(&number),
             });
@@ -293,6 +300,22 @@ impl Stations {
                 if link.asked_at.is_none_or(|at| ctx.is_due(at + REPEAT_AFTER)) {
                     link.send(ctx, HostRequest::Grant { generation, rank, accepts_loss }, &self.in_range);
                 }
+            }
+        }
+        if awaited.is_empty() { self.await_checks(ctx, generation) } else { awaited }
+    }
+
+    /// A station that restarts on an old disk copies the others' grants, which they may not have had then. So once all
+    /// have granted, each confirms that it has not restarted since it did. Returns those that have yet to.
+    fn await_checks(&mut self, ctx: &mut Context, generation: Term) -> Vec<StationId> {
+        let starts = self.links.values().map(|link| link.start.0.to_le_bytes());
+        let check = starts.fold(Digest(generation.0), |digest, start| digest.chain(&start)).0;
+        let is_new = self.check.replace(check) != Some(check);
+        let mut awaited = Vec::new();
+        for link in self.links.values_mut().filter(|link| link.check != Some(check)) {
+            awaited.push(link.id);
+            if is_new || link.asked_at.is_none_or(|at| ctx.is_due(at + REPEAT_AFTER)) {
+                link.send(ctx, HostRequest::Check(check), &self.in_range);
             }
         }
         awaited

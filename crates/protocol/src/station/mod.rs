@@ -23,7 +23,9 @@ use self::catch_up::Site;
 pub use self::list::StationList;
 pub use self::record::StationRecord;
 use self::refill::Refill;
-use crate::wire::{FromStation, HostRequest, StartId, StationAnswer, StationRequest, ToStation};
+use crate::wire::{
+    FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation,
+};
 use crate::{Rank, SessionId, Ticket, Time};
 
 /// A station whose sync is this late takes no requests, so that answers do not pile up.
@@ -42,10 +44,11 @@ pub enum StationInput<P> {
     },
     /// The hosts' processes to which the station is connected. Give it once a second, and whenever one connects.
     InReach(Vec<(ProcessId, P)>),
-    /// The station's own number, and those that the configuration lists for its site. Give it first, and at any change.
+    /// The station's own number, and those that the configuration names for its site. Give it first, and at any change.
     Site {
         own: u32,
         listed: BTreeSet<u32>,
+        revoked: BTreeSet<u32>,
     },
     /// Every write up to this ticket is on disk.
     Synced(Ticket),
@@ -119,49 +122,52 @@ impl<P: Clone> Station<P> {
                 self.awaited.retain(|_, written| *written > ticket);
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
-            StationInput::Site { own, listed } => {
+            StationInput::Site { own, listed, revoked } => {
                 if !listed.contains(&own) {
                     self.refill.allow_for_earlier_sessions();
                 }
-                self.site.follow_list(own, listed);
+                self.site.follow_list(own, listed, revoked);
             }
             _ if self.is_disk_stalled(now) => {}
-            StationInput::Host {
-                message: ToStation { request: HostRequest::Holdings(holdings), .. },
-                ..
-            } => {
-                self.on_holdings(now, *holdings);
-            }
-            StationInput::Host {
-                from,
-                message: ToStation { request: HostRequest::FromStation(other, message), .. },
-            } => self.on_catch_up(from, other, *message),
-            // A recovery hears from every station itself.
-            StationInput::Host { from, message }
-                if !self.site.is_current(message.session)
-                    && !matches!(message.request, HostRequest::Read | HostRequest::Grant { .. }) =>
-            {
-                self.ask_other_stations_about(message.session, &from);
-                // A source would take silence for a failure, and go on with the other station.
-                if let HostRequest::Note { rank, .. } = message.request
-                    && self
-                        .records
-                        .get(&message.session)
-                        .is_some_and(|it| it.shuts_out(message.session, rank.generation))
-                {
-                    self.send_record(from, message.session);
-                }
-            }
-            StationInput::Host { from, message: ToStation { session, request } } => {
-                self.update(session, |record| record.apply(session, request));
-                self.refill.hear_of(now, session);
-                self.send_record(from, session);
-            }
+            StationInput::Host { from, message } => self.on_host(now, from, message),
             StationInput::Operator { from, request } => self.operate(now, from, request),
             StationInput::InReach(hosts) => {
                 hosts.iter().for_each(|(_, host)| self.ask_other_stations(host));
                 self.on_in_reach(now, hosts);
             }
+        }
+    }
+
+    fn on_host(&mut self, now: Time, from: P, ToStation { session, request }: ToStation) {
+        let (mut check, mut is_refused) = (None, false);
+        let may_act = match request {
+            HostRequest::Holdings(holdings) => return self.on_holdings(now, *holdings),
+            HostRequest::FromStation(other, message) => return self.on_catch_up(from, other, *message),
+            HostRequest::Refill(ref refill) if refill.start != self.start => return,
+            HostRequest::Refill(ref refill) => self.site.is_current_for(session, &refill.known),
+            HostRequest::Facts { .. } => self.site.is_current_for(session, &BTreeSet::new()),
+            HostRequest::Note { rank, ref known, .. } => {
+                is_refused =
+                    self.records.get(&session).is_some_and(|it| it.shuts_out(session, rank.generation));
+                known.iter().for_each(|&other| _ = self.site.begin_copying(other));
+                self.site.is_current_for(session, known)
+            }
+            // A recovery hears from every station itself.
+            HostRequest::Read | HostRequest::Grant { .. } => true,
+            HostRequest::Check(number) => {
+                check = Some(number);
+                true
+            }
+        };
+        if may_act {
+            self.update(session, |record| record.apply(session, request));
+            self.refill.hear_of(now, session);
+        } else {
+            self.ask_other_stations_about(session, &from);
+        }
+        // A source would take a silent refusal for a failure, and go on with the other station.
+        if may_act || is_refused {
+            self.send_record(from, session, check);
         }
     }
 
@@ -209,9 +215,10 @@ impl<P: Clone> Station<P> {
     }
 
     /// It leaves once it is synced.
-    fn send_record(&mut self, to: P, session: SessionId) {
-        let record = self.records.get(&session).cloned().unwrap_or_default().into();
-        let message = FromStation::Record { session, record };
+    fn send_record(&mut self, to: P, session: SessionId, check: Option<u64>) {
+        let record = self.records.get(&session).cloned().unwrap_or_default();
+        let report = StationReport { record, start: self.start, check }.into();
+        let message = FromStation::Record { session, report };
         self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));
     }
 }

@@ -10,7 +10,8 @@ use crate::{End, Facts, Rank, Seq, SessionId, Term};
 /// The default is the record of a session that the station has never heard of, or has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StationRecord {
-    /// The latest generation that the station has granted or noted. It refuses the notes of earlier ones.
+    /// The latest generation that the station has granted or noted, or the one before another station's. It refuses the
+    /// notes of earlier ones.
     pub generation: Term,
     /// The highest rank that it has noted.
     pub mark: Option<Rank>,
@@ -43,19 +44,25 @@ impl StationRecord {
         self.stations.clear();
     }
 
-    /// Takes in another station's record. That makes nothing whole, since this station may have noted more. Nor does it
-    /// copy a grant, which each station must judge by its own mark.
+    /// Takes in another station's record. That makes nothing whole, since this station may have noted more.
     pub(super) fn merge(&mut self, session: SessionId, other: Self) {
         if other.is_relied_on && other.mark.is_some_and(|mark| self.note(session, mark)) {
             self.last_effect = self.last_effect.max(other.last_effect);
+        }
+        // That shuts out all that the other's grant does. It is no grant, which each station must judge by its own mark.
+        if other.generation > self.generation {
+            self.generation = other.generation - 1;
         }
         self.facts.merge(other.facts.for_another_station());
     }
 
     pub(super) fn apply(&mut self, session: SessionId, request: HostRequest) {
         match request {
-            HostRequest::Read | HostRequest::Holdings(_) | HostRequest::FromStation(..) => {}
-            HostRequest::Note { rank, last_effect, mut stations, is_relied_on } => {
+            HostRequest::Read
+            | HostRequest::Check(_)
+            | HostRequest::Holdings(_)
+            | HostRequest::FromStation(..) => {}
+            HostRequest::Note { rank, last_effect, mut stations, is_relied_on, .. } => {
                 if self.note(session, rank) {
                     self.last_effect = self.last_effect.max(last_effect);
                     if self.is_whole() {
@@ -65,11 +72,14 @@ impl StationRecord {
                 }
             }
             HostRequest::Refill(refill) => {
-                let Refill { rank, last_effect, stations, revoked, is_relied_on, facts } = *refill;
+                let Refill { rank, last_effect, known, stations, revoked, is_relied_on, facts, .. } = *refill;
                 self.facts.merge(facts);
                 if self.takes_notes_of(rank.generation) {
                     self.stations = &(&self.stations | &stations) - &revoked;
-                    self.apply(session, HostRequest::Note { rank, last_effect, stations, is_relied_on });
+                    self.apply(
+                        session,
+                        HostRequest::Note { rank, last_effect, known, stations, is_relied_on },
+                    );
                 }
             }
             HostRequest::Grant { generation, rank, accepts_loss } => {

@@ -1,6 +1,6 @@
 use super::*;
 use crate::fixtures::{at, ms};
-use crate::wire::HostRequest;
+use crate::wire::{self, HostRequest, PeerStationMessage};
 use crate::{Rank, Seq, Term};
 
 const SESSION: SessionId = SessionId([7; 16]);
@@ -10,7 +10,13 @@ fn rank(generation: Term, index: u64) -> Rank {
 }
 
 fn note(rank: Rank) -> HostRequest {
-    HostRequest::Note { rank, last_effect: Seq(0), stations: [1].into(), is_relied_on: true }
+    HostRequest::Note {
+        rank,
+        last_effect: Seq(0),
+        known: [].into(),
+        stations: [1].into(),
+        is_relied_on: true,
+    }
 }
 
 fn send(station: &mut Station<()>, now: Time, request: HostRequest) -> Vec<StationAction<()>> {
@@ -29,6 +35,10 @@ fn sync(station: &mut Station<()>) -> Vec<StationAction<()>> {
     poll(station, ms(0))
 }
 
+fn site(listed: &[u32]) -> StationInput<()> {
+    StationInput::Site { own: 1, listed: listed.iter().copied().collect(), revoked: [].into() }
+}
+
 fn announced() -> Station<()> {
     Station::new(StartId(1), [(SESSION, StationRecord { stations: [1].into(), ..StationRecord::default() })])
 }
@@ -42,14 +52,14 @@ fn marked_at(index: u64) -> Station<()> {
 
 /// Whether the answer to a note would let its source show `rank`.
 fn notes(station: &mut Station<()>, rank: Rank) -> bool {
-    let covers = |it: &StationAction<()>| matches!(it, StationAction::Send { message: FromStation::Record { record, .. }, .. } if record.covers(rank));
+    let covers = |it: &StationAction<()>| matches!(it, StationAction::Send { message: FromStation::Record { report, .. }, .. } if report.record.covers(rank));
     send(station, ms(0), note(rank)).iter().chain(&sync(station)).any(covers)
 }
 
 #[test]
 fn after_a_start_only_a_new_session_is_noted_before_the_other_station_is_heard() {
     for (mut station, is_new) in [(announced(), false), (Station::new(StartId(1), []), true)] {
-        station.handle(ms(0), StationInput::Site { own: 1, listed: [1, 2].into() });
+        station.handle(ms(0), site(&[1, 2]));
         let request = StationRequest::Announce(SESSION, Box::default());
         station.handle(ms(0), StationInput::Operator { from: (), request });
         send(&mut station, ms(0), note(rank(Term(0), 5)));
@@ -74,7 +84,7 @@ fn every_mark_and_grant_is_synced_before_the_answer() {
 fn a_station_that_has_not_caught_up_still_answers_a_note_that_it_refuses() {
     let record = StationRecord { generation: Term::FIRST_GENERATION, ..StationRecord::default() };
     let mut station = Station::new(StartId(1), [(SESSION, record)]);
-    station.handle(ms(0), StationInput::Site { own: 1, listed: [1, 2].into() });
+    station.handle(ms(0), site(&[1, 2]));
     let answer = send(&mut station, ms(0), note(rank(Term(0), 5))).pop();
     assert!(matches!(answer, Some(StationAction::Send { message: FromStation::Record { .. }, .. })));
 }
@@ -110,7 +120,13 @@ fn a_station_covers_nothing_until_it_is_relied_on() {
         send(
             &mut station,
             ms(0),
-            HostRequest::Note { rank, last_effect: Seq(0), stations: [1, 2].into(), is_relied_on },
+            HostRequest::Note {
+                rank,
+                last_effect: Seq(0),
+                known: [].into(),
+                stations: [1, 2].into(),
+                is_relied_on,
+            },
         );
         assert_eq!(station.records[&SESSION].covers(rank), is_relied_on);
     }
@@ -130,7 +146,7 @@ fn a_station_whose_sync_is_a_second_late_takes_no_request_until_it_comes() {
 fn a_late_note_or_grant_lowers_nothing() {
     let noting = |index, effect| {
         let (rank, last_effect) = (rank(Term(0), index), Seq(effect));
-        HostRequest::Note { rank, last_effect, stations: [1].into(), is_relied_on: true }
+        HostRequest::Note { rank, last_effect, known: [].into(), stations: [1].into(), is_relied_on: true }
     };
     let (first, mut record) = (Term::FIRST_GENERATION, StationRecord::default());
     for request in [noting(9, 4), noting(7, 3), grant(first.next()), grant(first)] {
@@ -158,7 +174,13 @@ fn nothing_of_an_earlier_generation_is_noted_after_a_grant_even_below_the_mark()
 fn a_longer_list_of_stations_and_being_relied_on_are_each_synced_before_the_answer() {
     let (mut station, rank, last_effect) = (announced(), rank(Term(0), 5), Seq(0));
     for (count, is_relied_on) in [(1, false), (2, false), (2, true)] {
-        let note = HostRequest::Note { rank, last_effect, stations: (1..=count).collect(), is_relied_on };
+        let note = HostRequest::Note {
+            rank,
+            last_effect,
+            known: [].into(),
+            stations: (1..=count).collect(),
+            is_relied_on,
+        };
         assert!(matches!(send(&mut station, ms(0), note)[..], [StationAction::Write { .. }]));
         assert!(matches!(sync(&mut station)[..], [StationAction::Send { .. }]));
     }
@@ -185,4 +207,69 @@ fn a_new_generation_counts_its_own_effects() {
     let mut record = StationRecord { mark, last_effect: Seq(4), ..StationRecord::default() };
     record.apply(SESSION, note(rank(Term::FIRST_GENERATION, 5)));
     assert_eq!(record.last_effect, Seq(0));
+}
+
+fn copy(station: &mut Station<()>, other: u32, start: StartId, includes: &[u32]) {
+    let (from, includes) = (SessionId::default(), includes.iter().copied().collect());
+    let page = PeerStationMessage::Page { start, includes, from, records: Vec::new(), next: None };
+    send(station, ms(0), HostRequest::FromStation(other, page.into()));
+}
+
+/// O1222.
+#[test]
+fn a_station_is_not_current_once_it_hears_of_another_that_it_has_not_copied() {
+    let (mut station, rank) = (marked_at(5), rank(Term(0), 6));
+    station.handle(ms(0), site(&[1]));
+    let (known, stations) = ([1, 2].into(), [1].into());
+    send(
+        &mut station,
+        ms(0),
+        HostRequest::Note { rank, last_effect: Seq(0), known, stations, is_relied_on: true },
+    );
+    assert!(!station.records[&SESSION].covers(rank) && notes(&mut station, rank));
+    station.handle(ms(0), site(&[1, 2]));
+    assert!(!notes(&mut station, rank));
+    copy(&mut station, 2, StartId(1), &[2]);
+    assert!(notes(&mut station, rank));
+}
+
+#[test]
+fn a_station_stays_current_if_it_has_copied_another_before_that_is_listed() {
+    let mut station = marked_at(5);
+    station.handle(ms(0), site(&[1]));
+    send(
+        &mut station,
+        ms(0),
+        HostRequest::FromStation(2, PeerStationMessage::Ask(SESSION, StartId(7)).into()),
+    );
+    copy(&mut station, 2, StartId(1), &[2]);
+    station.handle(ms(0), site(&[1, 2]));
+    assert!(notes(&mut station, rank(Term(0), 6)));
+}
+
+#[test]
+fn a_page_counts_only_for_this_start_and_for_the_stations_that_its_sender_has_copied() {
+    for (start, includes, is_current) in [(0, &[2, 3][..], false), (1, &[3], false), (1, &[2, 3], true)] {
+        let mut station = marked_at(5);
+        station.handle(ms(0), site(&[1, 2, 3]));
+        copy(&mut station, 3, StartId(start), includes);
+        assert_eq!((notes(&mut station, rank(Term(0), 6)), station.has_copied(2)), (is_current, is_current));
+    }
+}
+
+#[test]
+fn a_refill_counts_only_for_the_start_that_its_source_has_seen() {
+    for start in [0, 1] {
+        let mut station = Station::new(StartId(1), []);
+        let refill = wire::Refill { start: StartId(start), stations: [1].into(), ..<_>::default() };
+        send(&mut station, ms(0), HostRequest::Refill(refill.into()));
+        assert_eq!(station.records.get(&SESSION).is_some_and(StationRecord::is_whole), start == 1);
+    }
+}
+
+#[test]
+fn a_grant_that_is_copied_shuts_earlier_generations_out_and_grants_nothing() {
+    let (mut record, generation) = (marked_at(5).records[&SESSION].clone(), Term::FIRST_GENERATION + 9);
+    record.merge(SESSION, StationRecord { generation, ..record.clone() });
+    assert!(!record.note(SESSION, rank(Term(0), 6)) && !record.note(SESSION, rank(generation, 6)));
 }

@@ -18,12 +18,16 @@ pub struct ToStation {
 pub enum HostRequest {
     /// Changes nothing.
     Read,
+    /// The same, and the answer repeats this number. So it cannot be mistaken for the answer to an earlier request.
+    Check(u64),
     /// The session has been committed this far.
     Note {
         rank: Rank,
         /// The last effect that those entries have made.
         last_effect: Seq,
-        /// The numbers of the site's stations, as the source knows them.
+        /// The numbers of the site's stations, as the source knows them. The station's own list may be older.
+        known: BTreeSet<u32>,
+        /// Those that the record is to list.
         stations: BTreeSet<u32>,
         /// See [`StationRecord::is_relied_on`].
         is_relied_on: bool,
@@ -43,8 +47,11 @@ pub enum HostRequest {
 /// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Refill {
+    /// That of the station when the source saw this. After a later one, more may have been shown and lost.
+    pub start: StartId,
     pub rank: Rank,
     pub last_effect: Seq,
+    pub known: BTreeSet<u32>,
     pub stations: BTreeSet<u32>,
     /// Recoveries no longer need what these had noted.
     pub revoked: BTreeSet<u32>,
@@ -57,8 +64,12 @@ pub struct Refill {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerStationMessage {
     /// For the records from this session on.
-    Ask(SessionId),
+    Ask(SessionId, StartId),
     Page {
+        /// The asker's. A page that was asked for before its last start may lack what it has lost since.
+        start: StartId,
+        /// The stations whose records the sender's include.
+        includes: BTreeSet<u32>,
         from: SessionId,
         records: Vec<(SessionId, StationRecord)>,
         next: Option<SessionId>,
@@ -67,14 +78,22 @@ pub enum PeerStationMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromStation {
-    /// All of the record is synced.
     Record {
         session: SessionId,
-        record: Box<StationRecord>,
+        report: Box<StationReport>,
     },
     Poll(Box<Poll>),
     /// The host is to pass it on to the site's station with this number.
     ForStation(u32, Box<PeerStationMessage>),
+}
+
+/// A station's answer to a host. All of the record is synced.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StationReport {
+    pub record: StationRecord,
+    pub start: StartId,
+    /// See [`HostRequest::Check`].
+    pub check: Option<u64>,
 }
 
 /// What a station asks and tells each host in its reach, once a second.

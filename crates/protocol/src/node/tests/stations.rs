@@ -10,7 +10,7 @@ fn a_stations_answer_is_relayed_only_to_a_host_that_has_lately_asked_it_about_th
         let mut alone = Alone::empty();
         alone.hear(1, PeerBody::ToStation(station(1), HostRequest::Read.into()));
         alone.now = now;
-        let message = FromStation::Record { session, record: Box::default() };
+        let message = FromStation::Record { session, report: Box::default() };
         !alone.handle(Input::Station { from: station(number), message }).is_empty()
     };
     assert!(is_relayed(1, spec().id(), 1999));

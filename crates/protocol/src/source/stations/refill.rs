@@ -43,8 +43,10 @@ impl Stations {
             .filter_map(|(_, record)| record)
             .for_each(|it| facts.merge(it.facts.for_another_station()));
         Some(Refill {
+            start: link.start,
             rank,
             last_effect: self.committed_effects,
+            known: self.links.keys().copied().collect(),
             stations: self.list_for(link.id.number),
             revoked,
             is_relied_on: self.relied_on.contains(&link.id.number),

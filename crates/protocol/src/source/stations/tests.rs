@@ -6,7 +6,7 @@ use crate::fixtures::{at, member_with, ms, recovered_crew, spec};
 use crate::source::confirmation::Confirmation;
 use crate::source::rivals::Rivals;
 use crate::source::unnoted::Unnoted;
-use crate::wire::Request;
+use crate::wire::{Request, StartId};
 use crate::{Action, ClientId, Ledger};
 
 const RECOVERY: Term = Term::FIRST_GENERATION;
@@ -46,12 +46,23 @@ impl Site {
     }
 
     fn hear(&mut self, from: StationId, record: StationRecord) {
-        let heard = record.facts.clone();
-        self.stations.on_answer(&self.host.at(ms(0), spec().id()), from, record, None, &heard);
+        self.hear_report(from, StationReport { record, ..<_>::default() });
+    }
+
+    fn hear_report(&mut self, from: StationId, report: StationReport) {
+        let heard = report.record.facts.clone();
+        self.stations.on_answer(&self.host.at(ms(0), spec().id()), from, report, None, &heard);
         self.stations.count_notes(ms(0));
     }
 
+    /// The stations answer a check at once.
     fn is_confirmed_at(&mut self, now: u64, awaits_service: bool) -> bool {
+        self.review(now, awaits_service);
+        self.stations.links.values_mut().for_each(|link| link.check = self.stations.check);
+        self.review(now, awaits_service)
+    }
+
+    fn review(&mut self, now: u64, awaits_service: bool) -> bool {
         let (ctx, (ledger, clients)) = (&mut self.host.at(ms(now), spec().id()), Default::default());
         self.confirmation.read_marks(&self.stations);
         self.confirmation.review(ctx, &ledger, &clients, &mut self.stations, awaits_service);
@@ -214,4 +225,16 @@ fn a_source_that_takes_over_late_in_a_recovery_still_listens_for_half_a_second()
     let mut site = Site::new();
     [1, 2].into_iter().for_each(|number| site.hear(id(number), granted(RECOVERY)));
     assert_eq!([5000, 5499, 5500].map(|now| site.is_confirmed_at(now, false)), [false, false, true]);
+}
+
+#[test]
+fn grants_count_only_once_every_station_has_confirmed_that_none_has_restarted_since() {
+    let mut site = Site::unopposed([RECOVERY; 2].map(granted));
+    assert!(!site.review(5000, false));
+    let is_confirmed = [(1, 0), (2, 1), (2, 1), (1, 0)].map(|(number, start)| {
+        let (record, start, check) = (granted(RECOVERY), StartId(start), site.stations.check);
+        site.hear_report(id(number), StationReport { record, start, check });
+        site.review(5000, false)
+    });
+    assert_eq!(is_confirmed, [false, false, false, true]);
 }

@@ -77,7 +77,8 @@ impl Stage {
     fn configure_station(&mut self, station: usize) {
         let (now, own) = (self.time(), self.station_id(station).number);
         let listed = self.station_list.at(self.spec.site).collect();
-        self.stations[station].process.handle(now, StationInput::Site { own, listed });
+        let revoked = self.station_list.revoked.iter().map(|it| it.number).collect();
+        self.stations[station].process.handle(now, StationInput::Site { own, listed, revoked });
     }
 
     pub fn restart_station_with(&mut self, station: usize, disk: StationDisk) {
