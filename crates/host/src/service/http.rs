@@ -1,6 +1,7 @@
 //! The HTTP side of an effect. `docs/outside-service.md` describes it from the service's end.
 
 use std::collections::HashMap;
+use std::num::NonZeroU64;
 use std::sync::Once;
 use std::time::Duration;
 
@@ -94,7 +95,7 @@ impl ServiceClient {
     ) -> Result<ServiceAnswer, Unanswered> {
         gate::open_until(not_after.into());
         let outcome = match call {
-            Call::Effect { number, generation, effect } => self.post(term, *number, *generation, effect),
+            Call::Effect { number, suffix, effect } => self.post(term, *number, *suffix, effect),
             Call::Position => self.position(self.session, term),
         };
         // The service's authority may have been unreadable, or not yet installed.
@@ -128,7 +129,7 @@ impl ServiceClient {
         &self,
         term: Term,
         number: Seq,
-        generation: Term,
+        suffix: Option<NonZeroU64>,
         effect: &Effect,
     ) -> Result<ServiceAnswer, Unanswered> {
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
@@ -146,7 +147,7 @@ impl ServiceClient {
         let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let request = self.with_timeouts(self.agent.lock().post(target));
-        let suffix = if generation == Term(0) { String::new() } else { format!("/{}", generation.0) };
+        let suffix = suffix.map(|suffix| format!("/{suffix}")).unwrap_or_default();
         let mut response = request
             .header("Idempotency-Key", format!("{session}/{key}{suffix}"))
             .header("Statite-Session", session.to_string())

@@ -106,11 +106,8 @@ impl World {
         let (now, number) = (self.now(), self.answered.next());
         self.requests += 1;
         let sent = Sent { id: RequestId(self.requests), host: self.source, term: self.term, effect: number };
-        let call = Call::Effect {
-            number,
-            generation: Term(0),
-            effect: Effect { path: "/".into(), body: Bytes::new() },
-        };
+        let call =
+            Call::Effect { number, suffix: None, effect: Effect { path: "/".into(), body: Bytes::new() } };
         self.hosts[self.source].attempts.on_call(now, self.term, &call);
         self.hosts[self.source].current = Some(sent);
         let arrival = self.ms + self.delay();

@@ -30,7 +30,7 @@ fn elected(effects: u64) -> Attempts {
 impl Attempts {
     fn call(&mut self, now: u64, number: u64) {
         let effect = Effect { path: "/".into(), body: Bytes::new() };
-        self.on_call(at(now), self.term, &Call::Effect { number: Seq(number), generation: Term(0), effect });
+        self.on_call(at(now), self.term, &Call::Effect { number: Seq(number), suffix: None, effect });
     }
 
     fn believes_conflict(&mut self, now: u64, number: u64, says_running: bool) -> bool {

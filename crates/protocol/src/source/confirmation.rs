@@ -13,7 +13,7 @@ use crate::member::{LocalClient, LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
     ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Removal, Seq,
-    StationId, Term, Time,
+    ServicePosition, StationId, Term, Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
@@ -50,8 +50,8 @@ pub(super) struct Confirmation {
     dispute: Dispute,
     /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
     waiver: Option<Resume>,
-    /// An earlier source logged such an acceptance in the crew, and did not get as far as the ledger.
-    was_waived: bool,
+    /// What the ledger is to have as its [lost effects](Note::LostEffects), if that changes.
+    lost_effects: Option<u64>,
     rivals: Rivals,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
@@ -83,7 +83,7 @@ impl Confirmation {
             awaited: newest.clients.connected().collect(),
             dispute,
             waiver: None,
-            was_waived: crew.loss_accepted == crew.reformed,
+            lost_effects: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
             is_concluded: false,
         }
@@ -215,7 +215,7 @@ impl Confirmation {
         if let Some((applied, held)) = self.unwaived_service(Some(&resume)) {
             return Err(format!(
                 "the service has applied {applied} effects, which are not the {held} that the recovered log holds. \
-                 Carrying on would reuse their keys: save the session, close it by force, and restore it"
+                 Carrying on would reuse their numbers: save the session, close it by force, and restore it"
             ));
         }
         if let Some(client) = self.unbarred_objector(&resume) {
@@ -254,7 +254,7 @@ impl Confirmation {
         }
         if let Some(seen) = effects.position.flatten()
             && self.dispute.service != Some((seen.effects, ledger.effects.last()))
-            && !ledger.accounts_for(seen)
+            && ledger.is_contradicted_by(seen)
         {
             self.dispute.service = Some((seen.effects, ledger.effects.last()));
         }
@@ -325,17 +325,20 @@ impl Confirmation {
         })
     }
 
-    /// If an operator has done without the service, that may have applied effects which the log lacks. The app may make
-    /// those again, so they must get the keys that they had. The crew does not record which options the operator gave.
-    fn reuses_keys(&self) -> bool {
-        self.was_waived || self.waiver.as_ref().is_some_and(|it| it.without_service)
+    /// The stations have noted `lacked` effects beyond the log. They forget those once the loss is accepted.
+    pub fn count_lost_effects(&mut self, ledger: &Ledger, lacked: u64, position: Option<ServicePosition>) {
+        let lost = match position {
+            Some(position) if ledger.accounts_for(position) => 0,
+            _ => self.lost_effects.unwrap_or(0).max(ledger.lost_effects + lacked),
+        };
+        self.lost_effects = Some(lost).filter(|&lost| lost != ledger.lost_effects);
     }
 
     /// What the ledger must be told of the confirmation.
     pub fn into_notes(self) -> Vec<Note> {
-        let generation = (!self.reuses_keys()).then_some(Note::Generation(self.reformed));
+        let lost = self.lost_effects.map(Note::LostEffects);
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
-        barred.chain(generation).chain([Note::Vouched(self.reformed)]).collect()
+        barred.chain(lost).chain([Note::Vouched(self.reformed)]).collect()
     }
 
     fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, local_clients: &LocalClients) -> bool {
@@ -406,7 +409,7 @@ fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objec
 mod tests {
     use super::*;
     use crate::fixtures::{at, members, ms, recovered_crew, spec};
-    use crate::{Digest, ServicePosition, Step};
+    use crate::{Digest, Step};
 
     fn unopposed() -> Confirmation {
         let mut confirmation =
@@ -444,16 +447,6 @@ mod tests {
         let crews = [None, Some(Resume::default())].map(concluded);
         assert!(crews.iter().all(|it| it.is_confirmed() && !it.is_joint()));
         assert_eq!(crews.map(|it| it.loss_accepted), [Term(0), Term(9)]);
-    }
-
-    #[test]
-    fn a_source_that_inherits_an_accepted_loss_keeps_the_keys() {
-        let crew = recovered_crew(at(1, 5), 9);
-        let changes_keys = [crew.accepting_loss(), crew].map(|crew| {
-            let notes = Confirmation::of(&Ledger::default(), &crew, ms(0)).unwrap().into_notes();
-            notes.contains(&Note::Generation(Term(9)))
-        });
-        assert_eq!(changes_keys, [false, true]);
     }
 
     #[test]

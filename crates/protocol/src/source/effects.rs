@@ -71,8 +71,8 @@ impl Effects {
             && self.is_due(ctx)
             && let Some(effect) = committed.effect(number)
         {
-            let generation = committed.generations.of(number);
-            self.call(ctx, term, lease, Call::Effect { number, generation, effect });
+            let suffix = committed.key_forms.of(number).suffix(&effect);
+            self.call(ctx, term, lease, Call::Effect { number, suffix, effect });
         }
     }
 

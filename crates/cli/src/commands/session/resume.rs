@@ -41,9 +41,9 @@ pub struct Args {
     #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
     bar: Vec<u32>,
     // It resumes although the service is silent or disagrees. There is no gain to measure. It is off because
-    // effects could then be skipped. Use it after comparing the service's record by hand. See
+    // the service may have applied effects that the app has forgotten. Use it after comparing the service's record by hand. See
     // journal/bugs/r16-rejected-effect-disputes-a-recovery.md.
-    /// Do not ask the outside service how many effects it has applied. New effects may then reuse keys that it has seen
+    /// Do not ask the outside service how many effects it has applied. New effects may then reuse numbers that it has seen
     #[arg(long, requires = "accept_loss")]
     without_service: bool,
     // It resumes without waiting for the copy's hosts. There is no gain to measure. It is off because the
@@ -276,8 +276,8 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
     }
     if resume.without_service {
         risks.push(
-            "New effects may reuse keys that the outside service has seen, and it will not apply those. If an \
-             earlier recovery is among what is lost, the keys differ, and it may apply an effect twice."
+            "New effects may reuse numbers that the outside service has seen. One that repeats a lost effect exactly has \
+             its key, unless an earlier release sent that. The service applies any other as well as the lost one."
                 .into(),
         );
     }
@@ -289,7 +289,7 @@ fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<Strin
     let mut objectors = Vec::new();
     match session.state() {
         Some(State::Disputed(Dispute { service: Some((applied, held)), .. })) if applied > held => {
-            bail!("carrying on would reuse keys that the outside service has seen: {}", describe(session))
+            bail!("carrying on would reuse numbers that the outside service has seen: {}", describe(session))
         }
         Some(State::Disputed(dispute)) => objectors.extend(dispute.clients.keys().copied()),
         _ => {}
