@@ -13,7 +13,7 @@ use statite_admin::{
 };
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
-use statite_protocol::wire::{Request, State};
+use statite_protocol::wire::{Request, SessionStatus, State};
 use statite_protocol::{ClientId, End, Facts, MemberId, Position, Progress, Seq, SessionId};
 
 use super::create::{NameCheck, namesakes, site_in_force};
@@ -83,7 +83,6 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         bail!("the original, {}", still_runs(&session));
     }
     let lineage: Vec<_> = original.ancestors.iter().map(|it| it.session).chain([original.id()]).collect();
-    ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
     let is_earlier_attempt = |it: &SessionSurvey| {
         let status = it.status();
         status.name == args.name && status.restored_from == lineage && it.state() == Some(&State::Restoring)
@@ -98,6 +97,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let name_check = args.name_check.run(operator, &mut survey, &args.name, |survey, id| {
         attempts.contains(&id) || vouched_for(survey).iter().any(|it| it.id == id)
     });
+    let stopped = [&[original.id()], name_check.as_deref().unwrap_or_default()].concat();
+    ensure_no_other_copy_runs(&survey, &stopped, lineage[0])?;
     let silent_namesakes = vouched_for(&survey);
     let search = Search {
         survey: &survey,
@@ -176,13 +177,24 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(durable))
 }
 
-/// An earlier attempt that was cut short may still be loading, and until it has, nobody can tell that it runs nothing.
+/// Until an earlier attempt that was cut short has settled, nobody can tell that it runs nothing.
 fn survey_once_settled(operator: &mut Operator, args: &Args) -> Result<Survey> {
+    let is_settled = |survey: &Survey| {
+        let is_attempt = |it: &SessionStatus| it.name == args.name && !it.restored_from.is_empty();
+        !survey.sessions().iter().any(|it| is_attempt(it.status()) && is_unsettled(it.state()))
+    };
     let survey = operator.survey().into_diagnostic()?;
-    let is_unsettled = |it: &SessionSurvey| it.state().is_none() && !it.status().restored_from.is_empty();
-    let Some(attempt) = survey.find(&args.name).ok().filter(is_unsettled) else { return Ok(survey) };
-    operator.within(args.wait, |operator| operator.follow(&attempt).filter(|it| !is_unsettled(it)));
-    operator.survey().into_diagnostic()
+    if is_settled(&survey) {
+        return Ok(survey);
+    }
+    let settled = operator.within(args.wait, |operator| operator.survey().ok().filter(is_settled));
+    settled.map_or_else(|| operator.survey().into_diagnostic(), Ok)
+}
+
+/// Whether a session that is loading or being recovered may yet turn out to be `restoring`. One that has shown as that
+/// goes back to waiting for its stations when it asks for their grants.
+fn is_unsettled(state: Option<&State>) -> bool {
+    matches!(state, None | Some(State::Recovering { .. } | State::AwaitsStations(_)))
 }
 
 /// Of two commands that both found the name free, the later one sees the other's session now. Copies of one state may
@@ -194,8 +206,9 @@ fn ensure_name_is_still_free(
     id: SessionId,
     abandoned: &[SessionId],
 ) -> Result<()> {
-    let has_started =
-        |it: &SessionSurvey| it.id() != id && it.state().is_some_and(|it| *it != State::Restoring);
+    let has_started = |it: &SessionSurvey| {
+        it.id() != id && !is_unsettled(it.state()) && it.state() != Some(&State::Restoring)
+    };
     let other = namesakes(operator, search.survey, name, abandoned)
         .find(|it| it.origin() != search.lineage[0] || has_started(it));
     let Some(other) = other else { return Ok(()) };
@@ -222,7 +235,7 @@ fn take_over(operator: &mut Operator, search: &Search, id: SessionId) -> Result<
 fn delete_if_unstarted(operator: &mut Operator, session: SessionId) {
     operator.within(DELETING_TIME, |operator| {
         let (source, status) = operator.source_of(session).ok()?;
-        if status.state? != State::Restoring {
+        if status.state.filter(|it| !is_unsettled(Some(it)))? != State::Restoring {
             return Some(());
         }
         let _ = operator.call(source, &Call::Node(Request::Close { session, force: true }));
@@ -270,8 +283,8 @@ pub fn explain_doubt(error: CallError) -> Report {
 
 /// Restores can leave several sessions with one `origin`, and only one of them may run. Hosts enforce that, but can be
 /// misled by old disks or by an operator's wrong assertion, so it is checked here too.
-pub fn ensure_no_other_copy_runs(survey: &Survey, session: SessionId, origin: SessionId) -> Result<()> {
-    for other in survey.sessions().iter().filter(|it| it.origin() == origin && it.id() != session) {
+pub fn ensure_no_other_copy_runs(survey: &Survey, except: &[SessionId], origin: SessionId) -> Result<()> {
+    for other in survey.sessions().iter().filter(|it| it.origin() == origin && !except.contains(&it.id())) {
         ensure!(!other.may_run(), "another session with this state, {}", still_runs(other));
     }
     Ok(())
