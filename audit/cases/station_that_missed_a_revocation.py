@@ -11,7 +11,7 @@ def power_cut(is_down_meanwhile):
     stations = cluster.stations
     session, client = cluster.serve("job", apps.notes())
     stations.kill("farm/2", *["farm/3"] * is_down_meanwhile)
-    cluster.operate("cluster", "revoke", "station", "farm/2")
+    stations.revoke("farm/2")
     for _ in range(5):
         client.must_be_answered(apps.note("after the revocation"))
         time.sleep(1)

@@ -64,7 +64,7 @@ def in_place_of_one_that_is_gone():
     unrevoked = cluster.directory / "edited.toml"
     unrevoked.write_text(cluster.file.read_text().replace('"farm/1", ', ""))
     demand("revoke station" in cluster.attempt("cluster", "apply", unrevoked).text, "it could be taken out unrevoked")
-    cluster.operate("cluster", "revoke", "station", "farm/1")
+    cluster.stations.revoke("farm/1")
     cluster.stations.vouch_for_disks(session)
     demand(client.is_served(15), f"the recovery waits for a revoked station: {client}")
     cluster.stations.add("farm/3")

@@ -15,7 +15,7 @@ ARCHIVE = machine.FILES / "replaced-station.tar.xz"
 
 def replace_a_station(cluster):
     cluster.stations.kill("farm/2")
-    cluster.operate("cluster", "revoke", "station", "farm/2")
+    cluster.stations.revoke("farm/2")
     cluster.stations.add("farm/3")
 
 

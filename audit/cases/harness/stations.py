@@ -43,6 +43,10 @@ class Stations:
         self.start(*names)
         self.cluster.operate("cluster", "add-stations")
 
+    def revoke(self, name: str) -> None:
+        """Whether or not it answers, or another has its records."""
+        self.cluster.operate("cluster", "revoke", "station", name, "--will-never-run", "--discard-records")
+
     def file(self, name: str, extension: str) -> Path:
         return self.cluster.directory / f"station-{name.replace('/', '-')}.{extension}"
 

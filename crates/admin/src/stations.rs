@@ -83,12 +83,12 @@ impl Operator {
         self.info_after(stations, &StationCall::Info)
     }
 
-    /// Whether `station` answers, and so does another of its site, but none of those has copied its records yet.
-    pub fn is_being_copied(&mut self, station: StationId) -> bool {
+    /// Whether another station of its site says that it has copied this one's records.
+    pub fn is_copied(&mut self, station: StationId) -> bool {
         let others = Vec::from_iter(self.stations_at(station.site).into_iter().filter(|&it| it != station));
         let has_copied = |reply| if let StationReply::HasCopied(has) = reply { Some(has) } else { None };
         let answers = self.call_stations(&others, &StationCall::HasCopied(station.number), has_copied);
-        answers.into_iter().flatten().max() == Some(false) && self.info_of_stations(&[station])[0].is_ok()
+        answers.into_iter().flatten().any(|has_copied| has_copied)
     }
 
     pub(super) fn info_after(

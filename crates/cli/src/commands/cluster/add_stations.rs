@@ -26,7 +26,7 @@ use crate::output::list;
 #[command(after_help = "Examples:
   statite cluster add-stations
   statite cluster add-stations --disks-are-current
-  statite cluster revoke station farm/2 && statite cluster add-stations --site farm")]
+  statite cluster add-stations --site farm --stations 3 && statite cluster revoke station farm/2")]
 #[group(id = "add-stations")]
 pub struct Args {
     /// The only site that gets any [default: every site]

@@ -184,8 +184,8 @@ fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster, has_los
             mistakes.push(format!("{host} has no address in cell {cell}; every host needs one in each"));
         }
     }
-    for station in old.stations().filter(|it| !new.book.stations.contains(it)) {
-        if sky.site_named(&station.site).is_some() && !new.revoked.stations.contains(&station) {
+    for station in old.stations().filter(|&it| new.stations().all(|kept| kept != it)) {
+        if sky.site_named(&station.site).is_some() {
             mistakes.push(format!("sessions may rely on station {station}; run `statite cluster revoke station {station}` before you take it out"));
         }
     }
