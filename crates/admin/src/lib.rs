@@ -38,7 +38,7 @@ pub use self::cells::Callee;
 pub use self::create::NewSession;
 pub use self::discard::Discarded;
 pub use self::feed::*;
-pub use self::forced_close::{CrewReached, ForcedClose};
+pub use self::forced_close::ForcedClose;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::names::{Gap, Unheld};
 pub use self::owner::{OwnerError, Search};

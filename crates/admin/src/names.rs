@@ -244,11 +244,6 @@ impl Operator {
         self.gap_around(survey, &records, session).or_else(|| self.gaps(survey, &records).pop())
     }
 
-    /// Whether the session could be running on silent hosts, if those that hold it have old disks.
-    pub(super) fn could_hide_a_crew(&self, survey: &Survey, session: &SessionSurvey) -> bool {
-        self.gap_around(survey, &Records::default(), session).is_some_and(|gap| gap.hosts.len() > CREW / 2)
-    }
-
     fn gap_around(&self, survey: &Survey, records: &Records, session: &SessionSurvey) -> Option<Gap> {
         let (site, crew) = (session.status().site, Vec::from_iter(session.holders.iter().map(|it| it.0)));
         self.gap(records, site, self.unheard(survey, records, site, &crew).remove(&session.cell)?)

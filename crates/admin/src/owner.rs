@@ -178,15 +178,22 @@ impl Operator {
             let mut all = takeovers_at(records, site);
             all.push((session, Facts { origin, owner: Some(next), logged_epoch, ..Facts::default() }));
             let request = StationRequest::Record(all);
-            for station in self.stations_at(site) {
-                match self.ask_for_records(&[station], request.clone()).get(session).and_then(|it| it.owner) {
-                    Some(owner) if owner != next => return Err(OwnerError::Overtaken(owner.session)),
-                    None if Some(site) == new_site || !search.is_vouched_for => {
-                        return Err(OwnerError::SilentStation(station));
-                    }
-                    _ => {}
+            let ensure_recorded = |records: &Records| match records.silent().first() {
+                Some(&station) if Some(site) == new_site || !search.is_vouched_for => {
+                    Err(OwnerError::SilentStation(station))
                 }
+                _ => Ok(()),
+            };
+            let mut written = Records::default();
+            for station in self.stations_at(site) {
+                let answer = self.ask_for_records(&[station], request.clone());
+                if let Some(other) = answer.get(session).and_then(|it| it.owner).filter(|&it| it != next) {
+                    return Err(OwnerError::Overtaken(other.session));
+                }
+                ensure_recorded(&answer)?;
+                written.append(answer);
             }
+            ensure_recorded(&self.without_restarted(written))?;
         }
         Ok(())
     }

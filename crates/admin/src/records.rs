@@ -109,6 +109,17 @@ impl Records {
         })
     }
 
+    pub(super) fn append(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    fn keep_starts_of(&mut self, later: &Self) {
+        for (station, answer) in &mut self.0 {
+            answer
+                .take_if(|it| !later.answers().any(|(same, now)| same == *station && now.start == it.start));
+        }
+    }
+
     fn answers(&self) -> impl Iterator<Item = (StationId, &StationAnswer)> {
         self.0.iter().filter_map(|(station, answer)| Some((*station, answer.as_ref()?)))
     }
@@ -146,6 +157,21 @@ impl Operator {
     /// Adds to a session's facts at all of its site's stations at once. Those that answer have them on disk.
     pub fn record(&mut self, site: SiteName, session: SessionId, facts: Facts) -> Records {
         self.ask_for_records(&self.stations_at(site), StationRequest::Record(vec![(session, facts)]))
+    }
+
+    /// Records a session's end at all of its site's stations. Those that may not have kept it count as silent.
+    pub fn record_end(&mut self, site: SiteName, session: SessionId, end: End) -> Records {
+        let written = self.record(site, session, Facts { end, ..Facts::default() });
+        self.without_restarted(written)
+    }
+
+    /// Asks the stations that have answered a write again, and drops the answer of any that has restarted since. It may be
+    /// on an old disk, and have copied the others' records before they had the write.
+    pub(super) fn without_restarted(&mut self, mut written: Records) -> Records {
+        let stations = Vec::from_iter(written.answers().map(|(station, _)| station));
+        let again = self.ask_for_records(&stations, StationRequest::Read(Wanted::Sessions(Vec::new())));
+        written.keep_starts_of(&again);
+        written
     }
 
     /// The stations' highest mark, unless it is the surveyed crew's own.
@@ -189,5 +215,28 @@ impl Operator {
         });
         self.silent_stations.extend(records.silent());
         records
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::wire::StartId;
+
+    use super::*;
+
+    #[test]
+    fn a_station_that_restarts_or_falls_silent_after_a_write_does_not_count() {
+        let station = |number| StationId { site: "farm".parse().unwrap(), number };
+        let answer = |start| StationAnswer {
+            records: Vec::new(),
+            coverage: Coverage::Of([].into()),
+            start: StartId(start),
+        };
+        let answers = |starts: [Option<_>; 3]| {
+            Records((1..).map(station).zip(starts.map(|it| it.map(answer))).collect())
+        };
+        let mut written = answers([Some(1), Some(2), Some(3)]);
+        written.keep_starts_of(&answers([Some(1), Some(3), None]));
+        assert_eq!(written.silent(), [2, 3].map(station));
     }
 }

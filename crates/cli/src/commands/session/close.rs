@@ -9,7 +9,7 @@ use serde_json::json;
 use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State, Wanted};
-use statite_protocol::{End, Facts, HostId, Index, Saving, SessionId};
+use statite_protocol::{End, HostId, Index, Saving, SessionId, StationId};
 
 use super::condition::waits_for;
 use super::restore::explain_doubt;
@@ -18,6 +18,7 @@ use super::unlogged_save::UnloggedSave;
 use super::{doubtful_bases, forced_close};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
+use crate::output::list;
 
 /// How long a forced close waits for a source to log it, before it tells each host directly.
 const SOURCE_TIME: Duration = Duration::from_secs(3);
@@ -86,6 +87,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
                 .filter(|&id| is_deleted(operator, id))
                 .ok_or(error)
                 .into_diagnostic()?;
+            let silent = record_close_of_deleted(operator, id);
             if args.force
                 && let Some(verdict) = forced_close::of_deleted(id, operator, out)?
             {
@@ -93,9 +95,14 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             }
             let is_saved = archive.is_none_or(|archive| archive.last_save_of(id).is_some());
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
-            let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });
-            out.print(json, &format!("{id} is closed"));
-            return Ok(ExitCode::SUCCESS);
+            let json = json!({
+                "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null, "silent_stations": silent,
+            });
+            out.print(
+                json,
+                &if silent.is_empty() { format!("{id} is closed") } else { unrecorded_close(id, &silent) },
+            );
+            return Ok(exit::verdict(silent.is_empty()));
         }
     };
     operator.ensure_site_has_stations(session.status().site).into_diagnostic()?;
@@ -154,8 +161,14 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         unlogged.forget();
     }
 
+    let silent = match is_closed {
+        true => operator.record_end(session.status().site, session.id(), End::Closed).silent(),
+        false => Vec::new(),
+    };
+
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
+        _ if !silent.is_empty() => unrecorded_close(session.id(), &silent),
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
         Some(error) if !matches!(error, CallError::Unlogged) && closer.has_asked => {
             format!("{name} is not closed: {}\n{MAY_STILL_CLOSE}.", explain_doubt(error))
@@ -173,11 +186,28 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     }
     let state = if is_closed { "closed" } else { session.state_name() };
     let waiting = waits_for(&session).filter(|_| !is_closed);
-    out.print(
-        json!({ "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved }),
-        &text,
-    );
-    Ok(exit::verdict(is_closed))
+    let json = json!({
+        "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved, "silent_stations": silent,
+    });
+    out.print(json, &text);
+    Ok(exit::verdict(is_closed && silent.is_empty()))
+}
+
+pub fn unrecorded_close(id: SessionId, silent: &[StationId]) -> String {
+    format!(
+        "{id} has ended, but {} did not record that, so old disks could bring it back. Run `statite session close {id}` \
+         when every station answers or is revoked",
+        list(silent)
+    )
+}
+
+/// Returns the stations that may lack it. If none that answers knows the session's site, that is every silent one.
+fn record_close_of_deleted(operator: &mut Operator, id: SessionId) -> Vec<StationId> {
+    let records = operator.read_records(Wanted::Sessions(vec![id]));
+    match records.get(id).and_then(|facts| facts.label) {
+        Some(label) => operator.record_end(label.site, id, End::Closed).silent(),
+        None => records.silent(),
+    }
 }
 
 fn has_stopped(session: &SessionSurvey) -> bool {
@@ -304,17 +334,8 @@ impl Closer {
 /// That no host reports the session does not prove that it closed. Its stations or its tombstones must say so.
 fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
     let Some(survey) = operator.survey().ok().filter(|survey| survey.get(id).is_none()) else { return false };
-    let mut records = operator.read_records(Wanted::Sessions(vec![id]));
-    if records.is_closed_for_good(id) && operator.are_tombstones_stored(&survey, id) {
-        return true;
-    }
-    if !(matches!(operator.liveness(&survey, id), Liveness::Stopped(_))
-        && operator.is_close_stored(&survey, id))
-    {
-        return false;
-    }
-    // Its stations may have been down, and its hosts have set since.
-    let Some(label) = records.get(id).and_then(|facts| facts.label) else { return true };
-    records = operator.record(label.site, id, Facts { end: End::Closed, ..Facts::default() });
-    records.has_any_answer()
+    let records = operator.read_records(Wanted::Sessions(vec![id]));
+    (records.is_closed_for_good(id) && operator.are_tombstones_stored(&survey, id))
+        || (matches!(operator.liveness(&survey, id), Liveness::Stopped(_))
+            && operator.is_close_stored(&survey, id))
 }

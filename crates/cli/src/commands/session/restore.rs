@@ -14,8 +14,9 @@ use statite_admin::{
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
 use statite_protocol::wire::{Request, SessionStatus, State};
-use statite_protocol::{ClientId, End, Facts, MemberId, Position, Progress, Seq, SessionId};
+use statite_protocol::{ClientId, End, MemberId, Position, Progress, Seq, SessionId};
 
+use super::close::unrecorded_close;
 use super::create::{NameCheck, namesakes, site_in_force};
 use super::doubtful_bases;
 use super::later_owners::LaterOwner;
@@ -139,7 +140,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     if durable {
         attempts.iter().for_each(|&attempt| delete_if_unstarted(operator, attempt));
         for namesake in silent_namesakes {
-            operator.record(namesake.site, namesake.id, Facts { end: End::Closed, ..Facts::default() });
+            let silent = operator.record_end(namesake.site, namesake.id, End::Closed).silent();
+            if !silent.is_empty() {
+                eprintln!("{}", unrecorded_close(namesake.id, &silent));
+            }
         }
     }
 
