@@ -174,15 +174,14 @@ impl Operator {
         written
     }
 
-    /// The stations' highest mark, unless it is the surveyed crew's own.
-    pub fn mark_of_another_crew(&mut self, session: &SessionSurvey) -> Option<Rank> {
-        let (id, own) = (session.id(), session.status().crew.reformed);
-        self.read_records(Wanted::Sessions(vec![id])).highest_mark(id).filter(|it| it.generation != own)
+    pub fn highest_mark(&mut self, session: SessionId) -> Option<Rank> {
+        self.read_records(Wanted::Sessions(vec![session])).highest_mark(session)
     }
 
     /// Whether stations go on noting new commits of another crew than the surveyed one. An idle crew is not seen.
     pub fn is_served_elsewhere(&mut self, session: &SessionSurvey) -> bool {
-        let mut read = || self.mark_of_another_crew(session);
+        let mut read =
+            || self.highest_mark(session.id()).filter(|it| it.generation != session.status().crew.reformed);
         let mut mark = read();
         // One rise may only be a station's refill from a disk that has returned.
         mark.is_some()

@@ -62,6 +62,9 @@ impl Node {
             Request::Resume { session, resume } => {
                 self.source(now, session).and_then(|source| source.resume(resume))
             }
+            Request::ShowLoss { session, mark } => {
+                self.source(now, session).and_then(|it| it.show_loss(mark))
+            }
             Request::SeedMark(session) => self.source(now, session).and_then(Source::seed_mark),
             Request::Drain(draining) => {
                 self.operator_draining = draining;

@@ -50,6 +50,10 @@ pub(super) struct Confirmation {
     dispute: Dispute,
     /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
     waiver: Option<Resume>,
+    /// The highest mark of the stations that have yet to grant the recovery, as of the last look.
+    highest_mark: Option<Rank>,
+    /// The mark up to which an operator was last shown a loss.
+    shown_mark: Option<Rank>,
     /// An earlier source logged such an acceptance in the crew, and did not get as far as the ledger.
     was_waived: bool,
     rivals: Rivals,
@@ -83,6 +87,8 @@ impl Confirmation {
             awaited: newest.clients.connected().collect(),
             dispute,
             waiver: None,
+            highest_mark: None,
+            shown_mark: None,
             was_waived: crew.loss_accepted == crew.reformed,
             rivals: Rivals { is_early: true, ..Rivals::default() },
             is_concluded: false,
@@ -126,6 +132,23 @@ impl Confirmation {
 
     pub fn read_marks(&mut self, stations: &Stations) {
         (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
+        let records = stations.records().filter_map(|(_, record)| record);
+        self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
+        if self.highest_mark > Some(self.accepted_rank()) {
+            (self.waiver, self.is_concluded) = (None, false);
+        }
+    }
+
+    /// The highest mark that the log holds, or that an operator has given up.
+    fn accepted_rank(&self) -> Rank {
+        self.waiver.as_ref().and_then(|it| it.up_to).map_or(self.rank, |it| it.max(self.rank))
+    }
+
+    pub fn show_loss(&mut self, mark: Rank) -> Result<(), String> {
+        match self.shown_mark.replace(mark) {
+            Some(earlier) if earlier != mark => Err("an operator was last shown another loss".into()),
+            _ => Ok(()),
+        }
     }
 
     /// An operator's word would otherwise stand until that station returned, and then waive a loss that nobody was shown.
@@ -233,7 +256,7 @@ impl Confirmation {
                 .into());
         }
         self.check_all_are_read()?;
-        self.waiver = Some(resume);
+        self.waiver = Some(Resume { up_to: resume.up_to.or(self.highest_mark), ..resume });
         Ok(())
     }
 
@@ -293,7 +316,7 @@ impl Confirmation {
         {
             return false;
         }
-        self.awaited_grants = stations.await_grants(ctx, self.reformed, self.rank, self.waiver.is_some());
+        self.awaited_grants = stations.await_grants(ctx, self.reformed, self.accepted_rank(), false);
         if !self.awaited_grants.is_empty() {
             return false;
         }

@@ -9,7 +9,7 @@ use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Hello, Request, Resume, Role, State};
 use crate::{
-    ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
+    ClientId, Closure, HostId, Index, Owner, Rank, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
 };
 
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
@@ -175,6 +175,11 @@ impl Source {
     pub fn seed_mark(&mut self) -> Result<(), String> {
         let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
         pipeline.life_cycle.confirmation.as_mut().map_or(Ok(()), Confirmation::seed_mark)
+    }
+
+    pub fn show_loss(&mut self, mark: Rank) -> Result<(), String> {
+        let confirmation = self.pipeline.as_mut().and_then(|it| it.life_cycle.confirmation.as_mut());
+        confirmation.map_or(Ok(()), |it| it.show_loss(mark))
     }
 
     pub fn role(&self, now: Time) -> Role {

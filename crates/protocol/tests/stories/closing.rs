@@ -117,6 +117,12 @@ fn a_close_waits_for_a_connected_client_to_have_its_outputs_but_not_for_an_absen
 }
 
 /// Its effects may be from another history than the service has seen.
+fn expect_closing_without_a_mark(stage: &mut Stage) {
+    assert_eq!(stage.state(), Some(State::Unmarked { has_stations: true }));
+    let source = stage.source().unwrap();
+    assert!(stage.status(source).unwrap().is_closing);
+}
+
 #[test]
 fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
     for force in [false, true] {
@@ -129,7 +135,7 @@ fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
         stage.await_state(|state| matches!(state, State::Unmarked { .. }));
         stage.close(false);
         stage.run(12_000);
-        assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: true }));
+        expect_closing_without_a_mark(&mut stage);
         if force {
             stage.close(true);
             stage.await_state(|state| *state == State::Closed);
@@ -188,7 +194,7 @@ fn a_close_that_old_disks_hold_proves_nothing_by_itself() {
     stage.sink_away = false;
     let applied = stage.applied.len();
     stage.run(12_000);
-    assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: true }));
+    expect_closing_without_a_mark(&mut stage);
     assert_eq!(stage.applied.len(), applied);
 
     assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);

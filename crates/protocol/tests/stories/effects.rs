@@ -75,7 +75,7 @@ fn a_sink_that_saw_more_than_was_recovered_suspends_the_session_for_good() {
         stage.refusals.iter().any(|refusal| matches!(refusal.reason, Reason::Disputed { .. }))
     });
     let (source, session) = (stage.source().unwrap(), stage.spec.id());
-    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
+    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true, up_to: None };
     assert!(matches!(stage.operate(source, Request::Resume { session, resume }), Response::Refused(_)));
     stage.expect_no_service_for(15_000);
     assert!((0..3).all(|host| !stage.hosts[host].disk.is_retired()));
@@ -97,7 +97,7 @@ fn a_lost_effect_keeps_its_key_if_an_operator_does_without_the_sink_whenever_the
         stage.calls.clear();
         stage.await_being_behind_the_stations();
         stage.run(3000);
-        let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
+        let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true, up_to: None };
         assert_eq!(stage.resume(resume.clone()), Response::Done);
         stage.run(delay);
         stage.restart_source();

@@ -211,7 +211,7 @@ fn record_close_of_deleted(operator: &mut Operator, id: SessionId) -> Vec<Statio
 }
 
 fn has_stopped(session: &SessionSurvey) -> bool {
-    matches!(session.state(), Some(State::Unsaved | State::Closing { .. }))
+    session.source().is_some() && session.status().is_closing
 }
 
 /// `None` if the session does not stop in time. Its hosts keep it until they are told of the save, so nothing is lost if
@@ -253,6 +253,9 @@ fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {
         }
         Some(State::Closing { .. }) => "It will close by itself then",
         Some(State::Disputed(_)) => "It can deliver what it owes once `session resume` has settled that",
+        Some(state) if state.is_unconfirmed() && has_stopped(session) => {
+            "It will close by itself once its recovered log is confirmed. `session show` says what that needs"
+        }
         _ if has_asked => MAY_STILL_CLOSE,
         _ => "It has not begun to close, unless an earlier command has asked for that. Try again",
     };

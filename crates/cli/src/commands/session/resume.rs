@@ -7,7 +7,7 @@ use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
 use statite_admin::{Call, Liveness, Operator, OperatorError, Search, SessionSurvey, Survey};
 use statite_protocol::wire::{Request, Resume, State, Trace};
-use statite_protocol::{ClientId, Dispute};
+use statite_protocol::{ClientId, Dispute, Rank};
 
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
@@ -70,7 +70,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     operator.ensure_site_has_stations(session.status().site).into_diagnostic()?;
     operator.set_cell(session.cell);
     let bar = args.bar.iter().copied().map(ClientId).collect();
-    let resume = Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service };
+    let mut resume =
+        Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service, up_to: None };
     // A source that has just taken over may have yet to learn why the session stopped.
     operator.within(args.wait, |operator| {
         if session.state().is_none() {
@@ -82,6 +83,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let (mut risks, mut needs, mut loss) = (Vec::new(), None, None);
     if awaits_confirmation(&session) {
         operator.ensure_source_lists_stations(&session).into_diagnostic()?;
+        let highest = operator.highest_mark(session.id());
+        resume.up_to = Some(highest.unwrap_or_default());
         let is_behind = matches!(
             session.state(),
             Some(State::BehindStations(_) | State::AwaitsHosts { .. } | State::Disputed(_))
@@ -97,9 +100,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             risks.join("\n  ")
         ));
         needs = missing_flags(&session, &resume)?;
-        let mark = if is_behind { operator.mark_of_another_crew(&session) } else { None };
+        let mark = highest.filter(|it| is_behind && it.generation != session.status().crew.reformed);
         loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path()));
-        let has_changed = loss.as_ref().is_some_and(ShownLoss::has_changed);
+        let has_changed = mark.is_some_and(|mark| source_has_shown_another(operator, &session, mark))
+            || loss.as_ref().is_some_and(ShownLoss::has_changed);
         loss.iter().for_each(ShownLoss::record);
         ensure!(
             needs.is_some() || !has_changed,
@@ -133,7 +137,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         operator.call(source, &Call::Node(request)).into_diagnostic()?;
     }
     if needs.is_none() {
-        if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
+        if session.state() != Some(&State::Serving) && !session.status().is_closing {
             ensure_no_other_copy_runs(&survey, &[session.id()], session.origin())?;
             // First, since the state may be taken over although this command fails, and then a repeat finds none.
             let owners = later_owners(operator, &survey, &session).into_iter().map(|it| it.to_string());
@@ -183,6 +187,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     });
     out.print(json, &text);
     Ok(exit::verdict(is_running))
+}
+
+/// The loss may have been shown on another machine. A new source has forgotten that, so [`ShownLoss`] is kept too.
+fn source_has_shown_another(operator: &mut Operator, session: &SessionSurvey, mark: Rank) -> bool {
+    let call = Call::Node(Request::ShowLoss { session: session.id(), mark });
+    session.source().is_some_and(|it| matches!(operator.call(it, &call), Err(OperatorError::Refused { .. })))
 }
 
 /// Those that have had the state since this session gave it up.
