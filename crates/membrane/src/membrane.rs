@@ -238,7 +238,7 @@ impl Membrane {
     ) -> Result<(), Failure> {
         let fewer = self.state.unfinished.inputs.checked_sub(1);
         // The ticket may be an earlier version's, or have been ended already. But the known tickets only set a floor:
-        // the ledger has none for inputs that came before a restore, or from a client that has expired.
+        // earlier releases dropped those from before a restore, and an expired client's.
         let correction = self.tickets.as_mut().and_then(|tickets| {
             let (was_open, left) = (tickets.remove(&(client, ticket)), tickets.len() as u32);
             fewer.map_or(was_open, |fewer| fewer < left).then_some(left)

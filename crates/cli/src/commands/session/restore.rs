@@ -173,7 +173,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let json = json!({
         "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
-        "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
+        "last_inputs": state.ledger.clients.last_inputs_in_state(),
         "unanswered_effects": repeated, "rejected_effects": state.unanswered_effects() - repeated,
         "after_the_save": missing.filter(|_| later_owners.is_empty()), "later_owners": later_owners,
         "short_of": state.saved.short_of.map(|end| end.index),
