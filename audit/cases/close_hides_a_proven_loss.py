@@ -1,4 +1,4 @@
-"""A `session close` that fails on a recovery from old disks turns off all that `resume --accept-loss` says and checks of the loss.
+"""A `session close` that fails on a recovery from old disks must not turn off the checks of `resume --accept-loss`.
 
 The close waits for the log to be confirmed, exits with 1, and advises `session resume --accept-loss`. That command must still
 refuse while another crew is serving the session.

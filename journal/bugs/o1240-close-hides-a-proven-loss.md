@@ -20,7 +20,7 @@ Found by the tester of records.
 
 ## Fix
 What a recovery waits for now comes before `closing` in a session's state, as a dispute already did. Commands that need to know of the close read `SessionStatus::is_closing`.
-A host saves a log that an accepted loss has left out, even if it first hears of that from the tombstone of a close.
+A host saves a log that an accepted loss has left out, even if it first hears of that from the tombstone of a logged close.
 
 ## Cost
 Such a session is listed as `unconfirmed`, and no longer as `closing`. A save in `left-out` can now be made after its session has closed.

@@ -41,8 +41,9 @@ impl Node {
         if tombstone.ending.is_none() && self.report_save(now, session, &tombstone.crew.hosts()) {
             return;
         }
-        // A close is the end of its own history, and not of one that was given up for it.
-        let may_have_more = tombstone.ending.is_none() || tombstone.crew.loss_accepted > Term(0);
+        // A logged close is the end of its own history, and not of one that was given up for it.
+        let may_have_more = tombstone.ending.is_none()
+            || (tombstone.progress.is_some() && tombstone.crew.loss_accepted > Term(0));
         if may_have_more && !self.set_aside(now, session, &tombstone.crew) {
             // A source repeats a release, but nobody repeats a close.
             if let Some(recovered) =
