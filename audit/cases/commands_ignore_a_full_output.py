@@ -2,7 +2,7 @@
 
 import subprocess
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine
+from harness import Cluster, apps, case, demand, disks, machine
 
 
 def redirect(commands, is_full):
@@ -26,13 +26,11 @@ TOKEN, LIST = ["token", "job"], ["session", "list", "--json"]
 
 
 @case("H1186")
-@expected_to_fail("exited with 101")
 def token_panics():
     redirect([TOKEN], is_full=True)
 
 
 @case("H1186")
-@expected_to_fail("wrote 0 bytes and exited with 0")
 def list_claims_success():
     redirect([LIST], is_full=True)
 
