@@ -114,7 +114,7 @@ pub struct Operator {
     cell: CellId,
     /// The host through which each station was last reached.
     relays: BTreeMap<StationId, ProcessId>,
-    /// How long a host that is connected may take over one call.
+    /// How long a host that is connected may take over one call, while that makes no progress.
     pub timeout: Duration,
     /// How long a host may take to give its status, if that is less.
     patience: Duration,
