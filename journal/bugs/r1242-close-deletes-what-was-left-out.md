@@ -14,7 +14,7 @@ The operator did accept a loss, so only the promised way back is missing. After 
 Found by the tester of records.
 
 ## Fix
-A host saves a log that the closed session's crew had left out before it takes the tombstone.
+A host saves a log that an accepted loss has left out before it takes the tombstone of a logged close. A forced close still deletes it, as that command says.
 
 ## Cost
 Such saves take room until an operator deletes them. A host that cannot make one keeps its log.

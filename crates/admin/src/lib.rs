@@ -38,7 +38,7 @@ pub use self::cells::Callee;
 pub use self::create::NewSession;
 pub use self::discard::Discarded;
 pub use self::feed::*;
-pub use self::forced_close::{CrewReached, ForcedClose};
+pub use self::forced_close::ForcedClose;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::names::{Gap, Unheld};
 pub use self::owner::{OwnerError, Search};
@@ -114,7 +114,7 @@ pub struct Operator {
     cell: CellId,
     /// The host through which each station was last reached.
     relays: BTreeMap<StationId, ProcessId>,
-    /// How long a host that is connected may take over one call.
+    /// How long a host that is connected may take over one call, while that makes no progress.
     pub timeout: Duration,
     /// How long a host may take to give its status, if that is less.
     patience: Duration,
