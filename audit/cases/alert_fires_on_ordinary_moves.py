@@ -23,7 +23,7 @@ def watch(cluster):
         for host, values in samples.items():
             values.append(int(cluster.metric(host, SERIES)))
     need(client.is_served(5) and not client.refusals(began), f"the session was not served throughout: {client}")
-    say("sourceless samples:", [at for at, values in enumerate(zip(*samples.values())) if any(values)])
+    say("sourceless samples:", [at for at, values in enumerate(zip(*samples.values(), strict=True)) if any(values)])
 
     series = [{"series": f'{SERIES},instance="h{host}"}}', "values": " ".join(map(str, it))} for host, it in samples.items()]
     fires = 'ALERTS{alertname="StatiteSessionNotServing",alertstate="firing"}'

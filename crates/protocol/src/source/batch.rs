@@ -23,10 +23,10 @@ pub(super) fn take_events(
         && let Some(event) = connections.pop()
     {
         bytes += event.payload().map_or(0, |it| it.len());
-        if let Event::Input { client, payload } = &event {
-            if connections.is_behind(now, *client) {
-                backlog_bytes += payload.len() + TURN_OVERHEAD;
-            }
+        if let Event::Input { client, payload } = &event
+            && connections.is_behind(now, *client)
+        {
+            backlog_bytes += payload.len() + TURN_OVERHEAD;
         }
         events.push(event);
     }
