@@ -33,6 +33,10 @@ const _: () = assert!(ALIVE_INTERVAL.as_micros() < AWAY_AFTER.as_micros());
 /// A ping waits behind the outputs before it. With one after each this many bytes, a headset on a slow link is heard
 /// while it works through them.
 const PING_AFTER_BYTES: usize = 32 << 10;
+/// The payload of the ping between a final refusal and the Close frame.
+const LAST_PING: &[u8] = b"the last";
+/// How long a proxy that has answered that ping gets to pass on what it has buffered.
+const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
 /// A headset with a backlog must not keep the others of its loop waiting.
 const MESSAGES_PER_TICK: usize = 256;
 /// How often to look whether a renewed token has been checked.
@@ -56,6 +60,8 @@ pub(crate) struct Bridge {
     warned: bool,
     heard_at: Instant,
     alive_at: Instant,
+    /// Once the Close frame has been sent: until when its answer is awaited.
+    closes_by: Option<Instant>,
 }
 
 impl Bridge {
@@ -112,6 +118,7 @@ impl Bridge {
             warned: false,
             heard_at: now,
             alive_at: now,
+            closes_by: None,
         })
     }
 
@@ -122,7 +129,9 @@ impl Bridge {
         } else {
             self.is_ready.then_some(now)
         };
-        socket.into_iter().fold(self.alive_at.min(self.driver.deadline()), Instant::min)
+        socket
+            .into_iter()
+            .fold(self.closes_by.unwrap_or(self.alive_at).min(self.driver.deadline()), Instant::min)
     }
 
     /// Gives the client what the hub has read for it.
@@ -140,7 +149,11 @@ impl Bridge {
             self.driver.renew(checked?).map_err(|it| Code::BadToken.because(it))?;
         }
         self.read_headset(now)?;
-        self.driver.set_forwarded(self.arrivals.through(now));
+        if let Some(closes_by) = self.closes_by {
+            self.driver.flush();
+            return if now < closes_by { Ok(()) } else { Err(End::Over) };
+        }
+        self.driver.set_seems_forwarded(self.arrivals.through(now));
         self.driver.set_recipient_silent(now > self.heard_at + AWAY_AFTER);
         self.driver.flush();
         self.keep_alive(now)
@@ -178,11 +191,8 @@ impl Bridge {
                 break;
             };
             messages += 1;
-            if let Message::Pong(echo) = &message
-                && let Some(answer) = self.arrivals.on_pong(echo)
-                && *answer == self.ping_payload()
-            {
-                self.driver.displace();
+            if let Message::Pong(echo) = &message {
+                self.on_pong(echo, now);
             }
             match FromHeadset::parse(message)? {
                 Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
@@ -201,6 +211,14 @@ impl Bridge {
             self.heard_at = now;
         }
         Ok(())
+    }
+
+    fn on_pong(&mut self, echo: &[u8], now: Instant) {
+        match self.arrivals.on_pong(echo) {
+            Some(LAST_PING) => self.closes_by = self.closes_by.and(Some(now + PROXY_DRAINS_WITHIN)),
+            Some(answer) if *answer == self.ping_payload() => self.driver.displace(),
+            _ => {}
+        }
     }
 
     fn offer(&mut self, number: Seq, payload: &[u8]) -> Result<(), Fault> {
@@ -246,10 +264,19 @@ impl Bridge {
         self.bytes_since_ping += message.len();
         blocked(self.headset.socket.write(message))?;
         match () {
+            () if is_last && self.driver.holds_up_close() => self.begin_closing(),
             () if is_last => Err(End::Over),
             () if self.bytes_since_ping >= PING_AFTER_BYTES => self.ping(),
             () => Ok(()),
         }
+    }
+
+    /// A proxy that has answered the pings may still hold outputs. The Close frame comes after those, so the session keeps
+    /// them until it is answered. A headset that stops reading at its final refusal is silent, and is waited for as such.
+    fn begin_closing(&mut self) -> Result<(), End> {
+        self.closes_by = Some(Instant::now() + AWAY_AFTER);
+        blocked(self.headset.socket.write(Message::Ping(self.arrivals.ping(LAST_PING).into())))?;
+        blocked(self.headset.socket.close(None)).map(drop)
     }
 
     /// Each side must learn that the other has gone. A browser answers pings, but hides them from the page.

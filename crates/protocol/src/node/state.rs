@@ -24,7 +24,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             let owed = member
                 .local_clients()
                 .iter()
-                .filter(|(client, it)| it.hello.lacks_outputs(&ledger.clients, **client));
+                .filter(|(client, it)| it.hello.is_collecting(&ledger.clients, **client));
             let mut clients: Vec<_> = owed.map(|(&client, _)| client).collect();
             // Those that have just fallen silent are then all that it waits for.
             if let Some(source) = source.filter(|_| clients.is_empty()) {
