@@ -63,7 +63,7 @@ impl Source {
     /// Does nothing while the pipeline is not open, since the operator asks until the owner is committed.
     pub fn log_owner(&mut self, session: SessionId, owner: Owner) -> Result<(), String> {
         // The next owner can be recorded only in tombstones, and the state is not served until it is.
-        if self.ended_at.is_some() {
+        if self.lingering.is_some() {
             self.lingers = false;
         }
         self.pipeline

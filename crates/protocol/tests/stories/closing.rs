@@ -651,6 +651,45 @@ fn a_closed_session_keeps_its_outputs_through_power_cuts_however_late_a_host_ret
     }
 }
 
+fn expect_outputs_on_return(stage: &mut Stage, faded: Pid) {
+    stage.processes[faded].cut_off = false;
+    assert_eq!(stage.final_refusal(faded).reason, CLOSED);
+    assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
+    expect_deletion(stage);
+}
+
+#[test]
+fn a_closed_session_does_not_count_an_outage_against_an_absent_client() {
+    let outages: [fn(&mut Stage, bool); 3] = [
+        |stage, is_on| stage.stations.iter_mut().for_each(|station| station.frozen = is_on),
+        |stage, is_on| stage.hosts.iter_mut().for_each(|host| host.frozen = is_on),
+        |stage, is_on| stage.out_of_range = (0..stage.hosts.len()).filter(|_| is_on).collect(),
+    ];
+    for outage in outages {
+        let (mut stage, [_, faded]) = closed_with_outputs_owed();
+        outage(&mut stage, true);
+        stage.run(20_000);
+        outage(&mut stage, false);
+        stage.run(5000);
+        expect_outputs_on_return(&mut stage, faded);
+    }
+}
+
+#[test]
+fn moves_neither_shorten_nor_lengthen_a_closed_sessions_wait_for_an_absent_client() {
+    for (moves, is_kept) in [(4, true), (6, false)] {
+        let (mut stage, [_, faded]) = closed_with_outputs_owed();
+        for next in 1..=moves {
+            stage.wanted_source = Some(next % 3);
+            stage.run(2000);
+        }
+        assert_eq!(stage.is_deleted(), !is_kept);
+        if is_kept {
+            expect_outputs_on_return(&mut stage, faded);
+        }
+    }
+}
+
 #[test]
 fn a_closed_session_that_cannot_be_recovered_is_deleted() {
     let (mut stage, [_, faded]) = closed_with_outputs_owed();
