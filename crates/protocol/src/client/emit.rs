@@ -69,6 +69,9 @@ impl Client {
         if let Some(ago) = emit.lost_member.filter(|_| self.refusal.is_none()) {
             self.outage.on_lost_member(Time::at(now.since(Time::ZERO).saturating_sub(ago)));
         }
+        if is_held_by_app {
+            self.outage.excuse_faults();
+        }
         let is_steady = progress.is_some() && !self.inbound.has_holes() && self.outage.progress_suffices(now);
         if expects_no_service || is_steady {
             self.outage.excuse_gap();

@@ -118,6 +118,11 @@ impl OutageDetector {
         !self.faults.is_empty()
     }
 
+    /// The session is running, and its app takes no input. Its answer to a hello then stands in for a served input.
+    pub fn excuse_faults(&mut self) {
+        self.faults.retain(|it| self.inputs.answered_at() <= it.offered_after);
+    }
+
     /// The gap in service had an ordinary cause.
     pub fn excuse_gap(&mut self) {
         self.gap = None;
