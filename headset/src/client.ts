@@ -18,8 +18,8 @@ const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
 /** A session can compare only this many inputs with their repeats on a new connection. */
 const MAX_UNACKNOWLEDGED = 65536;
-/** A new connection is served only once it has answered a ping, and that answer waits behind its inputs. */
-const OPENING_WINDOW = 16 << 10;
+/** A new connection is served only once it has answered a ping, and that answer waits behind its inputs. This takes 1 s at 16 kbit/s. */
+const OPENING_WINDOW = 2 << 10;
 /** Confirmations wait behind whatever the socket has been given, so further inputs wait here. */
 const MAX_BUFFERED_BYTES = 256 << 10;
 /** Kernels and proxies buffer more, unseen. So only as much is under way as has been acknowledged in this time. */
