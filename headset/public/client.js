@@ -6,6 +6,7 @@ const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
 const MAX_PAYLOAD = 65536;
+const PART = 2n ** 64n - 1n;
 const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
 const MAX_UNACKNOWLEDGED = 65536;
@@ -52,6 +53,7 @@ export class Session {
     connectedAt = 0;
     uplink = new Uplink(0);
     stuckOutputBytes = 0;
+    parts = [];
     sent = 0;
     sentBytes = 0;
     window = 0;
@@ -226,7 +228,8 @@ export class Session {
     }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
-        this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest, seal } : null });
+        const resume = served ? { acknowledged, outputs, digest, seal } : null;
+        this.control({ type: "open", token: this.token, resume, output_parts: true });
     }
     adopt(socket, dialledAt) {
         [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
@@ -247,6 +250,7 @@ export class Session {
         discard(this.socket);
         this.dropSpare();
         this.socket = this.cutOffSince = undefined;
+        this.parts = [];
         this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
         [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
     }
@@ -349,6 +353,9 @@ export class Session {
     }
     onOutput(frame) {
         const head = new DataView(frame);
+        if (head.getBigUint64(0) === PART)
+            return void this.parts.push(new Uint8Array(frame, 8));
+        const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
         this.stage = "delivering";
         this.position.outputs = Number(head.getBigUint64(0));
         this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
@@ -359,9 +366,9 @@ export class Session {
                 this.confirm();
             }, CONFIRM_MS);
         }
-        this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+        this.handlers.output?.(this.position.outputs, payload);
         const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
-        this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + frame.byteLength : 0;
+        this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
         if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES)
             this.reconnect();
     }
@@ -393,6 +400,17 @@ function discard(socket) {
         return;
     socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
     socket.close();
+}
+function joined(parts, last) {
+    if (parts.length === 0)
+        return last;
+    const whole = new Uint8Array(parts.reduce((total, part) => total + part.length, last.length));
+    let at = 0;
+    for (const part of [...parts, last]) {
+        whole.set(part, at);
+        at += part.length;
+    }
+    return whole;
 }
 function cost(inputs) {
     return inputs.reduce((total, input) => total + input.length + INPUT_OVERHEAD, 0);

@@ -4,7 +4,7 @@
 const RECONNECT_MS = 200;
 /** A terminal that is silent for this long is lost. A client that has lost one, and has had no service for as long, reports a refusal itself. */
 const REFUSE_MS = 1800;
-/** Nothing is heard while a large output arrives, which on a slow link looks the same. So that wait can grow, up to this. */
+/** Nothing is heard while a message arrives, which on a very slow link looks the same. So that wait can grow, up to this. */
 const LONGEST_SILENCE_MS = 120_000;
 /** The first message of a connection takes several round trips. The wait for it grows too, up to this. */
 const LONGEST_OPENING_MS = 4 * REFUSE_MS;
@@ -13,6 +13,8 @@ const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
 const MAX_PAYLOAD = 65536;
+/** In place of an output's number, it marks a part of the next output. */
+const PART = 2n ** 64n - 1n;
 /** What the window charges for an input beside its bytes. */
 const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
@@ -143,6 +145,8 @@ export class Session {
   private connectedAt = 0;
   private uplink = new Uplink(0);
   private stuckOutputBytes = 0;
+  /** What has come of the next output. */
+  private parts: Uint8Array[] = [];
   /** How many of the unacknowledged inputs this connection has carried, and what they cost. */
   private sent = 0;
   private sentBytes = 0;
@@ -338,7 +342,9 @@ export class Session {
 
   private open(): void {
     const { served, acknowledged, outputs, digest, seal } = this.position;
-    this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest, seal } : null });
+    const resume = served ? { acknowledged, outputs, digest, seal } : null;
+    // Nothing of a message is seen until it is whole, so a large one on a slow link would pass for a silent terminal.
+    this.control({ type: "open", token: this.token, resume, output_parts: true });
   }
 
   private adopt(socket: WebSocket, dialledAt: number): void {
@@ -359,6 +365,7 @@ export class Session {
     discard(this.socket);
     this.dropSpare();
     this.socket = this.cutOffSince = undefined;
+    this.parts = [];
     this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
     [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
   }
@@ -464,6 +471,8 @@ export class Session {
 
   private onOutput(frame: ArrayBuffer): void {
     const head = new DataView(frame);
+    if (head.getBigUint64(0) === PART) return void this.parts.push(new Uint8Array(frame, 8));
+    const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
     this.stage = "delivering";
     this.position.outputs = Number(head.getBigUint64(0));
     this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
@@ -474,10 +483,10 @@ export class Session {
         this.confirm();
       }, CONFIRM_MS);
     }
-    this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+    this.handlers.output?.(this.position.outputs, payload);
     // The link has become much slower than it was when the inputs were sent. Only a new connection can overtake them.
     const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
-    this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + frame.byteLength : 0;
+    this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
     if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.reconnect();
   }
 
@@ -509,6 +518,17 @@ function discard(socket: WebSocket | undefined): void {
   if (!socket) return;
   socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
   socket.close();
+}
+
+function joined(parts: Uint8Array[], last: Uint8Array): Uint8Array {
+  if (parts.length === 0) return last;
+  const whole = new Uint8Array(parts.reduce((total, part) => total + part.length, last.length));
+  let at = 0;
+  for (const part of [...parts, last]) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  return whole;
 }
 
 function cost(inputs: Uint8Array[]): number {

@@ -57,6 +57,7 @@ pub(crate) struct Bridge {
     arrivals: Arrivals,
     bytes_since_ping: usize,
     digest: Digest,
+    output_parts: bool,
     warned: bool,
     heard_at: Instant,
     alive_at: Instant,
@@ -67,7 +68,7 @@ pub(crate) struct Bridge {
 impl Bridge {
     /// Turns the headset away if it fails.
     pub fn open(mut headset: Headset, opening: Opening, hub: &mut Hub, shared: Arc<Shared>) -> Option<Self> {
-        let Opening { token, grant, resume, registration } = opening;
+        let Opening { token, grant, resume, output_parts, registration } = opening;
         let (start, acknowledged, digest) = match resume {
             Some(Resume { acknowledged, outputs, digest, .. }) => {
                 (Start::At { acknowledged, outputs, digest: Some(digest) }, acknowledged, digest)
@@ -115,6 +116,7 @@ impl Bridge {
             arrivals: Arrivals::after(last_output, now),
             bytes_since_ping: 0,
             digest,
+            output_parts,
             warned: false,
             heard_at: now,
             alive_at: now,
@@ -241,9 +243,11 @@ impl Bridge {
         let is_last = matches!(&event, ClientEvent::Refused(refusal) if !refusal.can_reopen());
         let message = match event {
             ClientEvent::Output { number, payload } => {
-                self.arrivals.on_written(number, Instant::now());
                 self.digest = self.digest.chain(&payload);
-                messages::output(number, self.digest, &payload)
+                messages::output(number, self.digest, &payload, self.output_parts)
+                    .try_for_each(|it| self.write(it))?;
+                self.arrivals.on_written(number, Instant::now());
+                return self.ping_if_due();
             }
             ClientEvent::Moved { term, host } => {
                 self.registration.mark_served();
@@ -261,14 +265,21 @@ impl Bridge {
             ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),
             ClientEvent::Reopened => ToHeadset::Reopened.into(),
         };
-        self.bytes_since_ping += message.len();
-        blocked(self.headset.socket.write(message))?;
+        self.write(message)?;
         match () {
             () if is_last && self.driver.holds_up_close() => self.begin_closing(),
             () if is_last => Err(End::Over),
-            () if self.bytes_since_ping >= PING_AFTER_BYTES => self.ping(),
-            () => Ok(()),
+            () => self.ping_if_due(),
         }
+    }
+
+    fn write(&mut self, message: Message) -> Result<(), End> {
+        self.bytes_since_ping += message.len();
+        blocked(self.headset.socket.write(message)).map(drop)
+    }
+
+    fn ping_if_due(&mut self) -> Result<(), End> {
+        if self.bytes_since_ping >= PING_AFTER_BYTES { self.ping() } else { Ok(()) }
     }
 
     /// A proxy that has answered the pings may still hold outputs. The Close frame comes after those, so the session keeps
