@@ -269,3 +269,16 @@ fn a_host_whose_own_base_is_very_old_fetches_a_new_one() {
     stage.run(4000);
     assert!(stage.noticed(2, |notice| matches!(notice, Notice::Hot { .. })));
 }
+
+#[test]
+fn a_session_whose_every_turn_takes_400_ms_is_moved_without_a_refusal() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_millis(400));
+    for count in 0..20 {
+        stage.wanted_source = (count >= 8).then_some(1);
+        stage.send(pid, "a frame");
+        stage.run(450);
+    }
+    assert_eq!((stage.source(), &stage.processes[pid].refusals[..]), (Some(1), &[][..]));
+}
