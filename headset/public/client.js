@@ -82,6 +82,9 @@ export class Session {
                 throw new TypeError(`${each} is not a WebSocket's address`);
         }
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+        if (this.position.check !== undefined && this.position.check !== checksum(this.position))
+            delete this.position.seal;
+        delete this.position.check;
         this.keptBytes = cost(this.position.unacknowledged);
         const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
         if (unserved < 2 * REFUSE_MS)
@@ -122,6 +125,7 @@ export class Session {
         this.hangUp();
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
         this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
+        this.position.check = checksum(this.position);
         return this.position;
     }
     watch() {
@@ -411,6 +415,10 @@ function joined(parts, last) {
         at += part.length;
     }
     return whole;
+}
+function checksum({ acknowledged, outputs, digest }) {
+    const mix = (hash, letter) => Math.imul(hash ^ letter.charCodeAt(0), 0x01000193);
+    return [...`${acknowledged} ${outputs} ${digest}`].reduce(mix, 0x811c9dc5) >>> 0;
 }
 function cost(inputs) {
     return inputs.reduce((total, input) => total + input.length + INPUT_OVERHEAD, 0);

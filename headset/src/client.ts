@@ -85,6 +85,8 @@ export interface Position {
   digest: string;
   /** The proof that a host has served this client. */
   seal?: string;
+  /** A checksum of the counts and the digest, as they were when the session closed. */
+  check?: number;
   /** The inputs that have been reported as pending, and not yet as settled. */
   unsettled?: number[];
   unacknowledged: Uint8Array[];
@@ -186,6 +188,9 @@ export class Session {
       if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
     }
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+    // With its seal, a damaged count would pass for proof that the session has lost something, and stop it for everyone.
+    if (this.position.check !== undefined && this.position.check !== checksum(this.position)) delete this.position.seal;
+    delete this.position.check;
     this.keptBytes = cost(this.position.unacknowledged);
     const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
     // The earlier session closed before its refusal was due. So after this long, the wait was for the page, and says nothing of the hosts.
@@ -230,6 +235,7 @@ export class Session {
     this.hangUp();
     const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
     this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
+    this.position.check = checksum(this.position);
     return this.position;
   }
 
@@ -529,6 +535,12 @@ function joined(parts: Uint8Array[], last: Uint8Array): Uint8Array {
     at += part.length;
   }
   return whole;
+}
+
+/** FNV-1a. */
+function checksum({ acknowledged, outputs, digest }: Position): number {
+  const mix = (hash: number, letter: string) => Math.imul(hash ^ letter.charCodeAt(0), 0x01000193);
+  return [...`${acknowledged} ${outputs} ${digest}`].reduce(mix, 0x811c9dc5) >>> 0;
 }
 
 function cost(inputs: Uint8Array[]): number {

@@ -283,3 +283,16 @@ test("an output's parts are joined, and those of a lost connection are dropped",
   part(1, 2), part(3), hear(1, ...digest, 4), hear(2, ...digest, 5);
   assert.deepEqual(world.outputs, [[1, 2, 3, 4], [5]]);
 });
+
+test("a position that was damaged in storage presents no seal", (t) => {
+  const world = served(t);
+  world.say({ type: "moved", host: 1, term: 2, seal: "the seal" });
+  const position = world.session.close();
+  const seals = [0, 2].map((flipped) => {
+    const next = new Session("ws://terminal", "token", {}, { ...position, acknowledged: position.acknowledged ^ flipped });
+    world.socket.onopen();
+    next.close();
+    return JSON.parse(world.sent.at(-1)).resume.seal;
+  });
+  assert.deepEqual(seals, ["the seal", undefined]);
+});
