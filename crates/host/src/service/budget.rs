@@ -4,31 +4,34 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use statite_protocol::SessionId;
+use statite_protocol::{Seq, SessionId};
 
 const MOST_REQUESTS: u64 = 1024;
 
+/// A session and one of its effects. A request for the position has none.
+type CallId = (SessionId, Option<Seq>);
+
 pub(super) struct RequestBudget {
     limit: u64,
-    open: Mutex<HashMap<SessionId, u64>>,
+    open: Mutex<HashMap<CallId, u64>>,
 }
 
 /// Counts as an open request until it is dropped.
-pub(super) struct Permit(Arc<RequestBudget>, SessionId);
+pub(super) struct Permit(Arc<RequestBudget>, CallId);
 
 impl RequestBudget {
     pub fn new(open_file_limit: u64) -> Arc<Self> {
         Arc::new(Self { limit: MOST_REQUESTS.min(open_file_limit / 4), open: Mutex::default() })
     }
 
-    /// A session may always have one, so that other sessions' silent services do not stop its calls.
-    pub fn permit(self: &Arc<Self>, session: SessionId) -> Option<Permit> {
+    /// A call may always have one, so that it is stopped neither by other sessions nor by an answered call's requests.
+    pub fn permit(self: &Arc<Self>, call: CallId) -> Option<Permit> {
         let mut open = self.open.lock();
-        if open.contains_key(&session) && open.values().sum::<u64>() >= self.limit {
+        if open.contains_key(&call) && open.values().sum::<u64>() >= self.limit {
             return None;
         }
-        *open.entry(session).or_default() += 1;
-        Some(Permit(self.clone(), session))
+        *open.entry(call).or_default() += 1;
+        Some(Permit(self.clone(), call))
     }
 }
 
@@ -47,10 +50,13 @@ mod tests {
 
     #[test]
     fn repeats_take_a_quarter_of_the_files_at_most_and_never_stop_a_first_request() {
-        let (budget, silent, other) = (RequestBudget::new(40), SessionId([1; 16]), SessionId([2; 16]));
+        let budget = RequestBudget::new(40);
+        let [silent, next, other] =
+            [(1, 1), (1, 2), (2, 1)].map(|(session, effect)| (SessionId([session; 16]), Some(Seq(effect))));
         let mut open = Vec::from_iter((0..40).filter_map(|_| budget.permit(silent)));
         assert_eq!(open.len(), 10);
         assert!((0..3).all(|_| budget.permit(other).is_some()));
+        assert!(budget.permit(next).is_some());
         open.pop();
         assert!(budget.permit(silent).is_some());
     }

@@ -142,8 +142,10 @@ impl SessionCaller {
         not_after: LeaseEnd,
         report: impl Fn(ServiceAnswer) + Send + Sync + 'static,
     ) -> Result<(), String> {
-        let permit =
-            self.budget.permit(self.spec.id()).ok_or("this host has too many unanswered requests open")?;
+        let permit = self
+            .budget
+            .permit((self.spec.id(), call.effect_number()))
+            .ok_or("this host has too many unanswered requests open")?;
         let mut latest = self.requests.lock();
         latest.take_if(|requests| !requests.are_for(term, &call));
         let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone(), report));
