@@ -166,10 +166,7 @@ impl ServiceClient {
         if let Some(postponed) = answer::postponement(&response) {
             return Ok(postponed);
         }
-        let mut body = Vec::new();
-        let is_broken = answer::read_body(&mut response, &mut body).is_err();
-        let answer = answer::to_effect(number, &response, body, is_broken);
-        Ok(if is_broken { ServiceAnswer::Broken(answer.into()) } else { answer })
+        Ok(answer::read_effect(number, &mut response))
     }
 
     /// An ancestor's term has risen past `rejected`. The next attempt must not go beyond the term that the service has
