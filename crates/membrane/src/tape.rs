@@ -50,6 +50,8 @@ pub(crate) enum Revision {
     PolledLines = 23,
     /// Setting or cancelling a timer withdraws its event, if that was kept after its turn failed.
     WithdrawnTimers = 24,
+    /// The state says whether the steps that are left are an import's.
+    UnfinishedImport = 25,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.

@@ -11,14 +11,15 @@
 use std::{collections::VecDeque, mem};
 
 use serde::{Deserialize, Serialize};
-use statite_protocol::Event;
+use statite_protocol::{BundleHash, Event};
 
 use crate::clock::PULSE;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Unfinished {
     pub inputs: u32,
-    /// Events to be retried. Each has suspended the session, so they are few.
+    /// Events to be retried. Each has suspended the session, so they are few. An upgrade comes first
+    /// while its import has steps left, and is not retried.
     events: VecDeque<Event>,
     /// The app has taken an event again, and has steps left.
     has_steps: bool,
@@ -74,7 +75,11 @@ impl Unfinished {
 
     /// What the app's next version takes over: the events that this one has not taken, each with a fresh attempt.
     pub fn for_next_version(mut self, has_timers: bool) -> Self {
-        self.events.retain(|event| has_timers || !matches!(event, Event::Timer { .. }));
+        self.events.retain(|event| match event {
+            Event::Timer { .. } => has_timers,
+            Event::Upgrade { .. } => false,
+            _ => true,
+        });
         Self { events: self.events, ..Self::default() }
     }
 
@@ -90,6 +95,14 @@ impl Unfinished {
         self.has_steps = true;
     }
 
+    pub fn note_import(&mut self, bundle: BundleHash) {
+        self.events.push_front(Event::Upgrade { bundle });
+    }
+
+    pub fn is_importing(&self) -> bool {
+        matches!(self.events.front(), Some(Event::Upgrade { .. }))
+    }
+
     pub fn next_turn(&self) -> Retry {
         match self.events.front() {
             Some(event) if !self.has_steps && self.failures == 0 => Retry::Begin(event.clone()),
@@ -99,7 +112,7 @@ impl Unfinished {
     }
 
     pub fn end_turn(&mut self, has_steps: bool) {
-        if !mem::replace(&mut self.has_steps, has_steps) {
+        if !mem::replace(&mut self.has_steps, has_steps) || (!has_steps && self.is_importing()) {
             self.events.pop_front();
         }
         self.failures = 0;

@@ -207,3 +207,29 @@ fn a_kept_timer_that_is_set_again_does_not_fire_early_unless_the_log_says_that_i
         assert_eq!([source, follower, earlier].map(|copy| copy.holds_inputs()), [is_kept, is_kept, true]);
     }
 }
+
+#[test]
+fn a_kept_timer_does_not_fire_if_either_version_cancels_it() {
+    let cancelling = |handlers: &str| {
+        let fields = format!(
+            r#"(import "statite_v1" "timer_cancel" (func $cancel (param i64))) (memory (export "memory") 1) {handlers}"#
+        );
+        app(
+            "",
+            &fields,
+            "(call $say (i64.const 40)) (call $say (i64.const 1)) (drop (call $timer_set (i64.const 5) (i64.const 0)))",
+        )
+    };
+    let (cancel, timer) = ("(call $cancel (i64.const 5))", Event::Timer { id: 5 });
+    for (export, import, fired) in [(cancel, "", false), ("", cancel, false), ("", "", true)] {
+        let old = cancelling(&format!(
+            r#"(func (export "statite_timer") (param i64) unreachable) (func (export "statite_export") {export})"#
+        ));
+        let (new, mut tape) = (cancelling(&importing(import)), Vec::new());
+        running(&old, &new, Engine::Winch).0.record(&timer, &mut tape, &mut Vec::new()).unwrap_err();
+        let (mut wasm, upgrade) = running(&old, &new, Engine::Winch);
+        wasm.on_failure(&timer, &tape);
+        record(&mut wasm, &upgrade).unwrap();
+        assert_eq!(wasm.holds_inputs(), fired);
+    }
+}

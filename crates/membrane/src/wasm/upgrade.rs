@@ -24,6 +24,12 @@ impl Wasm {
         if self.broken {
             return Err(explain(&Failure::Broken.into(), None));
         }
+        if self.membrane().state.unfinished.is_importing() && !may_fail_inputs {
+            return Err(Trap::new(
+                "the app has not finished importing the last upgrade's data; resume the session if it is suspended \
+                 and try again, or give --fail-unfinished to lose what it has not imported",
+            ));
+        }
         let hosts_fault = |why: String| Trap { why, depends_on_host: true };
         let found = self.membrane().find_bundle(bundle).map_err(hosts_fault)?;
         let program =
@@ -125,7 +131,7 @@ impl Wasm {
         new.membrane().tickets = Some(Default::default());
         trade_bindings_and_tape(self, new);
         let imported = new.run_half(bundle, Turn { payload: data.into(), ..turn }).and_then(|turn| {
-            new.end_import(&turn).map(|()| turn).map_err(|failure| explain(&failure.into(), None))
+            new.end_import(bundle, &turn).map(|()| turn).map_err(|failure| explain(&failure.into(), None))
         });
         *emitted = imported
             .inspect_err(|_| trade_bindings_and_tape(self, new))
@@ -134,11 +140,14 @@ impl Wasm {
         Ok(())
     }
 
-    fn end_import(&mut self, turn: &Turn) -> Result<(), Failure> {
+    fn end_import(&mut self, bundle: BundleHash, turn: &Turn) -> Result<(), Failure> {
         let has_steps = turn.continues && self.instances[self.running as usize].can_retry();
         let membrane = self.membrane();
         if has_steps && membrane.tape.has(Revision::StepsAfterImport)? {
             membrane.state.unfinished.continue_in_steps();
+            if membrane.tape.has(Revision::UnfinishedImport)? {
+                membrane.state.unfinished.note_import(bundle);
+            }
         }
         membrane.tape.finish()
     }
