@@ -119,7 +119,9 @@ impl ServiceCallers {
             caller.telemetry.metrics.calls.inc();
             let outcome = match (caller.service(&bundle), &call) {
                 (Ok(Some(service)), _) => caller.attempt(service, id, term, call, not_after, report.clone()),
-                (Ok(None), Call::Position) => return report(ServiceAnswer::Position(None)),
+                (Ok(None), Call::Position | Call::UncachedPosition) => {
+                    return report(ServiceAnswer::Position(None));
+                }
                 (Ok(None), Call::Effect { .. }) => Err("the manifest grants no service".into()),
                 (Err(why), _) => Err(why),
             };

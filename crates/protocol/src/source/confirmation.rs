@@ -308,6 +308,11 @@ impl Confirmation {
         !self.is_concluded
     }
 
+    /// Nothing is concluded until the next review.
+    pub fn put_off(&mut self) {
+        self.is_concluded = false;
+    }
+
     fn is_unopposed(&self) -> bool {
         self.marks == Marks::Held && self.rivals.ahead.is_empty() && self.dispute.is_empty()
     }
