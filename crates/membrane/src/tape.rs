@@ -52,10 +52,15 @@ pub(crate) enum Revision {
     WithdrawnTimers = 24,
     /// The state says whether the steps that are left are an import's.
     UnfinishedImport = 25,
+    /// A migration ends the start's tape with this if [a close must fail](crate::state::CANNOT_CLOSE) in new turns too.
+    CannotClose = 26,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.
 pub const FIRST_REVISION: u8 = Revision::First as u8;
+
+/// The byte that a migration puts after the tape of a start of stored version 3 or earlier.
+pub const EARLY_START: u8 = Revision::CannotClose as u8;
 
 /// `tape` is that of a failed turn.
 pub(crate) fn keeps_event(tape: &[u8]) -> bool {
