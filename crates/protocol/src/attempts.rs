@@ -168,7 +168,7 @@ impl Attempts {
             Verdict::Repeat => {}
         }
         if let Some(answer) = self.heard.answer.take_if(|_| is_last || verdict == Verdict::Final) {
-            self.began = None;
+            (self.began, self.not_before) = (None, Time::ZERO);
             return Some(if let ServiceAnswer::Conflict { answer, .. } = answer { *answer } else { answer });
         }
         match meanwhile {
@@ -304,7 +304,7 @@ impl Attempts {
         }
         if self.own.is_none() {
             (self.effect, self.began) = (state.effect, state.age.map(|age| Ago(age, now)));
-            (self.failures, self.status) = (state.failures, state.status);
+            (self.failures, self.status, self.not_before) = (state.failures, state.status, Time::ZERO);
         }
         let unexplained = state.status.filter(|_| state.effect == self.effect);
         self.heard = Heard { unexplained, ..Heard::default() };
@@ -334,6 +334,10 @@ impl Attempts {
         for told in state.slow.iter().filter(|told| told.effect >= self.effect) {
             let open = told.open.map(|age| Ago(age, now));
             let known = self.slow.entry((told.effect, told.term)).or_insert(open);
+            // That host's request has had the call's answer, so the service has it ready.
+            if known.is_some() && open.is_none() && state.age.is_none() && state.effect == self.effect {
+                self.not_before = Time::ZERO;
+            }
             *known = known.zip(open).map(|(known, told)| Ago(known.age(now).min(told.0), now));
         }
     }

@@ -116,6 +116,26 @@ fn a_wait_that_the_service_asks_for_holds_whichever_side_of_a_fence_it_arrives()
 }
 
 #[test]
+fn a_wait_ends_with_its_calls_answer_on_either_side_of_a_fence() {
+    let postponed = ServiceAnswer::Postponed { status: 429, retry_after: Some(Duration::from_secs(60)) };
+    let mut first = elected(0);
+    first.call(0, 1);
+    first.on_answer(at(5), Term(1), ServiceAnswer::Awaited(SLOW));
+    first.call(6, 1);
+    first.on_answer(at(6), Term(1), postponed.clone());
+    let mut second = first.hand_over(7, A, B);
+    first.on_answer(at(8), Term(1), late(answer(201)));
+    let report = first.state(at(8), A).unwrap();
+    second.on_report(at(8), A, &report);
+    assert!(first.next_at() <= at(8) && second.next_at() <= at(8));
+
+    second.call(9, 1);
+    second.on_answer(at(9), Term(2), postponed);
+    second.on_report(at(10), A, &report);
+    assert_eq!(second.next_at(), at(69));
+}
+
+#[test]
 fn waits_double_up_to_a_limit() {
     let mut source = elected(0);
     let waits = [0, 10, 20, 30, 40, 50, 60, 70].map(|now| {
