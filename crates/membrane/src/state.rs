@@ -41,6 +41,10 @@ impl State {
         (self.closed & !CANNOT_CLOSE).checked_shr(fd).is_some_and(|bits| bits & 1 == 1)
     }
 
+    pub fn holds_all_inputs(&self) -> bool {
+        self.holds_inputs && self.unfinished.inputs == 0
+    }
+
     /// A turn has failed. If all that it did was to read a line from an earlier input, that line is to blame.
     pub fn skip_failed_line(&mut self, skips: bool) {
         if let Some(Process { stdin, .. }) = &mut self.process {

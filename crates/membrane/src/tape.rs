@@ -54,6 +54,8 @@ pub(crate) enum Revision {
     UnfinishedImport = 25,
     /// A migration ends the start's tape with this if [a close must fail](crate::state::CANNOT_CLOSE) in new turns too.
     CannotClose = 26,
+    /// It has replaced `KeptEvent`. The event is kept if its failure suspends the session, however often it has failed.
+    KeptIfSuspended = 27,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.
@@ -63,8 +65,9 @@ pub const FIRST_REVISION: u8 = Revision::First as u8;
 pub const EARLY_START: u8 = Revision::CannotClose as u8;
 
 /// `tape` is that of a failed turn.
-pub(crate) fn keeps_event(tape: &[u8]) -> bool {
-    tape.first() == Some(&(Revision::KeptEvent as u8))
+pub(crate) fn keeps_event(tape: &[u8], suspends: bool) -> bool {
+    tape.starts_with(&[Revision::KeptEvent as u8])
+        || (suspends && tape.starts_with(&[Revision::KeptIfSuspended as u8]))
 }
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
@@ -146,7 +149,7 @@ impl Tape {
         self.bytes.clear();
         self.bytes.extend_from_slice(recorded);
         self.revisions.clear();
-        self.played = Some(usize::from(self.is_of_first_revision() || keeps_event(recorded)));
+        self.played = Some(usize::from(self.is_of_first_revision() || keeps_event(recorded, true)));
     }
 
     pub fn is_of_first_revision(&self) -> bool {

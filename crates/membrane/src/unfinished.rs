@@ -30,7 +30,7 @@ pub(crate) struct Unfinished {
 /// The next turn of a retry.
 pub(crate) enum Retry {
     Begin(Event),
-    /// The app failed even to take the event.
+    /// The event is dropped, and the app is not told.
     GiveUp,
     Step {
         failures: u32,
@@ -64,6 +64,24 @@ impl Unfinished {
         self.events.push_back(event.clone());
     }
 
+    /// This version is not given it again.
+    pub fn keep_for_next_version(&mut self, event: &Event) {
+        self.keep(event);
+        self.failures = 1;
+    }
+
+    /// The kept event that the app is given in the turn of `event`, if any.
+    pub fn taken_again_by(&self, event: &Event) -> Option<&Event> {
+        self.events.front().filter(|_| self.is_retry(event) && !self.has_steps && self.failures == 0)
+    }
+
+    /// While there are steps, it was one of those that failed.
+    pub fn drop_next_event(&mut self) {
+        if !self.has_steps {
+            self.end_turn(false);
+        }
+    }
+
     /// The timer's place among the kept events.
     pub fn find_timer(&self, id: u64) -> Option<usize> {
         self.events.iter().position(|event| *event == Event::Timer { id })
@@ -88,6 +106,7 @@ impl Unfinished {
             self.failures = self.failures.saturating_sub(1);
         } else {
             self.events.pop_back_if(|last| last == event);
+            self.failures = 0;
         }
     }
 

@@ -63,6 +63,9 @@ impl Node {
                 self.source(now, session).and_then(|source| source.resume(resume))
             }
             Request::SeedMark(session) => self.source(now, session).and_then(Source::seed_mark),
+            Request::ResumeWithoutEvent(session) => {
+                self.source(now, session).and_then(Source::resume_without_event)
+            }
             Request::Drain(draining) => {
                 self.operator_draining = draining;
                 self.set_disk_failing(self.host.disk_failing);

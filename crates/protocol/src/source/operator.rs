@@ -60,6 +60,10 @@ impl Source {
         Ok(())
     }
 
+    pub fn resume_without_event(&mut self) -> Result<(), String> {
+        self.pipeline.as_mut().ok_or(STILL_LOADING)?.life_cycle.resume_without_event()
+    }
+
     /// Does nothing while the pipeline is not open, since the operator asks until the owner is committed.
     pub fn log_owner(&mut self, session: SessionId, owner: Owner) -> Result<(), String> {
         // The next owner can be recorded only in tombstones, and the state is not served until it is.

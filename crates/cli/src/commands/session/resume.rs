@@ -58,6 +58,11 @@ pub struct Args {
     /// Call its unanswered effects although another session with its state may have had them rejected
     #[arg(long)]
     accept_doubtful_effects: bool,
+    // It gets a session past an event that its app cannot handle. There is no gain to measure. It is off because the
+    // app is never told. Use it when the app cannot be mended. See journal/bugs/o929-resume-drops-the-failed-event.md.
+    /// Drop the timer, answer or joining on which the app failed, instead of trying it again
+    #[arg(long, conflicts_with = "accept_loss")]
+    drop_event: bool,
     /// How long to wait for it to serve
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
@@ -120,9 +125,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             "clients can be barred only after a recovery, and {name} is not in one"
         );
         if let Some(State::Suspended { event, .. }) = session.state() {
-            out.say(&format!(
-                "{name} failed on {event}. A timer, an answer or a joining is tried once more, and is dropped if it fails again"
-            ));
+            let fate = match args.drop_event {
+                true => "is dropped",
+                false => {
+                    "is tried again, unless the app fails the inputs that waited for it instead. If it suspends the \
+                          session again, upgrade the app or give --drop-event"
+                }
+            };
+            out.say(&format!("{name} failed on {event}. A timer, an answer or a joining {fate}"));
         }
     } else if session.state() != Some(&State::Serving) {
         bail!("{name} cannot be resumed: {}", describe(&session));
@@ -142,7 +152,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             }
             take_over(operator, &survey, &session, &args)?;
         }
-        session = ask_until_changed(operator, session, &resume, args.wait)?;
+        session = ask_until_changed(operator, session, &resume, &args)?;
     }
 
     // Only the confirmation of a recovery bars them by itself, and that may have come before this command's request.
@@ -312,7 +322,7 @@ fn ask_until_changed(
     operator: &mut Operator,
     mut session: SessionSurvey,
     resume: &Resume,
-    wait: Duration,
+    args: &Args,
 ) -> Result<SessionSurvey> {
     let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
     let is_same_halt = |now: &SessionSurvey| match was_unconfirmed {
@@ -320,9 +330,12 @@ fn ask_until_changed(
         false => now.state() == first.as_ref() && !matches!(first, Some(State::Serving | State::Restoring)),
     };
     let (mut agreed_in, mut refusal) = (None, None);
-    let changed = operator.within(wait, |operator| {
-        let (term, request) =
-            (session.status().term, Request::Resume { session: session.id(), resume: resume.clone() });
+    let changed = operator.within(args.wait, |operator| {
+        let term = session.status().term;
+        let request = match args.drop_event {
+            true => Request::ResumeWithoutEvent(session.id()),
+            false => Request::Resume { session: session.id(), resume: resume.clone() },
+        };
         if let Some(source) = session.source().filter(|_| is_same_halt(&session) && agreed_in != Some(term)) {
             let outcome = operator.call(source, &Call::Node(request));
             agreed_in = outcome.is_ok().then_some(term);
