@@ -1,7 +1,9 @@
 //! What is kept of clients apart from their accounts, and how that is stored.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
+use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Departed, Removal};
@@ -16,9 +18,17 @@ pub(super) struct FormerClients {
     pub tickets: BTreeSet<(ClientId, u64)>,
 }
 
-/// All are stored as one list, since bases of earlier versions have `departed` alone in its place. The number is a ticket,
-/// or else the client's last input.
-type Row = (ClientId, u64, Kind, Option<[u8; 4]>);
+/// All are stored as one map, in which a client may come more than once. Earlier versions have `departed` alone in its
+/// place, and their migration goes by the names of [`Departed`].
+#[derive(Serialize, Deserialize)]
+struct Row {
+    /// A ticket, or else the client's last input.
+    #[serde(rename = "inputs")]
+    number: u64,
+    #[serde(rename = "why")]
+    kind: Kind,
+    sender: Option<[u8; 4]>,
+}
 
 #[derive(Serialize, Deserialize)]
 enum Kind {
@@ -37,19 +47,33 @@ impl Serialize for FormerClients {
                 Removal::FellBehind => Kind::FellBehind,
                 Removal::Barred => Kind::Barred,
             };
-            (client, it.inputs.0, kind, it.sender)
+            (client, Row { number: it.inputs.0, kind, sender: it.sender })
         });
-        let restored =
-            self.restored.iter().map(|(&client, &inputs)| (client, inputs.0, Kind::Restored, None));
-        let tickets = self.tickets.iter().map(|&(client, ticket)| (client, ticket, Kind::Ticket, None));
-        departed.chain(restored).chain(tickets).collect::<Vec<Row>>().serialize(serializer)
+        let row = |number, kind| Row { number, kind, sender: None };
+        let restored = self.restored.iter().map(|(&client, &inputs)| (client, row(inputs.0, Kind::Restored)));
+        let tickets = self.tickets.iter().map(|&(client, ticket)| (client, row(ticket, Kind::Ticket)));
+        serializer.collect_map(departed.chain(restored).chain(tickets))
     }
 }
 
 impl<'de> Deserialize<'de> for FormerClients {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut all = Self::default();
-        for (client, number, kind, sender) in Vec::<Row>::deserialize(deserializer)? {
+        deserializer.deserialize_map(Rows)
+    }
+}
+
+struct Rows;
+
+impl<'de> Visitor<'de> for Rows {
+    type Value = FormerClients;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a map of former clients")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut rows: A) -> Result<FormerClients, A::Error> {
+        let mut all = FormerClients::default();
+        while let Some((client, Row { number, kind, sender })) = rows.next_entry()? {
             let why = match kind {
                 Kind::Expired => Removal::Expired,
                 Kind::FellBehind => Removal::FellBehind,
