@@ -60,8 +60,8 @@ def in_place_of_one_that_is_gone():
 
 
 @case("stations", seconds=15)
-def a_headset_at_a_station_waits_for_no_note():
-    """Only the stations are far from the hosts. The terminal's client waits for a note, and the station's must not."""
+def a_headset_at_a_station_waits_for_one_note():
+    """Only the stations are far from the hosts. Every client waits for one note, which both stations are sent at once."""
     cluster, trip_s = Cluster(start=False, has_network=True), 0.3
     for index, name in enumerate(cluster.stations.names):
         cluster.stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
@@ -77,4 +77,4 @@ def a_headset_at_a_station_waits_for_no_note():
         return int((time.time() - began) / trip_s)
 
     demand(min(trips(plain) for _ in range(5)) >= 1, "a terminal's client was answered before any station had a note")
-    demand(min(trips(own) for _ in range(5)) == 1, "a station's headset waited for a second round trip")
+    demand(min(trips(own) for _ in range(5)) == 2, "a station's headset did not wait for exactly one note")
