@@ -1,11 +1,10 @@
 """Hosts whose memory is twice a session's state, which is the documented least. `plan` must not pass a run that cannot start."""
 
-from harness import case, expected_to_fail, need
+from harness import case, need
 from plan_passes_what_hosts_refuse import statuses
 
 
 @case("T1272", seconds=35, cores=2)
-@expected_to_fail("`plan` exits with 0 and `run` with 2")
 def exactly_twice():
     statuses("hosts.limits.memory_mib=64")
 

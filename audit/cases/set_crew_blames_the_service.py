@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, sky_of, wait_for
+from harness import Cluster, apps, case, demand, sky_of, wait_for
 
 
 def in_a_gap(restarts):
@@ -19,7 +19,6 @@ def in_a_gap(restarts):
 
 
 @case("O1273", seconds=30)
-@expected_to_fail("the session is said to wait for")
 def after_a_power_cut():
     in_a_gap(restarts=True)
 

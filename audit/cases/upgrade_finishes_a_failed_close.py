@@ -10,7 +10,7 @@ import shutil
 import time
 
 from forwarder import FIRST_HOST, FIRST_STATION, OPERATOR
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, releases, wait
+from harness import Cluster, apps, case, demand, machine, need, releases, wait
 
 ARCHIVE = machine.FILES / "failed-close.tar.xz"
 
@@ -49,7 +49,6 @@ def start_on(disks):
 
 
 @case("O1274")
-@expected_to_fail("after the failed close are deleted")
 def that_reached_one_station():
     old = machine.new_directory("earlier")
     shutil.unpack_archive(ARCHIVE, old)

@@ -1,4 +1,4 @@
-Open. **O1273: a recovered session with no host in range is said to wait for a service that it does not have, or for running stations.**
+Fixed. **O1273: a recovered session with no host in range is said to wait for a service that it does not have, or for running stations.**
 
 - **Promise.** Q105: `status`, `list` and `show` say what a session waits for.
 - **Trigger.** The hosts of a crew restart during a gap in cover.
@@ -7,5 +7,14 @@ Open. **O1273: a recovered session with no host in range is said to wait for a s
 - **Runs.** Every run named the service or the stations, and none the range. The control passes.
 
 Found by the tester of the operator's tools.
+
+## Fix
+A source says whether it is out of range, and commands then name that as what a recovery waits for.
+
+## Cost
+None.
+
+## Test
+The case failed without the fix.
 
     audit/cases/run O1273

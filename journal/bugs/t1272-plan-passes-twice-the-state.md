@@ -1,4 +1,4 @@
-Open. **T1272: `plan` passes hosts with exactly twice the state in memory, on which the session cannot start.**
+Fixed. **T1272: `plan` passes hosts with exactly twice the state in memory, on which the session cannot start.**
 
 - **Promise.** Q145, and the fix of K902.
 - **Trigger.** `hosts.limits.memory_mib` is 512 for a state of 256 MiB, or 64 for 32. With 66 for 32 the run passes.
@@ -7,5 +7,14 @@ Open. **T1272: `plan` passes hosts with exactly twice the state in memory, on wh
 - **Runs.** It failed 3 of 3 times. Three runs with more memory passed.
 
 Found by the tester of the operator's tools.
+
+## Fix
+`plan` adds 1 MiB to each state for the rest of the reference app's memory.
+
+## Cost
+None.
+
+## Test
+The case failed without the fix.
 
     audit/cases/run T1272

@@ -50,6 +50,8 @@ pub enum End {
     Open,
     /// No crew may run another turn. One that comes back from old disks keeps its data, to be saved.
     Closed,
+    /// Earlier releases stored this for a forced close, even one that failed. A crew is shut out, and keeps its data.
+    Forced,
     /// An operator has closed it by force. A crew that is still serving is shut out, and deletes it.
     Discarded,
 }
@@ -111,7 +113,7 @@ impl Facts {
 
     /// Whether nothing more that `session` has committed may be seen.
     pub(crate) fn shut_out(&self, session: SessionId) -> bool {
-        self.end == End::Discarded || self.is_taken_from(session)
+        self.end >= End::Forced || self.is_taken_from(session)
     }
 
     /// Whether another session has taken the state without this one's agreement. Its log may then have turns from after

@@ -64,7 +64,7 @@ impl<P> Refill<P> {
         }
         self.note_sign_of(session);
         self.sample.get_or_insert(session);
-        if facts.end == End::Open || (facts.end == End::Discarded && !facts.has_tombstone) {
+        if facts.end == End::Open || (facts.end >= End::Forced && !facts.has_tombstone) {
             self.watched.entry(session).or_default();
         } else {
             self.watched.remove(&session);
@@ -130,7 +130,7 @@ impl<P: Clone> Station<P> {
                 poll.unheard.push(session);
             }
             let have_nothing = !voters.is_empty() && voters.iter().all(|it| silence.lacking.contains(it));
-            if facts.end == End::Discarded {
+            if facts.end >= End::Forced {
                 poll.discarded.push(session);
             } else if silent_for >= MISSING_AFTER && have_nothing {
                 poll.missing.push(session);

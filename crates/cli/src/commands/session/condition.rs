@@ -28,6 +28,9 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
                 objections(dispute).join("; ")
             )
         }
+        Some(State::Unconfirmed { .. } | State::AwaitsStations(_)) if session.status().is_out_of_range => {
+            format!("a host in range of {} to take it over, and to hear from the site", session.status().site)
+        }
         Some(State::Unconfirmed { awaits_service: true, .. }) => {
             "the outside service to say how many effects it has applied".into()
         }
