@@ -8,6 +8,7 @@ mod directory;
 mod dish;
 mod error;
 mod records;
+mod renewal;
 mod retirement;
 mod syncer;
 #[cfg(test)]
@@ -16,7 +17,7 @@ mod witness;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use statite_cluster::Cluster;
@@ -40,6 +41,7 @@ pub struct Settings {
 pub struct Station {
     id: StationId,
     witness: Arc<Witness>,
+    renewals: mpsc::Sender<Option<Credential>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -58,7 +60,12 @@ impl Station {
 
         let dish = Dish::bind(id, &cluster, &credential, settings.bind)?;
         let witness = Arc::new(Witness::new(credential, cluster.clone(), records, file, dish.waker()));
-        let mut station = Self { id, witness, threads: Vec::new() };
+        let (renewals, offered) = mpsc::channel();
+        let mut station = Self { id, witness, renewals, threads: Vec::new() };
+        let (known, bind) =
+            (cluster.clone(), settings.bind.or(cluster.file.site_binds.get(&id.site).copied()));
+        let bind = bind.or(cluster.file.bind).map(|it| SocketAddr::new(it.ip(), 0));
+        station.spawn("station-renewal", move |witness| renewal::run(witness, &offered, &known, bind))?;
         station.witness.set_kept_damage(directory.has_kept_damage());
         let for_syncer = directory.clone();
         station.spawn("station-sync", move |witness| syncer::run(witness, &for_syncer))?;
@@ -74,6 +81,22 @@ impl Station {
     /// For [`statite_client::Driver::open_at_station`] and [`statite_terminal::Terminal::at_station`].
     pub fn witness(&self) -> Arc<Witness> {
         self.witness.clone()
+    }
+
+    /// Returns a function that switches to another credential of this station. If the configuration lacks its issuer, that
+    /// happens later, once a host has sent one that has it.
+    pub fn renewer(&self) -> impl Fn(Credential) -> Result<(), StationError> + use<> {
+        let (witness, renewals) = (self.witness.clone(), self.renewals.clone());
+        move |credential| {
+            let _ = renewals.send(None);
+            match witness.renew(credential.clone()) {
+                Err(problem) if renewal::lacks_issuer(&problem) => {
+                    tracing::warn!(%problem, "the previous credential stays in use until a host has sent the new one's key");
+                    renewals.send(Some(credential)).map_err(|_| problem)
+                }
+                outcome => outcome,
+            }
+        }
     }
 
     /// Blocks until a write or a sync fails. The station answers nothing from then on.

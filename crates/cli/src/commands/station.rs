@@ -39,9 +39,9 @@ pub fn run(Args { credential: path, directory, ground }: Args) -> Result<ExitCod
         Settings { directory: directory.unwrap_or_else(|| path.with_extension("data")), bind: ground.bind() };
     server::run_with_default_log(|| {
         let station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
-        let witness = station.witness();
+        let renew = station.renewer();
         ground.reload_on_sighup(sighup, cluster.clone(), move || {
-            witness.renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
+            renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
         })?;
         let terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());
         announce(&terminal);
