@@ -112,18 +112,19 @@ impl Node {
     /// A host whose disk fails drains itself until it recovers.
     pub fn set_disk_failing(&mut self, failing: bool) {
         self.host.disk_failing = failing;
-        self.host.draining = failing || self.operator_draining || self.is_base_disk_hung;
+        self.host.draining = failing || self.operator_draining || !self.hung_disks.is_empty();
     }
 
     /// The host drains, but gives up no state as it would for a full disk: that would not end the hang.
-    pub fn set_base_disk_hung(&mut self, is_hung: bool) {
-        self.is_base_disk_hung = is_hung;
+    pub fn set_disk_hung(&mut self, disk: HungDisk, is_hung: bool) {
+        self.hung_disks.retain(|&it| it != disk);
+        self.hung_disks.extend(is_hung.then_some(disk));
         self.set_disk_failing(self.host.disk_failing);
     }
 
     pub fn hung_disk(&self, now: Time) -> Option<HungDisk> {
         let log = self.host.sync_times.is_hung(now).then_some(HungDisk::Log);
-        log.or(self.is_base_disk_hung.then_some(HungDisk::Bases))
+        log.or(self.hung_disks.first().copied())
     }
 
     pub(super) fn source(&mut self, now: Time, session: SessionId) -> Result<&mut Source, String> {
