@@ -174,6 +174,7 @@ fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster, has_los
     if new.trust().authorities != old.trust().authorities {
         mistakes.push("authorities are changed by `statite cluster authority`".into());
     }
+    mistakes.extend(new.book.duplicate(&new.revoked.hosts));
     let hosts = new.book.host_ids();
     if let Some(host) = hosts.iter().find(|host| host.0 >= sky.host_count()) {
         mistakes.push(format!("{host} has an address and is not in the sky; add it there"));

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, ensure};
 use statite_admin::{Call, Operator, Reply};
-use statite_cluster::{Revoked, RevokedClient};
-use statite_net::{Fingerprint, StationId};
+use statite_cluster::{Cluster, Revoked, RevokedClient};
+use statite_net::{Fingerprint, StationId, Trust};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{ClientId, HostId, SessionId};
 
@@ -56,7 +56,10 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
             revoked.clients.insert(RevokedClient { session: session.0, client: number });
             barred = Some((session, ClientId(number)));
         }
-        Target::Host { host } => _ = revoked.hosts.insert(host),
+        Target::Host { host } => {
+            ensure_host_exists(&change.operator, host)?;
+            revoked.hosts.insert(host);
+        }
         Target::Station { station } => {
             let file = change.current();
             ensure!(
@@ -69,7 +72,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
             revoked.stations.insert(station);
         }
         Target::Credential { file_or_fingerprint: it } => {
-            revoked.credentials = fingerprints(&it, &change.current().revoked.credentials)?
+            revoked.credentials = fingerprints(&it, &change.current().trust())?
         }
     }
     // While a key is being replaced, the old key alone may have signed it, so it is always signed again.
@@ -109,15 +112,29 @@ fn ensure_records_outlast(operator: &mut Operator, station: StationId) -> Result
     Ok(())
 }
 
-fn fingerprints(text: &str, revoked: &BTreeSet<Fingerprint>) -> Result<BTreeSet<Fingerprint>> {
+/// A mistyped number would leave the intended host trusted, and could never be used.
+fn ensure_host_exists(operator: &Operator, host: HostId) -> Result<()> {
+    let Cluster { file, sky, .. } = operator.cluster();
+    ensure!(
+        host.0 < sky.host_count()
+            || file.revoked.hosts.contains(&host)
+            || operator.removed_hosts().contains(&host.into()),
+        "the cluster has no host {0}; `statite cluster show` lists its hosts. To revoke one that has left the sky, add {0} \
+         to `revoked.hosts` in the cluster file, and run `statite cluster apply`",
+        host.0
+    );
+    Ok(())
+}
+
+fn fingerprints(text: &str, trust: &Trust) -> Result<BTreeSet<Fingerprint>> {
     if let Ok(fingerprint) = text.parse() {
         return Ok([fingerprint].into());
     }
     let credential = read_credential(Path::new(text))?;
     let own = credential.certificate().fingerprint;
     // A token of an earlier release does not share the fingerprint of its renewals. A repeat must spare its replacement.
-    let grant = credential.grant().filter(|_| !revoked.contains(&own));
-    Ok(grant.map(|it| Fingerprint::of_tokens(it, revoked)).into_iter().chain([own]).collect())
+    let grant = credential.grant().filter(|_| !trust.has_revoked(credential.certificate()));
+    Ok(grant.map(|it| Fingerprint::of_tokens(it, &trust.revoked_keys)).into_iter().chain([own]).collect())
 }
 
 pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
