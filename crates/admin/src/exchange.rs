@@ -115,6 +115,7 @@ fn answer_in(event: Event, endpoint: &Endpoint) -> Option<(ProcessId, Answer)> {
         Event::Message { from, bytes, .. } => {
             endpoint.process_of(from).map(|host| match wire::decode(&bytes) {
                 Ok(Reply::OutOfTouch) => (host, Err(OperatorError::OutOfTouch(host))),
+                Ok(Reply::NotStored(reason)) => (host, Err(OperatorError::NotStored { host, reason })),
                 Ok(Reply::Refused(reason) | Reply::Node(Response::Refused(reason))) => {
                     (host, Err(OperatorError::Refused { host, reason }))
                 }

@@ -76,6 +76,8 @@ pub enum OperatorError {
     Refused { host: ProcessId, reason: String },
     #[error("host {} has a sky or addresses that another operator has applied meanwhile", .0.number())]
     RivalLayout(ProcessId),
+    #[error("host {} cannot store it: {reason}", host.number())]
+    NotStored { host: ProcessId, reason: String },
     #[error("cannot call host {}: {cause}", host.number())]
     Unsendable { host: ProcessId, cause: statite_net::SendError },
     #[error("host {} gave an answer that makes no sense here; is it another version?", .0.0)]

@@ -36,6 +36,8 @@ pub enum StationReply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StationInfo {
     pub stamp: Stamp,
+    /// It has a version that may have been confirmed, and that the host which passes this on has yet to take.
+    pub is_spreading: bool,
     pub certificate: Vec<u8>,
     /// How many sessions it has a record of, closed ones included.
     pub sessions: u64,

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
 use statite_client::LocalStation;
 use statite_cluster::Cluster;
-use statite_net::{CellId, Credential, Event, Invalid, Lane, Peer, Rejection, StationId, Waker, wait_any};
+use statite_net::{
+    CellId, Credential, Event, Invalid, Lane, Peer, ProcessId, Rejection, StationId, Waker, wait_any,
+};
 use statite_protocol::{StationAction, StationInput, wire};
 use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
@@ -108,7 +110,7 @@ impl Dish {
                     StationCall::Request(request) => Some(StationInput::Operator { from, request }),
                     StationCall::SpreadConfiguration => {
                         self.uplinks.iter_mut().for_each(Uplink::spread_configuration);
-                        self.reply(from, StationReply::Info(self.info(witness)));
+                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
                         None
                     }
                     StationCall::HasCopied(other) => {
@@ -116,7 +118,7 @@ impl Dish {
                         None
                     }
                     StationCall::Info => {
-                        self.reply(from, StationReply::Info(self.info(witness)));
+                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
                         None
                     }
                 }
@@ -157,9 +159,10 @@ impl Dish {
         }
     }
 
-    fn info(&self, witness: &Witness) -> StationInfo {
+    fn info(&self, witness: &Witness, relay: ProcessId) -> StationInfo {
         StationInfo {
             stamp: *witness.stored_configuration.lock(),
+            is_spreading: self.uplinks[usize::from(relay.cell.0)].is_spreading_to(relay.host),
             certificate: self.credential.certificate().bytes().to_vec(),
             sessions: witness.sessions() as u64,
             is_disk_stalled: witness.is_disk_stalled(),
