@@ -15,4 +15,15 @@ The pause was longer in five pairs of six, by up to 1.7 ms. Which fix does that 
 The lab failed all twelve runs, because the scenario expects 60 handovers, which 130 s cannot give. One run of `193c9407` also broke the limit at p99.9, with 38.9 ms.
 Every median over 3 ms is T13.
 
+## Both stations note
+`7e1004b6` shows nothing until both stations have synced its mark ([R901](bugs/r901-one-station-hides-a-rollback.md)). It also checks for overflow. The method is the same, but that machine was busier, as the release's own figures show.
+
+| Commit | Pause p50, ms | Pause p95, ms | Median above the floor, ms | Worst above the floor, ms | The machine's CPU, s | Its wait for cores, s |
+|---|---|---|---|---|---|---|
+| `193c9407` | 6.55, 5.54, 6.01 | 9.26, 7.25, 8.01 | 3.63, 3.57, 3.48 | 20, 19, 96 | 3,262, 3,165, 3,087 | 76, 36, 64 |
+| `7e1004b6` | 7.18, 8.65, 6.37 | 14.34, 15.62, 8.48 | 12.88, 12.97, 11.44 | 31, 158, 34 | 3,348, 3,378, 3,310 | 80, 77, 3 |
+
+Every input waits 8 to 9 ms longer, for a round trip to the ground and a sync. The pause broke its limit of 10 ms in two runs of three. Both are [T1403](bugs/t1403-notes-break-the-limits-on-time.md).
+The fix stays, since the loss of acknowledged inputs is worse. All inputs were served, and nobody was refused.
+
 These runs have no faults, so they do not show what the fixes cost in availability. Each bug's file says that.

@@ -475,6 +475,5 @@ fn no_session_is_founded_at_a_site_whose_removal_was_interrupted_until_apply_is_
     eventually("every host is up", || fleet.output("status").1.contains("4 of 4"));
     assert!(fleet.failure(2, "session create late --app probe").contains("being taken out of service"));
     fleet.json("cluster apply");
-    fleet.add_stations("north");
     fleet.json("session create late --app probe");
 }
