@@ -177,9 +177,13 @@ impl Operator {
         self.record(spec.site, spec.id(), Facts { end: End::Closed, ..Facts::of_spec(spec) });
     }
 
-    /// Only stations can record a session's name, owner or close.
+    /// Stations that are added later would not know of an owner or a close. A site that is not in the sky gets none.
     pub fn ensure_site_has_stations(&self, site: SiteName) -> Result<(), OperatorError> {
-        if self.stations_at(site).is_empty() { Err(OperatorError::NoStations(site)) } else { Ok(()) }
+        if self.cluster.sky.site_named(&site).is_some() && self.stations_at(site).is_empty() {
+            Err(OperatorError::NoStations(site))
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails unless every station of the site answers, so that a command which needs them can stop before it does anything.

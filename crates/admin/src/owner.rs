@@ -252,10 +252,7 @@ impl Operator {
         let (mut owner, give_up) =
             (self.first_owner(search, records, closes, new_owner), self.give_up_after(DECISION_TIME));
         loop {
-            // Stations that are added later would not know of the takeover. Another cluster's site gets none here.
-            if let Some(site) = search.site_of(records, owner.session)
-                && self.cluster.sky.site_named(&site).is_some()
-            {
+            if let Some(site) = search.site_of(records, owner.session) {
                 self.ensure_site_has_stations(site).or(Err(OwnerError::NoStations(site)))?;
             }
             let record = self.read_ownership(search.survey, owner.session).given(closes);
