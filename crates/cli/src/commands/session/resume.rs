@@ -18,6 +18,9 @@ use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
 
+/// A recovery that needs no operator is confirmed within this time.
+const CONFIRMING_TIME: Duration = Duration::from_secs(5);
+
 /// Let a suspended session carry on
 #[derive(clap::Args)]
 #[command(
@@ -78,6 +81,13 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             session = operator.follow(&session)?;
         }
         session.state().map(drop)
+    });
+    // Otherwise the operator would be asked to accept a loss that is about to be ruled out.
+    operator.within(CONFIRMING_TIME.min(wait / 2), |operator| {
+        if !args.accept_loss && may_confirm_itself(&session) {
+            session = operator.follow(&session)?;
+        }
+        (args.accept_loss || !may_confirm_itself(&session)).then_some(())
     });
 
     let (mut risks, mut needs, mut loss) = (Vec::new(), None, None);
@@ -229,6 +239,13 @@ fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, 
     operator
         .take_ownership(&search, session.id())
         .map_err(|error| explain_refusal(error, "--copy-will-never-run"))
+}
+
+fn may_confirm_itself(session: &SessionSurvey) -> bool {
+    matches!(
+        session.state(),
+        None | Some(State::Recovering { .. } | State::Unconfirmed { .. } | State::AwaitsStations(_))
+    )
 }
 
 fn awaits_confirmation(session: &SessionSurvey) -> bool {
