@@ -113,6 +113,13 @@ impl Crew {
             && !self.accepts_omitting(mark.generation, mark.generation)
     }
 
+    /// Whether the log is known to descend from this mark of an earlier generation.
+    pub(crate) fn holds_earlier_mark(&self, mark: Rank) -> bool {
+        mark.generation < self.confirmed
+            && mark.end.term >= self.exact_from
+            && !self.omits(mark.generation, mark.end)
+    }
+
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that
     /// another recovery of that log is under way.
     pub fn is_contradicted_by(&self, evidence: &Evidence) -> bool {

@@ -9,7 +9,7 @@ use super::station_link::StationLink;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
 use crate::wire::HostRequest;
-use crate::{HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
+use crate::{End, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
 
 /// Every station is sent a note this often, whether or not anything waits for it.
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -36,6 +36,8 @@ pub(super) struct Stations {
     committed_effects: Seq,
     ranks: Noting<Option<Rank>>,
     effects: Noting<Seq>,
+    /// The last effect that was noted before another session took the state. A recovery since then gets no note of its own.
+    effects_before_takeover: Seq,
     /// The stations that may have started afresh.
     prompted: BTreeSet<u32>,
 }
@@ -89,6 +91,7 @@ impl Stations {
             committed_effects: Seq(0),
             ranks: Noting::default(),
             effects: Noting::default(),
+            effects_before_takeover: Seq(0),
             prompted: BTreeSet::new(),
         };
         stations.follow_list(ctx);
@@ -107,6 +110,11 @@ impl Stations {
             let marks = [link.highest_mark, link.record.as_ref().and_then(|it| it.mark)];
             link.shows_loss = marks.into_iter().flatten().any(|mark| crew.has_lost_mark(mark));
         }
+        let frozen = self.records().filter_map(|(_, record)| record).filter(|it| {
+            let is_held = it.mark.is_some_and(|mark| crew.holds_earlier_mark(mark));
+            may_note && is_held && it.facts.is_taken_from(ctx.session) && it.facts.end != End::Discarded
+        });
+        self.effects_before_takeover = frozen.map(|it| it.last_effect).max().unwrap_or_default();
     }
 
     fn follow_list(&mut self, ctx: &Context) {
@@ -175,7 +183,7 @@ impl Stations {
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
-        self.effects.noted >= effect
+        self.effects.noted.max(self.effects_before_takeover) >= effect
     }
 
     /// A station passes nothing on until it has a mark, so one that has lost its own must not wait for the next second.
