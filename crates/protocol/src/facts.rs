@@ -92,9 +92,11 @@ impl Facts {
         self.last_rejected = self.last_rejected.max(other.last_rejected);
     }
 
-    /// A station that has forgotten may have had a later rejection than the others, and must go on showing that.
+    /// A station that has forgotten may have had a later rejection than the others, and must go on showing that. But a
+    /// copy that has never owned its state has called no effect.
     pub fn for_another_station(&self) -> Self {
-        Self { last_rejected: None, ..self.clone() }
+        let has_never_owned = self.origin.is_some() && self.owner.is_none();
+        Self { last_rejected: self.last_rejected.filter(|_| has_never_owned), ..self.clone() }
     }
 
     /// Whether merging `other` would change nothing.
@@ -125,5 +127,20 @@ impl LastCrew {
     pub fn of(crew: &Crew) -> Self {
         let voters = crew.electors().map(MemberId::host).collect();
         Self { generation: crew.reformed, since: crew.since, voters }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_rejection_is_copied_only_for_a_copy_that_has_never_owned_its_state() {
+        let session = SessionId::default();
+        let original = Facts { last_rejected: Some(Seq(0)), ..Facts::default() };
+        let copy = Facts { origin: Some(session), ..original.clone() };
+        let owner = Facts { owner: Some(Owner { epoch: 1, session }), ..copy.clone() };
+        let copied = [original, copy, owner].map(|it| it.for_another_station().last_rejected);
+        assert_eq!(copied, [None, Some(Seq(0)), None]);
     }
 }
