@@ -13,7 +13,7 @@ use crate::member::{LocalClient, LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
     ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Removal, Seq,
-    StationId, Term, Time,
+    ServicePosition, StationId, Term, Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
@@ -50,12 +50,12 @@ pub(super) struct Confirmation {
     dispute: Dispute,
     /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
     waiver: Option<Resume>,
+    /// What the ledger is to have as its [lost effects](Note::LostEffects), if that changes.
+    lost_effects: Option<u64>,
     /// The highest mark of the stations that have yet to grant the recovery, as of the last look.
     highest_mark: Option<Rank>,
     /// The mark up to which an operator was last shown a loss.
     shown_mark: Option<Rank>,
-    /// An earlier source logged such an acceptance in the crew, and did not get as far as the ledger.
-    was_waived: bool,
     rivals: Rivals,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
@@ -87,9 +87,9 @@ impl Confirmation {
             awaited: newest.clients.connected().collect(),
             dispute,
             waiver: None,
+            lost_effects: None,
             highest_mark: None,
             shown_mark: None,
-            was_waived: crew.loss_accepted == crew.reformed,
             rivals: Rivals { is_early: true, ..Rivals::default() },
             is_concluded: false,
         }
@@ -241,7 +241,7 @@ impl Confirmation {
         if let Some((applied, held)) = self.unwaived_service(Some(&resume)) {
             return Err(format!(
                 "the service has applied {applied} effects, which are not the {held} that the recovered log holds. \
-                 Carrying on would reuse their keys: save the session, close it by force, and restore it"
+                 Carrying on would reuse their numbers: save the session, close it by force, and restore it"
             ));
         }
         if let Some(client) = self.unbarred_objector(&resume) {
@@ -280,7 +280,7 @@ impl Confirmation {
         }
         if let Some(seen) = effects.position.flatten()
             && self.dispute.service != Some((seen.effects, ledger.effects.last()))
-            && !ledger.accounts_for(seen)
+            && ledger.is_contradicted_by(seen)
         {
             self.dispute.service = Some((seen.effects, ledger.effects.last()));
         }
@@ -334,6 +334,11 @@ impl Confirmation {
         !self.is_concluded
     }
 
+    /// Nothing is concluded until the next review.
+    pub fn put_off(&mut self) {
+        self.is_concluded = false;
+    }
+
     fn is_unopposed(&self) -> bool {
         self.marks == Marks::Held && self.rivals.ahead.is_empty() && self.dispute.is_empty()
     }
@@ -351,17 +356,20 @@ impl Confirmation {
         })
     }
 
-    /// If an operator has done without the service, that may have applied effects which the log lacks. The app may make
-    /// those again, so they must get the keys that they had. The crew does not record which options the operator gave.
-    fn reuses_keys(&self) -> bool {
-        self.was_waived || self.waiver.as_ref().is_some_and(|it| it.without_service)
+    /// The stations have noted `lacked` effects beyond the log. They forget those once the loss is accepted.
+    pub fn count_lost_effects(&mut self, ledger: &Ledger, lacked: u64, position: Option<ServicePosition>) {
+        let lost = match position {
+            Some(position) if ledger.accounts_for(position) => 0,
+            _ => self.lost_effects.unwrap_or(0).max(ledger.lost_effects + lacked),
+        };
+        self.lost_effects = Some(lost).filter(|&lost| lost != ledger.lost_effects);
     }
 
     /// What the ledger must be told of the confirmation.
     pub fn into_notes(self) -> Vec<Note> {
-        let generation = (!self.reuses_keys()).then_some(Note::Generation(self.reformed));
+        let lost = self.lost_effects.map(Note::LostEffects);
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
-        barred.chain(generation).chain([Note::Vouched(self.reformed)]).collect()
+        barred.chain(lost).chain([Note::Vouched(self.reformed)]).collect()
     }
 
     fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, local_clients: &LocalClients) -> bool {
@@ -432,7 +440,7 @@ fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objec
 mod tests {
     use super::*;
     use crate::fixtures::{at, members, ms, recovered_crew, spec};
-    use crate::{Digest, ServicePosition, Step};
+    use crate::{Digest, Step};
 
     fn unopposed() -> Confirmation {
         let mut confirmation =
@@ -473,16 +481,6 @@ mod tests {
     }
 
     #[test]
-    fn a_source_that_inherits_an_accepted_loss_keeps_the_keys() {
-        let crew = recovered_crew(at(1, 5), 9);
-        let changes_keys = [crew.accepting_loss(), crew].map(|crew| {
-            let notes = Confirmation::of(&Ledger::default(), &crew, ms(0)).unwrap().into_notes();
-            notes.contains(&Note::Generation(Term(9)))
-        });
-        assert_eq!(changes_keys, [false, true]);
-    }
-
-    #[test]
     fn an_operator_can_do_without_a_service_unless_it_has_applied_more_than_the_log_holds() {
         let resume = Resume { accept_loss: true, without_service: true, ..Resume::default() };
         let may = |applied| {
@@ -514,14 +512,7 @@ mod tests {
             history.iter().for_each(|step| ledger.then(step.clone()));
             let seal = if is_sealed { seals.seal(client, Term(1)) } else { 0 };
             let hello = Hello { acknowledged: Seq(5), term: Term(1), seal, ..Hello::default() };
-            let local = LocalClient {
-                hello,
-                at: ms(0),
-                station: None,
-                answered: false,
-                warned: false,
-                complaint: None,
-            };
+            let local = LocalClient { hello, at: ms(0), answered: false, warned: false, complaint: None };
             let mut confirmation = unopposed();
             confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
             (confirmation.is_disputed(), confirmation.is_in_doubt())

@@ -1,15 +1,19 @@
 //! What a source asks of its site's stations: to note its commits, or to grant its recovery.
 
+mod noting;
 mod refill;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::noting::Noting;
 use super::station_link::StationLink;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
-use crate::wire::HostRequest;
-use crate::{End, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
+use crate::wire::{HostRequest, StationReport};
+use crate::{
+    Digest, End, Facts, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time,
+};
 
 /// Every station is sent a note this often, whether or not anything waits for it.
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -38,26 +42,10 @@ pub(super) struct Stations {
     effects: Noting<Seq>,
     /// The last effect that was noted before another session took the state. A recovery since then gets no note of its own.
     effects_before_takeover: Seq,
-    /// The stations that may have started afresh.
-    prompted: BTreeSet<u32>,
-}
-
-/// How far something has been noted, how far that is waited for, and how far every station has been asked.
-#[derive(Default)]
-struct Noting<T> {
-    noted: T,
-    wanted: T,
-    sent: T,
-}
-
-impl<T: Ord + Copy> Noting<T> {
-    fn is_awaited(&self) -> bool {
-        self.wanted > self.noted
-    }
-
-    fn is_unsent(&self) -> bool {
-        self.wanted > self.noted.max(self.sent)
-    }
+    /// Some station has recorded a forced close, or another owner.
+    is_shut_out: bool,
+    /// The number in the last [`HostRequest::Check`] that was sent.
+    check: Option<u64>,
 }
 
 /// What the stations say of a recovered log.
@@ -92,7 +80,8 @@ impl Stations {
             ranks: Noting::default(),
             effects: Noting::default(),
             effects_before_takeover: Seq(0),
-            prompted: BTreeSet::new(),
+            is_shut_out: false,
+            check: None,
         };
         stations.follow_list(ctx);
         stations
@@ -115,6 +104,7 @@ impl Stations {
             may_note && is_held && it.facts.is_taken_from(ctx.session) && it.facts.end != End::Discarded
         });
         self.effects_before_takeover = frozen.map(|it| it.last_effect).max().unwrap_or_default();
+        self.count_notes(ctx.now);
     }
 
     fn follow_list(&mut self, ctx: &Context) {
@@ -129,25 +119,28 @@ impl Stations {
         self.links.entry(number).or_insert_with(|| StationLink::new(StationId { site: self.site, number }));
     }
 
+    /// `heard` is all that any station has said in this term.
     pub fn on_answer(
         &mut self,
         ctx: &Context,
         from: StationId,
-        record: StationRecord,
+        report: StationReport,
         relay: Option<HostId>,
+        heard: &Facts,
     ) {
         let Some(link) = self.links.get_mut(&from.number).filter(|link| link.id == from) else { return };
-        link.on_answer(ctx.now, record.clone(), relay);
+        let record = report.record.clone();
+        link.on_answer(ctx.now, report, relay);
         if record.is_relied_on {
             self.relied_on.extend(record.stations.iter().chain([&from.number]));
         }
-        if self
-            .committed
-            .is_some_and(|it| record.covers(Rank { generation: it.generation, end: Position::GENESIS }))
-        {
-            self.ranks.noted = self.ranks.noted.max(record.mark);
-            self.effects.noted = self.effects.noted.max(record.last_effect);
+        let first = self.committed.map(|it| Rank { generation: it.generation, end: Position::GENESIS });
+        // A close is shown by a commit after it, so this makes it wait for the same stations.
+        let lacks_close = record.facts.end == End::Open && heard.end != End::Open;
+        if first.is_some_and(|it| record.covers(it)) && !lacks_close {
+            link.on_note(&record);
         }
+        self.is_shut_out = heard.shut_out(ctx.session);
         record.stations.into_iter().for_each(|number| self.add(number));
         self.follow_list(ctx);
     }
@@ -184,11 +177,6 @@ impl Stations {
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
         self.effects.noted.max(self.effects_before_takeover) >= effect
-    }
-
-    /// A station passes nothing on until it has a mark, so one that has lost its own must not wait for the next second.
-    pub fn prompt(&mut self, station: StationId) {
-        self.prompted.extend(self.lists(station).then_some(station.number));
     }
 
     /// All of them, if none is answering. Nothing is then shown.
@@ -243,7 +231,6 @@ impl Stations {
                         || self.late_grant(link).is_some()
                         || link.needs_refill_since.is_some()
                         || self.holds_up_a_refill(link)
-                        || self.prompted.contains(&number)
                         || record.as_ref().is_some_and(is_untold)
                 }
             };
@@ -265,10 +252,10 @@ impl Stations {
             let request = self.committed.map_or(HostRequest::Read, |rank| HostRequest::Note {
                 rank,
                 last_effect: self.committed_effects,
+                known: self.links.keys().copied().collect(),
                 stations: self.list_for(number),
                 is_relied_on: self.relied_on.contains(&number),
             });
-            self.prompted.remove(&number);
             self.send(ctx, number, request);
         }
         if is_new {
@@ -321,6 +308,22 @@ impl Stations {
                 if link.asked_at.is_none_or(|at| ctx.is_due(at + REPEAT_AFTER)) {
                     link.send(ctx, HostRequest::Grant { generation, rank, accepts_loss }, &self.in_range);
                 }
+            }
+        }
+        if awaited.is_empty() { self.await_checks(ctx, generation) } else { awaited }
+    }
+
+    /// A station that restarts on an old disk copies the others' grants, which they may not have had then. So once all
+    /// have granted, each confirms that it has not restarted since it did. Returns those that have yet to.
+    fn await_checks(&mut self, ctx: &mut Context, generation: Term) -> Vec<StationId> {
+        let starts = self.links.values().map(|link| link.start.0.to_le_bytes());
+        let check = starts.fold(Digest(generation.0), |digest, start| digest.chain(&start)).0;
+        let is_new = self.check.replace(check) != Some(check);
+        let mut awaited = Vec::new();
+        for link in self.links.values_mut().filter(|link| link.check != Some(check)) {
+            awaited.push(link.id);
+            if is_new || link.asked_at.is_none_or(|at| ctx.is_due(at + REPEAT_AFTER)) {
+                link.send(ctx, HostRequest::Check(check), &self.in_range);
             }
         }
         awaited

@@ -44,9 +44,9 @@ pub struct Args {
     #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
     bar: Vec<u32>,
     // It resumes although the service is silent or disagrees. There is no gain to measure. It is off because
-    // effects could then be skipped. Use it after comparing the service's record by hand. See
+    // the service may have applied effects that the app has forgotten. Use it after comparing the service's record by hand. See
     // journal/bugs/r16-rejected-effect-disputes-a-recovery.md.
-    /// Do not ask the outside service how many effects it has applied. New effects may then reuse keys that it has seen
+    /// Do not ask the outside service how many effects it has applied. New effects may then reuse numbers that it has seen
     #[arg(long, requires = "accept_loss")]
     without_service: bool,
     // It resumes without waiting for the copy's hosts. There is no gain to measure. It is off because the
@@ -61,6 +61,11 @@ pub struct Args {
     /// Call its unanswered effects although another session with its state may have had them rejected
     #[arg(long)]
     accept_doubtful_effects: bool,
+    // It gets a session past an event that its app cannot handle. There is no gain to measure. It is off because the
+    // app is never told. Use it when the app cannot be mended. See journal/bugs/o929-resume-drops-the-failed-event.md.
+    /// Drop the timer, answer or joining on which the app failed, instead of trying it again
+    #[arg(long, conflicts_with = "accept_loss")]
+    drop_event: bool,
     /// How long to wait for it to serve
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
@@ -135,9 +140,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             "clients can be barred only after a recovery, and {name} is not in one"
         );
         if let Some(State::Suspended { event, .. }) = session.state() {
-            out.say(&format!(
-                "{name} failed on {event}. A timer, an answer or a joining is tried once more, and is dropped if it fails again"
-            ));
+            let fate = match args.drop_event {
+                true => "is dropped",
+                false => {
+                    "is tried again, unless the app fails the inputs that waited for it instead. If it suspends the \
+                          session again, upgrade the app or give --drop-event"
+                }
+            };
+            out.say(&format!("{name} failed on {event}. A timer, an answer or a joining {fate}"));
         }
     } else if session.state() != Some(&State::Serving) {
         bail!("{name} cannot be resumed: {}", describe(&session));
@@ -157,7 +167,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             }
             take_over(operator, &survey, &session, &args)?;
         }
-        session = ask_until_changed(operator, session, &resume, args.wait)?;
+        session = ask_until_changed(operator, session, &resume, &args)?;
     }
 
     // Only the confirmation of a recovery bars them by itself, and that may have come before this command's request.
@@ -301,8 +311,8 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
     }
     if resume.without_service {
         risks.push(
-            "New effects may reuse keys that the outside service has seen, and it will not apply those. If an \
-             earlier recovery is among what is lost, the keys differ, and it may apply an effect twice."
+            "New effects may reuse numbers that the outside service has seen. One that repeats a lost effect exactly has \
+             its key, unless an earlier release sent that. The service applies any other as well as the lost one."
                 .into(),
         );
     }
@@ -314,7 +324,7 @@ fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<Strin
     let mut objectors = Vec::new();
     match session.state() {
         Some(State::Disputed(Dispute { service: Some((applied, held)), .. })) if applied > held => {
-            bail!("carrying on would reuse keys that the outside service has seen: {}", describe(session))
+            bail!("carrying on would reuse numbers that the outside service has seen: {}", describe(session))
         }
         Some(State::Disputed(dispute)) => objectors.extend(dispute.clients.keys().copied()),
         _ => {}
@@ -337,7 +347,7 @@ fn ask_until_changed(
     operator: &mut Operator,
     mut session: SessionSurvey,
     resume: &Resume,
-    wait: Duration,
+    args: &Args,
 ) -> Result<SessionSurvey> {
     let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
     let is_same_halt = |now: &SessionSurvey| match was_unconfirmed {
@@ -345,9 +355,12 @@ fn ask_until_changed(
         false => now.state() == first.as_ref() && !matches!(first, Some(State::Serving | State::Restoring)),
     };
     let (mut agreed_in, mut refusal) = (None, None);
-    let changed = operator.within(wait, |operator| {
-        let (term, request) =
-            (session.status().term, Request::Resume { session: session.id(), resume: resume.clone() });
+    let changed = operator.within(args.wait, |operator| {
+        let term = session.status().term;
+        let request = match args.drop_event {
+            true => Request::ResumeWithoutEvent(session.id()),
+            false => Request::Resume { session: session.id(), resume: resume.clone() },
+        };
         if let Some(source) = session.source().filter(|_| is_same_halt(&session) && agreed_in != Some(term)) {
             let outcome = operator.call(source, &Call::Node(request));
             agreed_in = outcome.is_ok().then_some(term);
