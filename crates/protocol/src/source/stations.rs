@@ -40,6 +40,8 @@ pub(super) struct Stations {
     committed_effects: Seq,
     ranks: Noting<Option<Rank>>,
     effects: Noting<Seq>,
+    /// The last effect that was noted before another session took the state. A recovery since then gets no note of its own.
+    effects_before_takeover: Seq,
     /// Some station has recorded a forced close, or another owner.
     is_shut_out: bool,
     /// The number in the last [`HostRequest::Check`] that was sent.
@@ -77,6 +79,7 @@ impl Stations {
             committed_effects: Seq(0),
             ranks: Noting::default(),
             effects: Noting::default(),
+            effects_before_takeover: Seq(0),
             is_shut_out: false,
             check: None,
         };
@@ -96,6 +99,11 @@ impl Stations {
             let marks = [link.highest_mark, link.record.as_ref().and_then(|it| it.mark)];
             link.shows_loss = marks.into_iter().flatten().any(|mark| crew.has_lost_mark(mark));
         }
+        let frozen = self.records().filter_map(|(_, record)| record).filter(|it| {
+            let is_held = it.mark.is_some_and(|mark| crew.holds_earlier_mark(mark));
+            may_note && is_held && it.facts.is_taken_from(ctx.session) && it.facts.end != End::Discarded
+        });
+        self.effects_before_takeover = frozen.map(|it| it.last_effect).max().unwrap_or_default();
         self.count_notes(ctx.now);
     }
 
@@ -168,7 +176,7 @@ impl Stations {
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
-        self.effects.noted >= effect
+        self.effects.noted.max(self.effects_before_takeover) >= effect
     }
 
     /// All of them, if none is answering. Nothing is then shown.
