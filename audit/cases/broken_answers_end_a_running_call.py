@@ -5,7 +5,9 @@ The app must get the order's own answer, and the next order must not overtake it
 
 import contextlib
 import socket
+import struct
 import threading
+import time
 
 from harness import Cluster, apps, case, demand, wait
 from ordinary_services import CALLER, reply, statuses
@@ -14,7 +16,7 @@ PORT, WORK_S = 7200, 4
 STREAM = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n8\r\nworking\n\r\n"
 
 
-def orders(*meanwhile):
+def orders(*meanwhile, resets=False):
     """`meanwhile` is what the first order's requests are sent while it runs. The last is repeated."""
     cluster, asked, done = Cluster(), [], []
     listener = socket.create_server((cluster.ground_ip, PORT))
@@ -35,6 +37,9 @@ def orders(*meanwhile):
                 head = iter(lambda: stream.readline().decode().strip().lower(), "")
                 length = sum(int(line.split(":")[1]) for line in head if line.startswith("content-length"))
                 call.sendall(answer(stream.read(length)) if length else b"")
+                if resets and not done:
+                    time.sleep(0.2)
+                    call.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
     threading.Thread(target=accept, daemon=True).start()
     _, client = cluster.serve("orders", apps.from_text(CALLER, f'service = "http://{cluster.ground_ip}:{PORT}"'))
@@ -61,6 +66,11 @@ def a_400_breaks_off_before_its_words():
 @case("O1340")
 def a_success_that_is_streamed_keeps_breaking_off():
     orders(STREAM)
+
+
+@case("O1340")
+def its_connections_are_reset():
+    orders(STREAM, resets=True)
 
 
 @case("O1340")

@@ -71,6 +71,8 @@ pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> Service
 fn is_unfinished_success(response: &Response<Body>, error: &io::Error) -> bool {
     use io::ErrorKind::{ConnectionAborted, ConnectionReset, UnexpectedEof};
 
+    // The gate wraps a connection's errors.
+    let error = error.get_ref().and_then(|cause| cause.downcast_ref()).unwrap_or(error);
     response.status().is_success()
         && response.headers().contains_key("transfer-encoding")
         && matches!(error.kind(), UnexpectedEof | ConnectionReset | ConnectionAborted)
