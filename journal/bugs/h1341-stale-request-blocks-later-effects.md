@@ -6,7 +6,7 @@ Noticed by a tester who read the fix of [H905](h905-silent-service-exhausts-desc
 At that limit each session could have one request, and the dead one counted as that.
 
 ## Fix
-Each call can have one. That is still bounded: a call with only one request is not answered until that ends, so it leaves none behind.
+The allowance is for each call, and an answered call's requests [hang up](h1261-full-budget-hides-a-services-return.md) at the limit.
 
 ## Cost
 None.

@@ -155,7 +155,7 @@ impl SessionCaller {
         let patience = (requests.open_for() / 2).clamp(service.connect_time() + FIRST_WAIT, LONGEST_REQUEST);
         let (caller, service) = (self.clone(), service.clone());
         let request = move || {
-            let _permit = permit;
+            gate::hang_up_on(permit.hang_up());
             caller.request(&service, term, &call, not_after)
         };
         if !requests.attempt(id, patience, request).map_err(|error| error.to_string())? {
