@@ -52,6 +52,10 @@ pub(super) struct Confirmation {
     waiver: Option<Resume>,
     /// What the ledger is to have as its [lost effects](Note::LostEffects), if that changes.
     lost_effects: Option<u64>,
+    /// The highest mark of the stations that have yet to grant the recovery, as of the last look.
+    highest_mark: Option<Rank>,
+    /// The mark up to which an operator was last shown a loss.
+    shown_mark: Option<Rank>,
     rivals: Rivals,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
@@ -84,6 +88,8 @@ impl Confirmation {
             dispute,
             waiver: None,
             lost_effects: None,
+            highest_mark: None,
+            shown_mark: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
             is_concluded: false,
         }
@@ -126,6 +132,23 @@ impl Confirmation {
 
     pub fn read_marks(&mut self, stations: &Stations) {
         (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
+        let records = stations.records().filter_map(|(_, record)| record);
+        self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
+        if self.highest_mark > Some(self.accepted_rank()) {
+            (self.waiver, self.is_concluded) = (None, false);
+        }
+    }
+
+    /// The highest mark that the log holds, or that an operator has given up.
+    fn accepted_rank(&self) -> Rank {
+        self.waiver.as_ref().and_then(|it| it.up_to).map_or(self.rank, |it| it.max(self.rank))
+    }
+
+    pub fn show_loss(&mut self, mark: Rank) -> Result<(), String> {
+        match self.shown_mark.replace(mark) {
+            Some(earlier) if earlier != mark => Err("an operator was last shown another loss".into()),
+            _ => Ok(()),
+        }
     }
 
     /// An operator's word would otherwise stand until that station returned, and then waive a loss that nobody was shown.
@@ -146,13 +169,13 @@ impl Confirmation {
         }
     }
 
-    /// No operator can do without a station that is silent, since that would not shut earlier generations out.
+    /// No operator can do without the stations' grants, since only those shut earlier generations out.
     fn marks_agree(&self) -> bool {
         match self.marks {
             Marks::Held => true,
-            Marks::Unlisted | Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
+            Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
             Marks::Ahead(_) => self.waiver.is_some(),
-            Marks::Unread(_) => false,
+            Marks::Unlisted | Marks::Unread(_) => false,
         }
     }
 
@@ -190,6 +213,9 @@ impl Confirmation {
     }
 
     pub fn waive(&mut self, resume: Resume) -> Result<(), String> {
+        if self.marks == Marks::Unlisted {
+            return Err("its hosts know of no station, and one may know of a loss".into());
+        }
         if let Some(host) = self.rivals.running {
             return Err(format!(
                 "host {} is a member of a crew that holds more than the recovered log, and both would serve. \
@@ -207,7 +233,7 @@ impl Confirmation {
             Some((HostId(host), false)) => {
                 return Err(format!(
                     "host {host} knows of another recovery of the session that has served, and only a station's grant \
-                     can give that one up. Add a station to the site if it has none, and try again"
+                     can give that one up. Try again once its stations answer"
                 ));
             }
             None => {}
@@ -230,7 +256,7 @@ impl Confirmation {
                 .into());
         }
         self.check_all_are_read()?;
-        self.waiver = Some(resume);
+        self.waiver = Some(Resume { up_to: resume.up_to.or(self.highest_mark), ..resume });
         Ok(())
     }
 
@@ -290,7 +316,7 @@ impl Confirmation {
         {
             return false;
         }
-        self.awaited_grants = stations.await_grants(ctx, self.reformed, self.rank, self.waiver.is_some());
+        self.awaited_grants = stations.await_grants(ctx, self.reformed, self.accepted_rank(), false);
         if !self.awaited_grants.is_empty() {
             return false;
         }
@@ -420,7 +446,7 @@ mod tests {
         let mut confirmation =
             Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9), ms(0)).unwrap();
         confirmation.set_rivals(Rivals::default());
-        confirmation
+        Confirmation { marks: Marks::Missing, ..confirmation }
     }
 
     fn with_silent_host() -> Confirmation {
@@ -486,14 +512,7 @@ mod tests {
             history.iter().for_each(|step| ledger.then(step.clone()));
             let seal = if is_sealed { seals.seal(client, Term(1)) } else { 0 };
             let hello = Hello { acknowledged: Seq(5), term: Term(1), seal, ..Hello::default() };
-            let local = LocalClient {
-                hello,
-                at: ms(0),
-                station: None,
-                answered: false,
-                warned: false,
-                complaint: None,
-            };
+            let local = LocalClient { hello, at: ms(0), answered: false, warned: false, complaint: None };
             let mut confirmation = unopposed();
             confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
             (confirmation.is_disputed(), confirmation.is_in_doubt())
