@@ -1,4 +1,4 @@
-"""`resume` says that a failed timer or answer is tried once more. That must hold for a session that `193c9407` suspended.
+"""`resume` says that a failed timer or answer is tried again. That must hold for a session that `193c9407` suspended.
 
 files/failed-events.tar.xz has what that release left on hosts and stations. From the project's root, it is written by:
 
@@ -7,7 +7,7 @@ files/failed-events.tar.xz has what that release left on hosts and stations. Fro
 
 import shutil
 
-from harness import Cluster, Service, case, demand, expected_to_fail, machine, need, releases, wait, wait_for
+from harness import Cluster, Service, case, demand, machine, need, releases, wait, wait_for
 from resume_drops_the_failed_event import app
 
 ARCHIVE = machine.FILES / "failed-events.tar.xz"
@@ -51,18 +51,15 @@ def mend_and_resume(disks, *names):
         client.resume_from(1, client.latest)
         cluster.operate("session", "upgrade", name, "--app", mended)
         resumed = cluster.attempt("session", "resume", name)
-        is_promised = resumed.status == 0 and "tried once more" in resumed.text
-        demand(not is_promised or wait(lambda: client.output_count, 10), f"the event was dropped. `resume` said: {resumed.text}")
+        demand(wait(lambda: client.output_count, 10), f"the event was dropped. `resume` said: {resumed.text}")
 
 
 @case("O1270", seconds=20)
-@expected_to_fail("the event was dropped")
 def a_timer():
     mend_and_resume(disks_of_193c9407(), "timer")
 
 
 @case("O1270", seconds=20)
-@expected_to_fail("the event was dropped")
 def an_answer():
     mend_and_resume(disks_of_193c9407(), "answer")
 
