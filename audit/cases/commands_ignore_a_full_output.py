@@ -17,7 +17,7 @@ def redirect(commands, is_full):
             done = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, check=False)
         written = (disk / "output").stat().st_size
         demand(
-            done.returncode == (0 if written else 2),
+            done.returncode in ((0,) if written else (1, 2)),
             f"`{' '.join(words)}` wrote {written} bytes and exited with {done.returncode}: {done.stderr[:200]}",
         )
 

@@ -1,4 +1,4 @@
-Fixed. **H1260: a JavaScript input that takes over half as much memory as the heap has is given a collection on both tries, so it can never succeed.**
+Open. **H1260: a JavaScript input that takes over half as much memory as the heap has is given a collection on both tries, so it can never succeed.**
 
 **Promise.** `docs/javascript.md`: a turn that runs out of time is tried once more after garbage has been collected. H1172's case demands that "the input that makes the buffer must not be given a collection on both of its tries". This is a form that its fix missed.
 
@@ -6,19 +6,12 @@ Fixed. **H1260: a JavaScript input that takes over half as much memory as the he
 
 **Harm.** The input fails each time that it is sent, with "a turn ran for over 250ms … (in JS_RunGC < JS_NewObjectFromShape …". Its client is told.
 
-**Cause.** `collect` in `sdk/js/jobs.c` sets the threshold to one and a half times the heap. The second try passes that with its own buffer, so QuickJS collects again at the next object, although `statite_collect` has only just run. The threshold could be lifted for the turn that follows a collection.
+**Cause.** `collect` in `sdk/js/jobs.c` sets the threshold to one and a half times the heap. The second try passes that with its own buffer, so QuickJS collects again at the next object, although `statite_collect` has only just run.
+
+**What was tried.** Lifting the threshold for that turn passed this case, and caused [O1432](o1432-js-second-try-never-collects.md), which needs no lowered limit. So it was undone. A fix must know whether the first try lacked time or memory, and `statite_collect` is not told.
 
 **Runs.** Every run. The same buffer is made beside 130 MiB of readings.
 
 Found by the tester of apps and connectors.
-
-## Fix
-QuickJS has no threshold during the turn that follows `statite_collect`, and gets the usual one after it. It still collects near the limit on memory.
-
-## Cost
-That one turn can grow the memory where a collection would have made room. Apps must be built again with the new `sdk/`.
-
-## Test
-The case failed without the fix.
 
     audit/cases/run js_large_block_collects_on_both_tries

@@ -35,7 +35,6 @@ enum { PAGE_BYTES = 64 << 10 };
 /* In jobs.c. */
 void collect(JSContext *js);
 void collect_within(JSContext *js, size_t bytes);
-void collect_as_usual(JSContext *js);
 bool is_making_buffer(JSContext *js);
 void reject_next_job(JSContext *js, JSValue error);
 void cancel_next_job(JSContext *js);
@@ -88,8 +87,6 @@ static bool has_room(size_t size) {
 static uint64_t memory_limit;
 /* The bytes that this turn has taken, and not freed, in blocks too large for `collect_in_time` to keep room for. */
 static uint64_t large_bytes;
-/* The turn that follows the host's last call of `statite_collect`. */
-static uint64_t second_try;
 
 static bool can_grow_by(uint64_t bytes) {
     return ((uint64_t)__builtin_wasm_memory_size(0) << 16) + bytes <= memory_limit;
@@ -379,7 +376,7 @@ static void run_jobs(void) {
 }
 
 static void turn(const char *name, int argc, JSValue *argv) {
-    if (turns++ == second_try && second_try) collect_as_usual(js);
+    turns++;
     if (next_step == RUN_ONE_JOB) return call(name, argc, argv);
     collect_after_large_blocks();
     fill_reserve();
@@ -537,7 +534,6 @@ int32_t statite_retry(int32_t failures) {
 /* This stands in for every collection that is due, since the next turn may have no time for one. */
 void statite_collect(void) {
     collect(js);
-    second_try = turns + 1;
     large_bytes = 0;
     collect_in_time(0);
 }

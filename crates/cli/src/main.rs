@@ -21,7 +21,6 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
-use miette::miette;
 use statite_sys::{Heap, Slices};
 
 use crate::exit::COULD_NOT_RUN;
@@ -41,15 +40,16 @@ fn main() -> ExitCode {
     statite_sys::prefer(Slices::Short);
     statite_sys::sweep_heap_in_background();
     exit_when_printing_fails();
-    let outcome = Cli::parse().command.run().and_then(|status| match output::failure() {
-        Some(error) => Err(miette!("the command has run, but its output could not be written: {error}")),
-        None => Ok(status),
-    });
-    outcome.unwrap_or_else(|error| {
-        // Standard error may be a file on the very disk that has failed.
-        let _ = writeln!(io::stderr(), "{error:?}");
-        ExitCode::from(COULD_NOT_RUN)
-    })
+    let (problem, status) = match (Cli::parse().command.run(), output::failure()) {
+        (Ok(status), None) => return status,
+        (Ok(_), Some(error)) => {
+            (format!("the command has run, but its output could not be written: {error}"), ExitCode::FAILURE)
+        }
+        (Err(error), _) => (format!("{error:?}"), ExitCode::from(COULD_NOT_RUN)),
+    };
+    // Standard error may be a file on the very disk that has failed.
+    let _ = writeln!(io::stderr(), "{problem}");
+    status
 }
 
 /// `println!` panics on a full disk, and once the other end of a pipe has gone, as `head` does.

@@ -9,9 +9,12 @@ use statite_admin::{Operator, forgotten};
 use statite_cluster::{Cluster, ClusterFile, Configuration};
 use statite_net::{CellId, Plane, ProcessId};
 
+use statite_sky::StationId;
+
 use super::change::{Change, catch_up, connect};
 use super::difference::differences;
 use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE};
+use super::revoke::DIALLING_TIME;
 use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -140,6 +143,14 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
              `book.hosts`, with an `apply` of its own",
             list(hosts)
         ));
+    }
+    // A site's stations note nothing until they have copied every one that is listed.
+    let joins_others = |it: &StationId| {
+        !old.file.book.stations.contains(it) && old.file.stations_at(it.site).next().is_some()
+    };
+    let added: Vec<StationId> = new.file.stations().filter(joins_others).collect();
+    for station in operator.await_stations(&added, DIALLING_TIME) {
+        mistakes.push(format!("station {station} does not answer; start it before you list it"));
     }
     Ok(Review {
         mistakes,

@@ -19,7 +19,7 @@ use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
 
 const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
-const DIALLING_TIME: Duration = Duration::from_secs(3);
+pub(super) const DIALLING_TIME: Duration = Duration::from_secs(3);
 const COPYING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
