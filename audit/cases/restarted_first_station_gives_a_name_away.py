@@ -2,7 +2,7 @@
 
 import time
 
-from harness import apps, case, demand, expected_to_fail, need, wait
+from harness import apps, case, demand, need, wait
 from harness.before_stations import upgraded
 
 
@@ -25,7 +25,6 @@ def add_stations_beside_a_silent_crew(restarts):
 
 
 @case("O1224", seconds=45)
-@expected_to_fail("two sessions have one name")
 def on_its_own_disk():
     add_stations_beside_a_silent_crew(restarts=True)
 

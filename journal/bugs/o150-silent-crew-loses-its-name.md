@@ -11,7 +11,7 @@ Names were known only to crews, and commands took silence for absence.
 [Stations record names](../endings-at-stations.md) before a session is founded. The list and `status` show a session that no answering host holds as `silent` or `missing`, `token` opens it, and other commands say what it waits for.
 If the stations have restarted and two hosts that they have not heard from are silent, the commands say so and fail. `--name-is-unused` lets a creation go on.
 
-A name can still be given away if a site's stations are both emptied while the crew is silent and every other host restarts too, which looks exactly like a new site.
+Emptied stations beside a silent crew look exactly like a new site's, so [only an operator can say that a site is new](../a-first-start.md).
 
 ## Cost
 `create` and `restore` need every station of the site, and a sync at each. A name may have at most 1,024 bytes.

@@ -1,4 +1,4 @@
-Partly fixed. **R901: One station's fault, or none, hides a rollback.**
+Fixed. **R901: One station's fault, or none, hides a rollback.**
 
 **Promise:** Q1, Q5, Q7, Q25, Q30, B12.
 
@@ -24,12 +24,12 @@ That fixes the five forms with an emptied or revoked station.
 
 [Both stations now note, and sync first](../both-stations-note.md). That fixes the forms with an old disk and with a mark that was shown before its sync.
 
-Still open: a station whose disk was once not mounted.
+[An empty directory is not refilled until it is initialised](../a-first-start.md). That fixes the form with a disk that was not mounted.
 
 ## Cost
 A power cut that also empties or damages a station's disk, or after which a station is revoked, needs `cluster add-stations --disks-are-current`.
-A headset waits for one more round trip to the ground and a sync. When a station fails, each session pauses once for 0.2 s.
+A headset waits for one more round trip to the ground and a sync. When a station fails, each session pauses once for 0.2 s. A replaced disk needs `statite station --init`.
 
 ## Test
-`audit/cases/run one_station_hides_a_rollback`. Line numbers above are those of `193c9407`.
+`audit/cases/run one_station_hides_a_rollback station_on_an_empty_directory`. Line numbers above are those of `193c9407`.
 Also the stories `what_is_acknowledged_is_on_the_disk_of_every_station_that_answers` and `a_station_that_was_down_does_not_speak_for_one_that_is_emptied_or_revoked`.

@@ -74,13 +74,7 @@ impl Operator {
 
     /// Returns those that have not answered in time.
     pub fn await_stations(&mut self, stations: &[StationId], time: Duration) -> Vec<StationId> {
-        let mut silent = stations.to_vec();
-        self.within(time, |operator| {
-            let mut infos = operator.info_of_stations(&silent).into_iter();
-            silent.retain(|_| !matches!(infos.next(), Some(Ok(_))));
-            silent.is_empty().then_some(())
-        });
-        silent
+        self.await_info(stations, time, &StationCall::Info, |_| true)
     }
 
     /// `hosts` must have been asked for their [info](Self::info_of).

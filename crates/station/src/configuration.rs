@@ -60,11 +60,18 @@ pub(crate) fn learn_issuer(
 }
 
 /// Runs until the station stops. It has a thread to itself, because a large file would delay the records' syncs. That
-/// thread also notices when an operator has deleted the damaged files.
+/// thread also notices when an operator has deleted the damaged files, and records that the directory is initialised.
 pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) {
     let mut has_warned = false;
     while witness.is_running_after(LOOK_EVERY) {
         witness.set_kept_damage(directory.has_kept_damage());
+        let initialization = witness.initialization_to_store();
+        if *witness.stored_initialization.lock() != initialization {
+            match directory.set_initialization(initialization) {
+                Ok(()) => *witness.stored_initialization.lock() = initialization,
+                Err(failure) => witness.stop(Some(failure)),
+            }
+        }
         let newest = cluster.newest().configuration;
         if *witness.stored_configuration.lock() == newest.stamp {
             continue;

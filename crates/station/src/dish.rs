@@ -8,7 +8,7 @@ use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
 use statite_client::LocalStation;
 use statite_cluster::Cluster;
 use statite_net::{CellId, Credential, Event, Invalid, Lane, Peer, Rejection, StationId, Waker, wait_any};
-use statite_protocol::{StationAction, StationInput, wire};
+use statite_protocol::{Initialization, StationAction, StationInput, wire};
 use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
@@ -120,6 +120,10 @@ impl Dish {
                         self.reply(from, StationReply::HasCopied(witness.has_copied(other)));
                         None
                     }
+                    StationCall::Init => {
+                        self.reply(from, StationReply::Info(self.info(witness)));
+                        Some(StationInput::Initialization(Initialization::Done))
+                    }
                     StationCall::Info => {
                         self.reply(from, StationReply::Info(self.info(witness)));
                         None
@@ -168,6 +172,8 @@ impl Dish {
             certificate: self.credential.certificate().bytes().to_vec(),
             sessions: witness.sessions() as u64,
             is_disk_stalled: witness.is_disk_stalled(),
+            is_initialized: *witness.stored_initialization.lock() != Initialization::None,
+            readiness: witness.readiness(),
             is_duplicated: false,
             has_kept_damage: witness.has_kept_damage(),
         }

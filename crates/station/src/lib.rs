@@ -14,12 +14,13 @@ mod tests;
 mod witness;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use statite_cluster::Cluster;
 use statite_net::{Credential, Identity, StationId};
+use statite_protocol::Initialization;
 
 use crate::directory::Directory;
 use crate::dish::Dish;
@@ -43,11 +44,30 @@ pub struct Station {
 }
 
 impl Station {
+    /// Takes an operator's word that the station has no other disk to return to, so that it may be refilled on this one.
+    /// `is_site_new` adds that its site has had no session. A directory that has been used takes no such word.
+    pub fn init(
+        cluster: &Cluster,
+        credential: &Credential,
+        directory: &Path,
+        is_site_new: bool,
+    ) -> Result<(), StationError> {
+        let directory = Directory::claim(directory, id_of(credential)?, &cluster.file)?;
+        if !directory.was_used {
+            records::open(&directory)?;
+            directory.mark()?;
+        }
+        let is_site_new = is_site_new && !directory.was_used;
+        directory.set_initialization(if is_site_new {
+            Initialization::OfNewSite
+        } else {
+            Initialization::Done
+        })
+    }
+
     /// `cluster` and its clones are brought up to date with what the directory holds, and later with what hosts have.
     pub fn open(cluster: Cluster, credential: Credential, settings: Settings) -> Result<Self, StationError> {
-        let Identity::Station(id) = credential.identity() else {
-            return Err(StationError::NotAStation(credential.identity()));
-        };
+        let id = id_of(&credential)?;
         let directory = Arc::new(Directory::claim(&settings.directory, id, &cluster.file)?);
         let cluster = configuration::recall(&directory, &cluster);
         let cluster = configuration::learn_issuer(&directory, cluster, &credential, id.site, settings.bind);
@@ -59,6 +79,7 @@ impl Station {
         let witness = Arc::new(Witness::new(credential, cluster.clone(), records, file, dish.waker()));
         let mut station = Self { id, witness, threads: Vec::new() };
         station.witness.set_kept_damage(directory.has_kept_damage());
+        station.witness.begin_with(directory.initialization()?);
         let for_syncer = directory.clone();
         station.spawn("station-sync", move |witness| syncer::run(witness, &for_syncer))?;
         station.spawn("station-dish", move |witness| dish.run(witness))?;
@@ -94,6 +115,13 @@ impl Station {
         let thread = thread::Builder::new().name(name.into()).spawn(move || work(&witness));
         self.threads.push(thread.map_err(StationError::Thread)?);
         Ok(())
+    }
+}
+
+fn id_of(credential: &Credential) -> Result<StationId, StationError> {
+    match credential.identity() {
+        Identity::Station(id) => Ok(id),
+        other => Err(StationError::NotAStation(other)),
     }
 }
 

@@ -10,7 +10,9 @@ use statite_client::LocalStation;
 use statite_cluster::{Cluster, Stamp};
 use statite_net::{Credential, ProcessId, Waker};
 use statite_protocol::wire::StartId;
-use statite_protocol::{SessionId, Station, StationAction, StationInput, Ticket, Time};
+use statite_protocol::{
+    Initialization, SessionId, Station, StationAction, StationInput, StationReadiness, Ticket, Time,
+};
 
 use crate::error::StationError;
 use crate::records::{RecordFile, Records};
@@ -40,6 +42,8 @@ pub struct Witness {
     origin: Instant,
     /// A host has rejected the station's credential, and none is connected.
     pub(crate) is_rejected: AtomicBool,
+    /// As a restart would find the directory.
+    pub(crate) stored_initialization: parking_lot::Mutex<Initialization>,
     /// The version that a restart would keep. Operators are told of no later one, since they count it as a copy.
     pub(crate) stored_configuration: parking_lot::Mutex<Stamp>,
 }
@@ -84,6 +88,7 @@ impl Witness {
             cluster,
             origin: Instant::now(),
             is_rejected: false.into(),
+            stored_initialization: Initialization::Done.into(),
         }
     }
 
@@ -170,6 +175,24 @@ impl Witness {
 
     pub(crate) fn sessions(&self) -> usize {
         self.lock().station.records().len()
+    }
+
+    pub(crate) fn begin_with(&self, stored: Initialization) {
+        *self.stored_initialization.lock() = stored;
+        self.lock().station.handle(self.now(), StationInput::Initialization(stored));
+    }
+
+    /// What a restart is to find. It cannot tell that it has all its records, once there have been any.
+    pub(crate) fn initialization_to_store(&self) -> Initialization {
+        let station = &self.lock().station;
+        match station.initialization() {
+            Initialization::OfNewSite if !station.records().is_empty() => Initialization::Done,
+            other => other,
+        }
+    }
+
+    pub(crate) fn readiness(&self) -> StationReadiness {
+        self.lock().station.readiness(self.now())
     }
 
     pub(crate) fn has_copied(&self, other: u32) -> bool {

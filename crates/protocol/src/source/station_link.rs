@@ -14,6 +14,7 @@ pub(super) struct StationLink {
     /// As of its last answer.
     pub record: Option<StationRecord>,
     pub start: StartId,
+    pub refuses_refills: bool,
     /// The last [`HostRequest::Check`] that it has answered.
     pub check: Option<u64>,
     /// The highest mark in any answer. The last may be from another process with its credential, which knows less.
@@ -44,6 +45,7 @@ impl StationLink {
             id,
             record: None,
             start: StartId::default(),
+            refuses_refills: false,
             check: None,
             highest_mark: None,
             shows_loss: false,
@@ -75,8 +77,8 @@ impl StationLink {
     }
 
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
-        let StationReport { record, start, check } = report;
-        (self.start, self.check) = (start, check.or(self.check));
+        let StationReport { record, start, refuses_refills, check } = report;
+        (self.start, self.refuses_refills, self.check) = (start, refuses_refills, check.or(self.check));
         self.answered_at = Some(now);
         self.needs_refill_since = (!record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
         self.highest_mark = self.highest_mark.max(record.mark);

@@ -213,7 +213,8 @@ impl Stations {
         let is_unanswered = self.links.values().all(|link| !link.unanswered_for(ctx.now).is_zero());
         let mut due = Vec::new();
         for (&number, link) in &self.links {
-            let is_untold = |it: &StationRecord| self.relied_on.contains(&number) && !it.is_relied_on;
+            let is_untold =
+                |it: &StationRecord| self.relied_on.contains(&number) && it.is_whole() && !it.is_relied_on;
             let is_urgent = match (&link.record, self.committed) {
                 (None, _) if self.ranks.noted.is_none() => true,
                 (_, None) => false,
@@ -221,7 +222,7 @@ impl Stations {
                     is_awaited
                         || is_unanswered
                         || self.late_grant(link).is_some()
-                        || link.needs_refill_since.is_some()
+                        || (link.needs_refill_since.is_some() && !link.refuses_refills)
                         || self.holds_up_a_refill(link)
                         || record.as_ref().is_some_and(is_untold)
                 }

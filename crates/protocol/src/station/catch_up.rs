@@ -24,6 +24,8 @@ pub(super) struct Site {
     copied: BTreeSet<u32>,
     /// The same for sessions that are new, or whose records have been copied ahead of their turn.
     copied_for: BTreeMap<SessionId, BTreeSet<u32>>,
+    /// The starts in which other stations have last asked this one.
+    starts: BTreeMap<u32, StartId>,
     /// The write that has the last page which was copied.
     last_write: Option<Ticket>,
 }
@@ -39,15 +41,14 @@ impl Site {
     pub fn follow_list(&mut self, own: u32, listed: BTreeSet<u32>, revoked: BTreeSet<u32>) {
         self.copyings.retain(|other, _| !revoked.contains(other));
         (self.own, self.revoked) = (Some(own), revoked);
-        listed.iter().for_each(|&other| _ = self.begin_copying(other));
+        listed.iter().for_each(|&other| self.begin_copying(other));
         self.listed = listed;
     }
 
-    /// Returns false if there is nothing to begin.
-    pub fn begin_copying(&mut self, other: u32) -> bool {
-        let is_new = self.is_other(other) && !self.copyings.contains_key(&other);
-        self.copyings.extend(is_new.then(|| (other, Some(Copying::default()))));
-        is_new
+    pub fn begin_copying(&mut self, other: u32) {
+        if self.is_other(other) {
+            self.copyings.entry(other).or_insert_with(|| Some(Copying::default()));
+        }
     }
 
     /// Nothing can have been forgotten of a session that is only now being founded.
@@ -86,7 +87,7 @@ impl<P: Clone> Station<P> {
     /// Whether its disk has all that the station with this number has had to record.
     pub fn has_copied(&self, other: u32) -> bool {
         let is_synced = self.unsynced.front().is_none_or(|&(ticket, _)| Some(ticket) > self.site.last_write);
-        self.site.copied.contains(&other) && is_synced
+        self.site.copied.contains(&other) && is_synced && self.is_initialized()
     }
 
     /// Any host may be cut off from the other station, so all are tried. The copying goes on through the fastest.
@@ -113,13 +114,20 @@ impl<P: Clone> Station<P> {
         let (includes, from, records, next) = match message {
             PeerStationMessage::Ask(from, start) => {
                 // A new station runs before it is listed. Copying it now keeps this one current once it is.
-                if self.site.begin_copying(other) {
+                self.site.begin_copying(other);
+                if self.site.starts.insert(other, start) != Some(start) {
                     self.ask_for_next_page(through.clone(), other);
                 }
                 return self.tell(through, other, self.page(from, start));
             }
             // Until it is listed, a station is told of no close, so what it copied would not stay complete.
             PeerStationMessage::Page { start, .. } if start != self.start || !self.site.is_listed() => return,
+            // A new site's stations, and one that is being added, have had no other disk.
+            PeerStationMessage::Page { is_initialized: false, .. }
+                if self.is_initialized() && self.site.listed.contains(&other) =>
+            {
+                return;
+            }
             PeerStationMessage::Page { includes, from, records, next, .. } => (includes, from, records, next),
         };
         for (session, copied) in records {
@@ -159,7 +167,14 @@ impl<P: Clone> Station<P> {
             records.push((session, record.clone()));
         }
         let includes = self.site.copied.iter().copied().chain(self.site.own).collect();
-        PeerStationMessage::Page { start, includes, from, records, next }
+        PeerStationMessage::Page {
+            start,
+            includes,
+            is_initialized: self.is_initialized(),
+            from,
+            records,
+            next,
+        }
     }
 
     fn tell(&mut self, through: P, other: u32, message: PeerStationMessage) {

@@ -51,8 +51,6 @@ fn a_name_is_synced_before_the_answer_and_the_second_to_announce_it_sees_the_fir
         let synced = StationInput::Synced(Ticket(station.ticket.0 - 1));
         assert_eq!(answers(&mut station, synced).unwrap().records.len(), namesakes);
     }
-    list(&mut station, nothing());
-    assert_eq!(coverage(&mut station), Coverage::Whole);
 }
 
 #[test]
@@ -69,10 +67,11 @@ fn a_first_note_can_be_refused_only_until_it_has_come() {
 }
 
 #[test]
-fn a_station_vouches_only_for_the_hosts_that_have_refilled_it_once_there_is_any_sign_of_an_earlier_session() {
+fn a_station_vouches_only_for_the_hosts_that_have_refilled_it() {
     let facts = Facts::of_spec(&spec());
     let stored = Some((SESSION, StationRecord { facts: facts.clone(), ..StationRecord::default() }));
     for (disk, holdings) in [
+        (None, nothing()),
         (stored, nothing()),
         (None, Holdings { sample: Some(SESSION), ..nothing() }),
         (None, Holdings { sessions: vec![(SESSION, Remains::Log(facts, None))], ..nothing() }),
@@ -127,13 +126,51 @@ fn an_operators_answer_waits_for_the_last_write_that_it_shows() {
 #[test]
 fn a_site_is_new_only_once_every_host_in_reach_has_listed_its_sessions_from_the_start() {
     let (mut station, second) = (Station::new(StartId(1), []), ProcessId { host: HostId(1), ..HOST });
+    station.handle(ms(0), StationInput::Initialization(Initialization::None));
     station.handle(ms(0), StationInput::InReach(vec![(HOST, ()), (second, ())]));
+    announce(&mut station);
     list(&mut station, nothing());
     // It answers a poll from before the station restarted.
     list(&mut station, Holdings { from: second, listed_from: Some(OTHER), ..nothing() });
     assert_eq!(coverage(&mut station), Coverage::Of([HOST].into()));
+    assert_eq!(station.initialization(), Initialization::None);
     list(&mut station, Holdings { from: second, ..nothing() });
-    assert_eq!(coverage(&mut station), Coverage::Whole);
+    assert_eq!(station.initialization(), Initialization::Done);
+    assert_eq!(coverage(&mut station), Coverage::Of([HOST, second].into()));
+}
+
+fn announce(station: &mut Station<()>) {
+    let request = StationRequest::Announce(SESSION, Facts::of_spec(&spec()).into());
+    answers(station, StationInput::Operator { from: (), request });
+    answers(station, StationInput::Synced(station.ticket));
+}
+
+#[test]
+fn a_site_is_not_new_before_an_announcement_beside_a_silent_station_or_after_any_sign_of_an_earlier_session()
+{
+    let log = vec![(OTHER, Remains::Log(Facts::of_spec(&spec()), None))];
+    for (is_announced, stations, holdings, is_new) in [
+        (true, 1, nothing(), true),
+        (false, 1, nothing(), false),
+        (true, 2, nothing(), false),
+        (true, 1, Holdings { sample: Some(OTHER), ..nothing() }, false),
+        (true, 1, Holdings { sessions: log, ..nothing() }, false),
+    ] {
+        let mut station = Station::new(StartId(1), []);
+        station.handle(ms(0), StationInput::Initialization(Initialization::None));
+        station.handle(
+            ms(0),
+            StationInput::Site { own: 1, listed: (1..=stations).collect(), revoked: [].into() },
+        );
+        station.handle(ms(0), StationInput::InReach(vec![(HOST, ())]));
+        list(&mut station, holdings);
+        if is_announced {
+            announce(&mut station);
+        }
+        assert_eq!(station.initialization() == Initialization::Done, is_new);
+        station.handle(ms(0), StationInput::Initialization(Initialization::OfNewSite));
+        assert_eq!(coverage(&mut station) == Coverage::Whole, is_new || !is_announced);
+    }
 }
 
 fn poll_of(station: &mut Station<()>, now: u64, host: ProcessId) -> Poll {

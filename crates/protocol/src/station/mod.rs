@@ -7,6 +7,7 @@
 mod catch_up;
 #[cfg(test)]
 mod facts_tests;
+mod init;
 mod list;
 mod operator;
 mod record;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use statite_sky::ProcessId;
 
 use self::catch_up::Site;
+pub use self::init::{Initialization, StationReadiness};
 pub use self::list::StationList;
 pub use self::record::StationRecord;
 use self::refill::Refill;
@@ -50,6 +52,8 @@ pub enum StationInput<P> {
         listed: BTreeSet<u32>,
         revoked: BTreeSet<u32>,
     },
+    /// Give it first, unless it is [`Initialization::Done`], and when an operator has changed it.
+    Initialization(Initialization),
     /// Every write up to this ticket is on disk.
     Synced(Ticket),
 }
@@ -84,6 +88,7 @@ enum Change {
 /// It has no timers: call [`poll`](Self::poll) after any other call, and at no other time.
 pub struct Station<P> {
     start: StartId,
+    initialization: Initialization,
     records: BTreeMap<SessionId, StationRecord>,
     /// The sessions that the next write is for, and its ticket.
     changed: BTreeMap<SessionId, Change>,
@@ -104,6 +109,7 @@ impl<P: Clone> Station<P> {
         let records = BTreeMap::from_iter(records);
         Self {
             start,
+            initialization: Initialization::Done,
             refill: Refill::new(&records),
             site: Site::default(),
             records,
@@ -122,12 +128,8 @@ impl<P: Clone> Station<P> {
                 self.awaited.retain(|_, written| *written > ticket);
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
-            StationInput::Site { own, listed, revoked } => {
-                if !listed.contains(&own) {
-                    self.refill.allow_for_earlier_sessions();
-                }
-                self.site.follow_list(own, listed, revoked);
-            }
+            StationInput::Site { own, listed, revoked } => self.site.follow_list(own, listed, revoked),
+            StationInput::Initialization(it) => self.initialization = it,
             _ if self.is_disk_stalled(now) => {}
             StationInput::Host { from, message } => self.on_host(now, from, message),
             StationInput::Operator { from, request } => self.operate(now, from, request),
@@ -136,6 +138,7 @@ impl<P: Clone> Station<P> {
                 self.on_in_reach(now, hosts);
             }
         }
+        self.review_initialization();
     }
 
     fn on_host(&mut self, now: Time, from: P, ToStation { session, request }: ToStation) {
@@ -144,12 +147,15 @@ impl<P: Clone> Station<P> {
             HostRequest::Holdings(holdings) => return self.on_holdings(now, *holdings),
             HostRequest::FromStation(other, message) => return self.on_catch_up(from, other, *message),
             HostRequest::Refill(ref refill) if refill.start != self.start => return,
+            HostRequest::Refill(_) if !self.is_initialized() && !self.is_whole(&session) => {
+                return;
+            }
             HostRequest::Refill(ref refill) => self.site.is_current_for(session, &refill.known),
             HostRequest::Facts { .. } => self.site.is_current_for(session, &BTreeSet::new()),
             HostRequest::Note { rank, ref known, .. } => {
                 is_refused =
                     self.records.get(&session).is_some_and(|it| it.shuts_out(session, rank.generation));
-                known.iter().for_each(|&other| _ = self.site.begin_copying(other));
+                known.iter().for_each(|&other| self.site.begin_copying(other));
                 self.site.is_current_for(session, known)
             }
             // A recovery hears from every station itself.
@@ -160,6 +166,10 @@ impl<P: Clone> Station<P> {
             }
         };
         if may_act {
+            // The session is older than the station, whatever the operator thought.
+            if matches!(request, HostRequest::Refill(_)) && !self.is_whole(&session) {
+                self.initialization = Initialization::Done;
+            }
             self.update(session, |record| record.apply(session, request));
             self.refill.hear_of(now, session);
         } else {
@@ -217,7 +227,9 @@ impl<P: Clone> Station<P> {
     /// It leaves once it is synced.
     fn send_record(&mut self, to: P, session: SessionId, check: Option<u64>) {
         let record = self.records.get(&session).cloned().unwrap_or_default();
-        let report = StationReport { record, start: self.start, check }.into();
+        let report =
+            StationReport { record, start: self.start, refuses_refills: !self.is_initialized(), check }
+                .into();
         let message = FromStation::Record { session, report };
         self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));
     }

@@ -211,7 +211,14 @@ fn a_new_generation_counts_its_own_effects() {
 
 fn copy(station: &mut Station<()>, other: u32, start: StartId, includes: &[u32]) {
     let (from, includes) = (SessionId::default(), includes.iter().copied().collect());
-    let page = PeerStationMessage::Page { start, includes, from, records: Vec::new(), next: None };
+    let page = PeerStationMessage::Page {
+        start,
+        includes,
+        is_initialized: true,
+        from,
+        records: Vec::new(),
+        next: None,
+    };
     send(station, ms(0), HostRequest::FromStation(other, page.into()));
 }
 
@@ -272,4 +279,39 @@ fn a_grant_that_is_copied_shuts_earlier_generations_out_and_grants_nothing() {
     let (mut record, generation) = (marked_at(5).records[&SESSION].clone(), Term::FIRST_GENERATION + 9);
     record.merge(SESSION, StationRecord { generation, ..record.clone() });
     assert!(!record.note(SESSION, rank(Term(0), 6)) && !record.note(SESSION, rank(generation, 6)));
+}
+
+/// R901.
+#[test]
+fn a_station_on_a_mount_point_makes_no_other_current_and_answers_for_no_close() {
+    let (mut bare, mut other) = (Station::new(StartId(2), []), marked_at(5));
+    bare.handle(ms(0), StationInput::Initialization(Initialization::None));
+    bare.handle(ms(0), StationInput::Site { own: 2, listed: [1, 2].into(), revoked: [].into() });
+    other.handle(ms(0), site(&[1, 2]));
+    copy(&mut bare, 1, StartId(2), &[1]);
+    for is_initialized in [false, true] {
+        let ask = PeerStationMessage::Ask(SessionId::default(), StartId(1));
+        let answer = send(&mut bare, ms(0), HostRequest::FromStation(1, ask.into())).pop();
+        let Some(StationAction::Send { message: FromStation::ForStation(1, page), .. }) = answer else {
+            panic!()
+        };
+        send(&mut other, ms(0), HostRequest::FromStation(2, page));
+        let facts = crate::Facts { end: crate::End::Discarded, ..<_>::default() };
+        bare.handle(
+            ms(0),
+            StationInput::Operator {
+                from: (),
+                request: StationRequest::Record(vec![(SessionId([8; 16]), facts)]),
+            },
+        );
+        let is_answered = poll(&mut bare, ms(0))
+            .iter()
+            .chain(&sync(&mut bare))
+            .any(|it| matches!(it, StationAction::Answer { .. }));
+        assert_eq!(
+            [notes(&mut other, rank(Term(0), 6)), bare.has_copied(1), is_answered],
+            [is_initialized; 3]
+        );
+        bare.handle(ms(0), StationInput::Initialization(Initialization::Done));
+    }
 }

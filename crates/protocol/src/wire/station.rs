@@ -70,6 +70,8 @@ pub enum PeerStationMessage {
         start: StartId,
         /// The stations whose records the sender's include.
         includes: BTreeSet<u32>,
+        /// If not, the sender may have more on a disk that is not mounted.
+        is_initialized: bool,
         from: SessionId,
         records: Vec<(SessionId, StationRecord)>,
         next: Option<SessionId>,
@@ -92,6 +94,8 @@ pub enum FromStation {
 pub struct StationReport {
     pub record: StationRecord,
     pub start: StartId,
+    /// See [`Initialization::None`](crate::Initialization::None).
+    pub refuses_refills: bool,
     /// See [`HostRequest::Check`].
     pub check: Option<u64>,
 }
@@ -175,7 +179,7 @@ pub struct StartId(pub u64);
 /// How far the lack of a record shows that there is no such session. A station cannot tell whether its disk is old.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Coverage {
-    /// It has run since before its site's first session.
+    /// It has run since an operator said that its site had had no session.
     Whole,
     /// It knows the sessions of these processes, which have listed theirs since it started.
     Of(BTreeSet<ProcessId>),

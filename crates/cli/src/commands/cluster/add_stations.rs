@@ -74,7 +74,7 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
         ));
     }
 
-    let silent = operator.await_stations(&new, args.wait);
+    let silent = operator.init_new_stations(&new, args.wait);
     new.retain(|station| silent.iter().all(|it| it.site != station.site));
     let advice = format!(
         "These do not answer, so their sites are left as they are: {}. Start them, and repeat the command",
@@ -82,25 +82,25 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
     );
     let (adds_any, mut verdict) = (!new.is_empty(), exit::verdict(false));
     if silent.is_empty() {
-        verdict = list_stations(out, key_path, &mut operator, new)?;
+        verdict = list_stations(out, key_path, &mut operator, &new)?;
     } else if adds_any {
-        list_stations(out, key_path, &mut operator, new)?;
+        list_stations(out, key_path, &mut operator, &new)?;
         eprintln!("{advice}");
     } else {
         out.print(json!({ "silent_stations": silent }), &advice);
     }
-    let Some(mut reopening) = reopening else { return Ok(verdict) };
     if adds_any {
-        reopen(&mut operator, REOPENING_TIME, &mut reopening)?;
+        reopening.iter_mut().try_for_each(|it| reopen(&mut operator, REOPENING_TIME, it))?;
+        operator.await_readiness(&new);
     }
-    Ok(if report(out, reopening) { verdict } else { exit::verdict(false) })
+    Ok(if reopening.is_none_or(|it| report(out, it)) { verdict } else { exit::verdict(false) })
 }
 
 fn list_stations(
     out: &OperatorArgs,
     key: Option<&Path>,
     operator: &mut Operator,
-    new: Vec<StationId>,
+    new: &[StationId],
 ) -> Result<ExitCode> {
     // Another operator may have made a change during the wait.
     catch_up(operator)?;

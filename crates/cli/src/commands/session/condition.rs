@@ -55,7 +55,7 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             "`statite cluster add-stations`, since its site has no station".into()
         }
         Some(State::Unnoted(stations)) => {
-            format!("{} to answer, since nothing is shown until a station has noted it", named(stations))
+            format!("{} to answer, since nothing is shown until a station has noted it. `statite status` says what each needs", named(stations))
         }
         Some(State::AwaitsHosts { ahead, .. }) => {
             format!(

@@ -233,7 +233,7 @@ fn grants_count_only_once_every_station_has_confirmed_that_none_has_restarted_si
     assert!(!site.review(5000, false));
     let is_confirmed = [(1, 0), (2, 1), (2, 1), (1, 0)].map(|(number, start)| {
         let (record, start, check) = (granted(RECOVERY), StartId(start), site.stations.check);
-        site.hear_report(id(number), StationReport { record, start, check });
+        site.hear_report(id(number), StationReport { record, start, check, ..<_>::default() });
         site.review(5000, false)
     });
     assert_eq!(is_confirmed, [false, false, false, true]);
