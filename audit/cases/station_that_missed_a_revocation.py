@@ -3,7 +3,7 @@ for seconds, so all that the revoked one had noted is at the third."""
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 
 def power_cut(is_down_meanwhile):
@@ -23,7 +23,6 @@ def power_cut(is_down_meanwhile):
 
 
 @case("R1223", seconds=30)
-@expected_to_fail("no disk was harmed, and the session waits for an operator")
 def until_the_power_cut():
     power_cut(is_down_meanwhile=True)
 

@@ -1,6 +1,7 @@
 //! Stores the configuration that hosts have sent. With only an old cluster file, a station that restarts might look for
 //! them by orbits or addresses that no longer hold.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
@@ -22,6 +23,11 @@ pub(crate) fn recall(directory: &Directory, cluster: &Cluster) -> Cluster {
         tracing::warn!(%problem, "ignored the stored configuration");
     }
     cluster.newest()
+}
+
+/// The numbers of a site's revoked stations.
+pub(crate) fn revoked_at(cluster: &Cluster, site: SiteName) -> BTreeSet<u32> {
+    cluster.file.revoked.stations.iter().filter(|it| it.site == site).map(|it| it.number).collect()
 }
 
 /// A credential is replaced whenever the key is, and a cluster file is not. So if the configuration lacks the credential's

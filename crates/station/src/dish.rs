@@ -12,6 +12,7 @@ use statite_protocol::{Initialization, StationAction, StationInput, wire};
 use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
+use crate::configuration::revoked_at;
 use crate::error::StationError;
 use crate::retirement::RetirementNotices;
 use crate::witness::{Sender, Witness};
@@ -76,11 +77,10 @@ impl Dish {
 
     fn site(&self) -> StationInput<Sender> {
         let listed = self.cluster.file.stations_at(self.id.site);
-        let revoked = self.cluster.file.revoked.stations.iter().filter(|it| it.site == self.id.site);
         StationInput::Site {
             own: self.id.number,
             listed: listed.map(|it| it.number).collect(),
-            revoked: revoked.map(|it| it.number).collect(),
+            revoked: revoked_at(&self.cluster, self.id.site),
         }
     }
 

@@ -54,7 +54,7 @@ impl Station {
     ) -> Result<(), StationError> {
         let directory = Directory::claim(directory, id_of(credential)?, &cluster.file)?;
         if !directory.was_used {
-            records::open(&directory)?;
+            records::open(&directory, &<_>::default())?;
             directory.mark()?;
         }
         let is_site_new = is_site_new && !directory.was_used;
@@ -72,7 +72,7 @@ impl Station {
         let cluster = configuration::recall(&directory, &cluster);
         let cluster = configuration::learn_issuer(&directory, cluster, &credential, id.site, settings.bind);
         cluster.file.trust().check(&credential)?;
-        let (records, file) = records::open(&directory)?;
+        let (records, file) = records::open(&directory, &configuration::revoked_at(&cluster, id.site))?;
         directory.mark()?;
 
         let dish = Dish::bind(id, &cluster, &credential, settings.bind)?;

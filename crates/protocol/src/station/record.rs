@@ -24,6 +24,8 @@ pub struct StationRecord {
     /// earlier station lists it.
     pub is_relied_on: bool,
     pub facts: Facts,
+    /// The revoked stations that a refill has taken out of `stations`.
+    pub revoked: BTreeSet<u32>,
 }
 
 impl StationRecord {
@@ -38,10 +40,16 @@ impl StationRecord {
         self.is_relied_on || !self.stations.is_empty()
     }
 
+    /// Whether its mark covers all that this revoked station had noted.
+    pub fn makes_up_for(&self, station: u32) -> bool {
+        self.revoked.contains(&station) && !self.stations.contains(&station)
+    }
+
     /// For a record of which a later version may have been lost. Its mark still refuses a shorter log.
     pub fn require_refill(&mut self) {
         self.is_relied_on = false;
         self.stations.clear();
+        self.revoked.clear();
     }
 
     /// Takes in another station's record. That makes nothing whole, since this station may have noted more.
@@ -76,6 +84,7 @@ impl StationRecord {
                 self.facts.merge(facts);
                 if self.takes_notes_of(rank.generation) {
                     self.stations = &(&self.stations | &stations) - &revoked;
+                    self.revoked.extend(revoked);
                     self.apply(
                         session,
                         HostRequest::Note { rank, last_effect, known, stations, is_relied_on },
