@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Node;
 use super::replica::Replica;
 use crate::wire::{FromStation, HostRequest, PeerBody, StationReport, ToStation};
-use crate::{Action, End, HostId, SessionId, StationId, StationList, Time};
+use crate::{Action, End, HostId, SessionId, SiteName, StationId, StationList, Time};
 
 /// How long a host is passed a station's answers after it last asked.
 const RELAY_LIFE: Duration = Duration::from_secs(2);
@@ -50,6 +50,12 @@ impl Node {
         self.on_record(now, session, from, report, None);
     }
 
+    /// `None` unless this host has the session's log.
+    pub(super) fn site_of(&self, session: SessionId) -> Option<SiteName> {
+        let joined = self.replicas.get(&session).map(|it| it.member.consensus.spec.site);
+        joined.or_else(|| self.recovered_replicas.get(&session).map(|it| it.metadata.spec.site))
+    }
+
     /// Takes a station's answer, which has come directly or through `relay`.
     pub(super) fn on_record(
         &mut self,
@@ -59,6 +65,9 @@ impl Node {
         report: StationReport,
         relay: Option<HostId>,
     ) {
+        if self.site_of(session) != Some(from.site) {
+            return;
+        }
         if report.record.facts.end == End::Discarded && self.identity(session).is_some() {
             self.discarded.insert(session);
         }
