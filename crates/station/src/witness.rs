@@ -249,7 +249,7 @@ impl Witness {
     }
 
     fn now(&self) -> Time {
-        Time::at(self.origin.elapsed())
+        Time::at(self.origin.elapsed() + statite_net::time_suspended())
     }
 }
 
