@@ -92,6 +92,8 @@ impl Stations {
         let (crew, end) = (consensus.crew(), consensus.committed_position());
         let may_note = crew.is_confirmed() && end.index >= self.inherited && end > consensus.spec.start();
         self.committed = may_note.then_some(Rank { generation: crew.confirmed, end });
+        // Turns and a creation wait for the first note, even with no client.
+        self.ranks.wanted = self.ranks.wanted.or(self.committed);
         for link in self.links.values_mut() {
             let marks = [link.highest_mark, link.record.as_ref().and_then(|it| it.mark)];
             link.shows_loss = marks.into_iter().flatten().any(|mark| crew.has_lost_mark(mark));

@@ -597,3 +597,15 @@ fn a_power_cut_needs_nobody_once_a_source_has_heard_of_a_revocation() {
     stage.cut_power();
     expect_reopening(&mut stage);
 }
+
+/// T1364.
+#[test]
+fn a_source_without_clients_does_not_wait_for_good_for_a_dead_station() {
+    let mut stage = Stage::without_clients();
+    stage.kill_station(1);
+    stage.run(600);
+    stage.kill(0);
+    stage.run(2000);
+    let source = stage.source().unwrap();
+    assert!(stage.status(source).unwrap().is_noted);
+}
