@@ -15,6 +15,7 @@ A station no longer remembers that it is current. It remembers whose records it 
 It copies a new station as soon as that one speaks, which is before `add-stations` lists it, so adding one causes no pause.
 
 The same mistake had another form. Any station's records were enough, so an old station and a new, empty one made each other current while the one with a close was down. A page now says which stations its sender has copied.
+The model `replicas` then found a third form: a station copies a new one, that copies a third, and the third is revoked. So a station that has not copied a revoked one copies the others again.
 
 ## Cost
 A station that `cluster apply` lists before it has ever run stops its site until it starts or is revoked.

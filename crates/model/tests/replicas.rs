@@ -55,13 +55,13 @@ fn a_grant_or_a_close_counts_only_if_no_station_has_restarted_since_it_had_it() 
     needs_rule(Bounds { old_disks: 1, silences: 2, ..rollback() }, Flaw::NoSecondPass);
 }
 
+/// With `rollback()` and an old disk in place of the empty one, the search finds R1365 after 8 million states.
 #[test]
-fn the_rules_hold_while_a_station_is_replaced_and_a_disk_fails() {
-    for bounds in [rollback(), close()] {
-        let bounds = Bounds { revocations: 1, additions: 1, ..bounds };
-        holds(Bounds { empty_disks: 1, ..bounds });
-        holds(Bounds { old_disks: 1, ..bounds });
-    }
+fn a_revocation_makes_no_station_current_with_what_it_copied_before() {
+    needs_rule(
+        Bounds { revocations: 1, additions: 1, empty_disks: 1, ..close() },
+        Flaw::RevocationMakesCurrent,
+    );
 }
 
 #[test]

@@ -7,6 +7,7 @@ use crate::{require, spend};
 impl World {
     pub(super) fn after(mut self, flaw: Option<Flaw>, step: Step) -> Option<Self> {
         require(self.undone == 0)?;
+        let known = self.stations.map(|it| it.disk.configuration.revoked);
         match step {
             Step::Turn { crew } => {
                 self.serving(crew)?;
@@ -94,6 +95,14 @@ impl World {
             Step::Mount(station) => {
                 let disk = self.stations[station].unmounted.take()?;
                 self.restart(flaw, station, disk)?;
+            }
+        }
+        // `Site::follow_list`.
+        for (number, station) in self.stations.iter_mut().enumerate() {
+            if station.disk.configuration.revoked & !(known[number] | station.copied) != 0
+                && flaw != Some(Flaw::RevocationMakesCurrent)
+            {
+                station.copied &= 1 << number;
             }
         }
         Some(self)
@@ -194,6 +203,7 @@ impl World {
 
     /// `Stations::await_checks` and `Stations::marks`.
     fn confirm(&mut self, flaw: Option<Flaw>, crew: usize) -> Option<()> {
+        require(self.crews[crew].phase == Phase::Recovering)?;
         let listed = self.crews[crew].configuration.listed();
         require(listed & !self.granted == 0 && members(listed).all(|it| self.answers(it)))?;
         let whole =

@@ -39,6 +39,10 @@ struct Copying {
 
 impl Site {
     pub fn follow_list(&mut self, own: u32, listed: BTreeSet<u32>, revoked: BTreeSet<u32>) {
+        // Another station may have copied the revoked one only since it was copied itself.
+        if self.lacking(&revoked).next().is_some() {
+            (self.copyings, self.copied, self.copied_for) = Default::default();
+        }
         self.copyings.retain(|other, _| !revoked.contains(other));
         (self.own, self.revoked) = (Some(own), revoked);
         listed.iter().for_each(|&other| self.begin_copying(other));

@@ -127,6 +127,7 @@ fn an_operators_answer_waits_for_the_last_write_that_it_shows() {
 fn a_site_is_new_only_once_every_host_in_reach_has_listed_its_sessions_from_the_start() {
     let (mut station, second) = (Station::new(StartId(1), []), ProcessId { host: HostId(1), ..HOST });
     station.handle(ms(0), StationInput::Initialization(Initialization::None));
+    station.handle(ms(0), StationInput::Site { own: 1, listed: [1].into(), revoked: [].into() });
     station.handle(ms(0), StationInput::InReach(vec![(HOST, ()), (second, ())]));
     announce(&mut station);
     list(&mut station, nothing());

@@ -315,3 +315,14 @@ fn a_station_on_a_mount_point_makes_no_other_current_and_answers_for_no_close() 
         bare.handle(ms(0), StationInput::Initialization(Initialization::Done));
     }
 }
+
+#[test]
+fn a_station_that_has_not_copied_a_revoked_one_copies_the_others_again() {
+    let (mut station, rank) = (marked_at(5), rank(Term(0), 6));
+    station.handle(ms(0), site(&[1, 2, 3]));
+    copy(&mut station, 3, StartId(1), &[3]);
+    station.handle(ms(0), StationInput::Site { own: 1, listed: [1, 3].into(), revoked: [2].into() });
+    assert!(!notes(&mut station, rank));
+    copy(&mut station, 3, StartId(1), &[3]);
+    assert!(notes(&mut station, rank));
+}

@@ -609,3 +609,21 @@ fn a_source_without_clients_does_not_wait_for_good_for_a_dead_station() {
     let source = stage.source().unwrap();
     assert!(stage.status(source).unwrap().is_noted);
 }
+
+/// R1365, which is open.
+#[test]
+#[should_panic = "the rollback went unseen"]
+fn a_recovery_waits_for_a_revoked_station_that_no_record_lists() {
+    let mut stage = Stage::serving();
+    stage.kill_station(1);
+    let before_the_addition = stage.station_disks();
+    stage.add_station();
+    stage.run(3000);
+    let old = serve_and_leave(&mut stage);
+    stage.restart_with_disks(old);
+    stage.run(20);
+    stage.revoke_station(2);
+    stage.restart_stations_with(before_the_addition);
+    stage.run(6000);
+    assert_ne!(stage.state(), Some(State::Serving), "the rollback went unseen");
+}
