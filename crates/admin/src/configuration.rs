@@ -71,27 +71,12 @@ impl Operator {
             return Vec::new();
         }
         let stations = Vec::from_iter(self.cluster.file.stations());
-        self.await_stations_that(&stations, CATCHING_UP_TIME, |it| !it.is_spreading)
+        self.await_info(&stations, CATCHING_UP_TIME, &StationCall::Info, |it| !it.is_spreading)
     }
 
     /// Returns those that have not answered in time.
     pub fn await_stations(&mut self, stations: &[StationId], time: Duration) -> Vec<StationId> {
-        self.await_stations_that(stations, time, |_| true)
-    }
-
-    fn await_stations_that(
-        &mut self,
-        stations: &[StationId],
-        time: Duration,
-        is_ready: fn(StationInfo) -> bool,
-    ) -> Vec<StationId> {
-        let mut silent = stations.to_vec();
-        self.within(time, |operator| {
-            let mut infos = operator.info_of_stations(&silent).into_iter();
-            silent.retain(|_| !infos.next().is_some_and(|it| it.is_ok_and(is_ready)));
-            silent.is_empty().then_some(())
-        });
-        silent
+        self.await_info(stations, time, &StationCall::Info, |_| true)
     }
 
     /// `hosts` must have been asked for their [info](Self::info_of).

@@ -10,10 +10,11 @@ use statite_cluster::Cluster;
 use statite_net::{
     CellId, Credential, Event, Invalid, Lane, Peer, ProcessId, Rejection, StationId, Waker, wait_any,
 };
-use statite_protocol::{StationAction, StationInput, wire};
+use statite_protocol::{Initialization, StationAction, StationInput, wire};
 use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
+use crate::configuration::revoked_at;
 use crate::error::StationError;
 use crate::retirement::RetirementNotices;
 use crate::witness::{Sender, Witness};
@@ -78,11 +79,10 @@ impl Dish {
 
     fn site(&self) -> StationInput<Sender> {
         let listed = self.cluster.file.stations_at(self.id.site);
-        let revoked = self.cluster.file.revoked.stations.iter().filter(|it| it.site == self.id.site);
         StationInput::Site {
             own: self.id.number,
             listed: listed.map(|it| it.number).collect(),
-            revoked: revoked.map(|it| it.number).collect(),
+            revoked: revoked_at(&self.cluster, self.id.site),
         }
     }
 
@@ -121,6 +121,10 @@ impl Dish {
                     StationCall::HasCopied(other) => {
                         self.reply(from, StationReply::HasCopied(witness.has_copied(other)));
                         None
+                    }
+                    StationCall::Init => {
+                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
+                        Some(StationInput::Initialization(Initialization::Done))
                     }
                     StationCall::Info => {
                         self.reply(from, StationReply::Info(self.info(witness, from.process)));
@@ -171,6 +175,8 @@ impl Dish {
             certificate: self.credential.certificate().bytes().to_vec(),
             sessions: witness.sessions() as u64,
             is_disk_stalled: witness.is_disk_stalled(),
+            is_initialized: *witness.stored_initialization.lock() != Initialization::None,
+            readiness: witness.readiness(),
             is_duplicated: false,
             has_kept_damage: witness.has_kept_damage(),
         }

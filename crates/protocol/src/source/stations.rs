@@ -95,6 +95,8 @@ impl Stations {
         let (crew, end) = (consensus.crew(), consensus.committed_position());
         let may_note = crew.is_confirmed() && end.index >= self.inherited && end > consensus.spec.start();
         self.committed = may_note.then_some(Rank { generation: crew.confirmed, end });
+        // Turns and a creation wait for the first note, even with no client.
+        self.ranks.wanted = self.ranks.wanted.or(self.committed);
         for link in self.links.values_mut() {
             let marks = [link.highest_mark, link.record.as_ref().and_then(|it| it.mark)];
             link.shows_loss = marks.into_iter().flatten().any(|mark| crew.has_lost_mark(mark));
@@ -221,7 +223,8 @@ impl Stations {
         let is_unanswered = self.links.values().all(|link| !link.unanswered_for(ctx.now).is_zero());
         let mut due = Vec::new();
         for (&number, link) in &self.links {
-            let is_untold = |it: &StationRecord| self.relied_on.contains(&number) && !it.is_relied_on;
+            let is_untold =
+                |it: &StationRecord| self.relied_on.contains(&number) && it.is_whole() && !it.is_relied_on;
             let is_urgent = match (&link.record, self.committed) {
                 (None, _) if self.ranks.noted.is_none() => true,
                 (_, None) => false,
@@ -229,7 +232,7 @@ impl Stations {
                     is_awaited
                         || is_unanswered
                         || self.late_grant(link).is_some()
-                        || link.needs_refill_since.is_some()
+                        || (link.needs_refill_since.is_some() && !link.refuses_refills)
                         || self.holds_up_a_refill(link)
                         || record.as_ref().is_some_and(is_untold)
                 }
