@@ -6,9 +6,7 @@ use std::time::Duration;
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp, TooFew};
 use statite_net::{CellId, Certificate, HostAddress, ProcessId, StationId};
 
-use super::{
-    Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, StationInfo, Survey, done,
-};
+use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, Survey, done};
 
 const CATCHING_UP_TIME: Duration = Duration::from_secs(2);
 
