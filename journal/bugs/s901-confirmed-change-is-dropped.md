@@ -26,6 +26,6 @@ By reading, and not reproduced:
 With one host of three down, `apply` and `revoke` exit with 1 unless a station answers. A change of the layout and `retire` are then refused while any station is silent.
 
 ## Tests
-The four histories of `retirement_out_of_reach` have no station, so their set-ups now expect status 1.
+The four histories of `retirement_out_of_reach` have no station, so their set-ups now expect status 1. So do the first two of `emptied_host_in_a_majority`, and its third has stations.
 `audit/cases/run S901`. The first `apply` of `station_keeps_a_change_to_itself` would now be refused. So all three hosts take it, and two return on old disks. The demand is the same.
 `confirmed_change_is_dropped` repeats its command with the stations that it asks for, or else it would end before its demand.
