@@ -152,6 +152,8 @@ impl Bases {
     ) {
         self.ask(ctx, Fetch { session: ctx.session, donor, base, urgency });
         self.bytes_left = None;
+        // It has been told to wait since, so those failures say nothing of now.
+        self.failing.take_if(|(_, last)| ctx.now.since(*last) > 10 * RETRY_AFTER);
         ctx.notice(Notice::Seeding { donor, within: urgency.within });
     }
 
