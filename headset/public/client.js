@@ -5,6 +5,7 @@ const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
+const PART_CONFIRM_MS = 500;
 const MAX_PAYLOAD = 65536;
 const PART = 2n ** 64n - 1n;
 const INPUT_OVERHEAD = 32;
@@ -194,10 +195,13 @@ export class Session {
             this.beginWaitAtSilence();
             this.awaitsMessage = true;
         }
-        if (now - this.remindedAt >= REFUSE_MS) {
-            this.remindedAt = now;
-            this.control({ type: "confirm", through: this.position.outputs });
-        }
+        this.remind(now, REFUSE_MS);
+    }
+    remind(now, everyMs) {
+        if (now - this.remindedAt < everyMs)
+            return;
+        this.remindedAt = now;
+        this.control({ type: "confirm", through: this.position.outputs });
     }
     allowLongerSilence() {
         if (this.stage !== "served")
@@ -357,8 +361,10 @@ export class Session {
     }
     onOutput(frame) {
         const head = new DataView(frame);
-        if (head.getBigUint64(0) === PART)
-            return void this.parts.push(new Uint8Array(frame, 8));
+        if (head.getBigUint64(0) === PART) {
+            this.parts.push(new Uint8Array(frame, 8));
+            return this.remind(performance.now(), PART_CONFIRM_MS);
+        }
         const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
         this.stage = "delivering";
         this.position.outputs = Number(head.getBigUint64(0));

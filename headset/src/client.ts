@@ -12,6 +12,8 @@ const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
+/** A close does not wait for a client that has been silent for 2 s. */
+const PART_CONFIRM_MS = 500;
 const MAX_PAYLOAD = 65536;
 /** In place of an output's number, it marks a part of the next output. */
 const PART = 2n ** 64n - 1n;
@@ -306,10 +308,14 @@ export class Session {
       this.awaitsMessage = true;
     }
     // The terminal's pings wait behind the output too, and it hangs up on a client that says nothing.
-    if (now - this.remindedAt >= REFUSE_MS) {
-      this.remindedAt = now;
-      this.control({ type: "confirm", through: this.position.outputs });
-    }
+    this.remind(now, REFUSE_MS);
+  }
+
+  /** Repeats the last confirmation, which shows that this client is still taking an output. */
+  private remind(now: number, everyMs: number): void {
+    if (now - this.remindedAt < everyMs) return;
+    this.remindedAt = now;
+    this.control({ type: "confirm", through: this.position.outputs });
   }
 
   /** A connection is being left for its silence. If that hid its first output, the next one needs more time for it. */
@@ -477,7 +483,10 @@ export class Session {
 
   private onOutput(frame: ArrayBuffer): void {
     const head = new DataView(frame);
-    if (head.getBigUint64(0) === PART) return void this.parts.push(new Uint8Array(frame, 8));
+    if (head.getBigUint64(0) === PART) {
+      this.parts.push(new Uint8Array(frame, 8));
+      return this.remind(performance.now(), PART_CONFIRM_MS);
+    }
     const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
     this.stage = "delivering";
     this.position.outputs = Number(head.getBigUint64(0));

@@ -244,8 +244,15 @@ impl Bridge {
         let message = match event {
             ClientEvent::Output { number, payload } => {
                 self.digest = self.digest.chain(&payload);
-                messages::output(number, self.digest, &payload, self.output_parts)
-                    .try_for_each(|it| self.write(it))?;
+                for (place, frame) in
+                    messages::output(number, self.digest, &payload, self.output_parts).enumerate()
+                {
+                    // A headset that is taking parts has nothing new to confirm, and must not seem silent.
+                    if place > 0 {
+                        self.ping()?;
+                    }
+                    self.write(frame)?;
+                }
                 self.arrivals.on_written(number, Instant::now());
                 return self.ping_if_due();
             }

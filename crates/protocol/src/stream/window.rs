@@ -58,7 +58,9 @@ impl SendWindow {
         let most_outstanding = 2 * self.by_loss - LEAST_AFTER_LOSS;
         match self.by_delay {
             LEAST_BYTES if on_the_link >= LEAST_BYTES => Restraint::Starved,
-            bytes if on_the_link >= bytes.min(self.by_loss) || outstanding >= most_outstanding => Restraint::HeldBack,
+            bytes if on_the_link >= bytes.min(self.by_loss) || outstanding >= most_outstanding => {
+                Restraint::HeldBack
+            }
             _ => Restraint::None,
         }
     }
