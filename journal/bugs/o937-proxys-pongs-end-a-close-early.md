@@ -22,7 +22,7 @@ Also considered: end the connection with `unavailable`, and take the next `open`
 
 ## Cost
 A close waits for each headset's last confirmation. If that never comes, it waits for 5 s, or 38 s while an older one is repeated, and then for the closing handshake.
-A peer that answers the last ping, and neither answers the Close frame nor hangs up, holds it up for 10 minutes.
+A peer that answers the last ping, and neither answers the Close frame nor hangs up, holds it up for as long as its unconfirmed outputs take at 16 kbit/s, and at most 10 minutes (T1442).
 
 ## Tests
 `audit/cases/run proxys_pongs_end_a_close_early heartbeat_ends_a_download`, and those in `arrivals.rs`. `and_the_proxy_answers_the_close_frame` shows what is left, and is expected to fail.

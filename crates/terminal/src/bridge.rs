@@ -35,7 +35,8 @@ const _: () = assert!(ALIVE_INTERVAL.as_micros() < AWAY_AFTER.as_micros());
 const PING_AFTER_BYTES: usize = 32 << 10;
 /// The payload of the ping between a final refusal and the Close frame.
 const LAST_PING: &[u8] = b"the last";
-/// How long a proxy that has answered that ping gets to pass on what it has buffered.
+/// A proxy that has answered that ping gets the time to pass on the unconfirmed outputs at 16 kbit/s, up to a limit.
+const PROXY_TIME_PER_BYTE: Duration = Duration::from_micros(500);
 const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
 /// A headset with a backlog must not keep the others of its loop waiting.
 const MESSAGES_PER_TICK: usize = 256;
@@ -217,7 +218,10 @@ impl Bridge {
 
     fn on_pong(&mut self, echo: &[u8], now: Instant) {
         match self.arrivals.on_pong(echo) {
-            Some(LAST_PING) => self.closes_by = self.closes_by.and(Some(now + PROXY_DRAINS_WITHIN)),
+            Some(LAST_PING) => {
+                let needed = AWAY_AFTER + PROXY_TIME_PER_BYTE.mul_f64(self.driver.unconfirmed_bytes() as f64);
+                self.closes_by = self.closes_by.and(Some(now + needed.min(PROXY_DRAINS_WITHIN)));
+            }
             Some(answer) if *answer == self.ping_payload() => self.driver.displace(),
             _ => {}
         }
