@@ -36,14 +36,12 @@ def downwards():
     demand(has_all, f"the outputs did not come: {client}")
 
 
-@case("T12", seconds=20)
-@advisory("a stall of a busy machine counts as a fault")
+@case("T12", seconds=20, cores=3)
 def with_inputs_that_take_half_a_second_each():
     upload(1, 2, 65536)
 
 
-@case("T12", seconds=20)
-@advisory("a stall of a busy machine counts as a fault")
+@case("T12", seconds=20, cores=3)
 def with_outputs_that_take_half_a_second_each():
     cluster = Cluster(has_network=True)
     _, client = cluster.serve("turbine", apps.probe())

@@ -51,7 +51,7 @@ carry less than it did: [T15](t15-window-shrinks-on-a-longer-path.md).
 The pause was compared only on an overloaded machine, with debug builds at the reference rate. Over 33 handovers each, its median was 13 ms before and 15 ms after, and its p95 63 ms and 40 ms.
 
 ## Tests
-In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each`, its twin for outputs, and `a_backlog_of_payloads_that_take_half_a_second_each_is_refused_only_after_a_fault` have the large payloads. Only the last, in virtual time, decides CI.
+In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each`, its twin for outputs, and `a_backlog_of_payloads_that_take_half_a_second_each_is_refused_only_after_a_fault` have the large payloads.
 
 `a_burst_fills_a_link_without_delaying_hellos_as_a_fault_would` runs in virtual time, and fails with a fixed window. `a_client_takes_both_windows_to_the_next_source` and `a_new_source_sends_as_much_at_once_as_the_last_one_did` have the handover.
 The route under loss is `a_lossy_link_gets_no_longer_a_queue`, which failed without its fix. The other routes are `a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage` and `a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees`.
