@@ -59,7 +59,7 @@ class Stations:
         return self.cluster.ground_ip, FIRST_PORT + self.names.index(name)
 
     def init(self, name: str, *flags: str) -> None:
-        words = [self.file(name, "credential"), "--cluster", self.file(name, "toml"), *self.flags.get(name, ())]
+        words: list[str | Path] = [self.file(name, "credential"), "--cluster", self.file(name, "toml"), *self.flags.get(name, ())]
         # Earlier builds lack the option. Any other failure shows when the station starts.
         subprocess.run([machine.statite(), "station", *words, "--init", *flags], capture_output=True, check=False)
 

@@ -115,8 +115,8 @@ impl World {
     /// Whether any has it in its configuration, and whether any has it in its record.
     pub(super) fn founders_knowledge_of_the_addition(&self) -> [u8; 2] {
         [
-            self.on_disks(FOUNDERS, |it| it.configuration.added),
-            self.on_disks(FOUNDERS, |it| it.stations & ADDED),
+            self.on_disks(FOUNDERS & self.configuration.listed(), |it| it.configuration.added),
+            self.on_disks(FOUNDERS & self.configuration.listed(), |it| it.stations & ADDED),
         ]
     }
 
