@@ -10,7 +10,7 @@ def revoke(output):
     cluster.operate("session", "list")
     with open(output, "w") as log:
         command = [machine.statite(), "cluster", "revoke", "host", "3", "--cluster", cluster.file]
-        status = subprocess.run(command, stdout=log, stderr=log).returncode
+        status = subprocess.run(command, stdout=log, stderr=log, check=False).returncode
     versions = changes.versions(cluster, [0, 1, 2])
     demand(status != 2 or max(versions) == 1, f"it exited with 2, and the revocation is in force: versions {versions}")
 

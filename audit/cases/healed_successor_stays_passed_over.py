@@ -17,7 +17,7 @@ def hand_over(has_a_fault):
     windows = [(-10, SETS_AT_S)] * 4 + [(-10, 400)]
     cluster = Cluster(5, sky_of(windows), has_network=True, start=False)
     cluster.start(0, 1, 2, 3, "t0")
-    session, client = cluster.serve("notes", apps.notes(8))
+    _, client = cluster.serve("notes", apps.notes(8))
     client.stream(20, apps.note("a note"))
     links = [(FIRST_HOST + one, FIRST_HOST + other) for one, other in itertools.permutations(cluster.hosts, 2)]
     if has_a_fault:

@@ -22,7 +22,7 @@ def revoke_both(at_once):
     # Each command's checks then take longer than the gap between their starts.
     cluster.network.impose([(FIRST_HOST + host, FIRST_STATION + n) for host in cluster.hosts for n in (0, 1)], hold_s=0.4)
     commands = []
-    for name, file in zip(stations.names, (cluster.file, changes.other_operator(cluster, "other"))):
+    for name, file in zip(stations.names, (cluster.file, changes.other_operator(cluster, "other")), strict=True):
         commands.append(cluster.operate_in_background("cluster", "revoke", "station", name, file=file))
         if not at_once:
             commands[-1].wait()
