@@ -35,3 +35,4 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 - H906's `with_the_default_turn_time` failed once on two crowded cores, where each collection took about 10 s.
 - Not yet tried: a repeat that was answered 429 once held the first request's 201 back for 39 s.
 - The model still accepts a loss without a bound, and `Grant::accepts_loss` is now true only in tests.
+- On overloaded cores three of the lab's tests failed after both stations began to note, one with a refusal. They were not traced.

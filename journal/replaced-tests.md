@@ -139,3 +139,7 @@ Nobody else has checked these:
 - `every_base_is_corrupt:on_every_host` demands `suspended` in place of the final `lost`, and an ending after a close.
 - Seven set-ups in `host_misses_a_retirement` and `retirement_out_of_reach` expect a retirement that is not confirmed.
 - `commands_ignore_a_full_output` accepts status 1 as well as 2.
+- Draw 189 has left T6's `refused_for_good` for a case that is expected to fail. It had passed by chance, and fails on about one seed in three.
+- Two set-ups in `emptied_host_in_a_majority` expect a change that is not confirmed, and the third has stations.
+- The harness and the lab run `station --init` on a directory that does not exist.
+- The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.

@@ -7,7 +7,10 @@ One round's writes of all sessions form one batch, which has to fit in a segment
 
 ## Fix
 The store splits such a batch by session. Each session's writes still survive together or not at all, and the ticket is reported after the last.
-A source now stops running turns at 16 MiB of unsynced log, as a follower stops taking entries. Before, a large `log_cache_kib` raised that limit, so one session could have filled a batch. With the default settings the limit was up to 18 MiB.
+A source now stops running turns at 32 MiB of unsynced log, however large `log_cache_kib` is. Before, one session could have filled a batch.
+
+## Cost
+None with the default settings, which stop it at 18 MiB.
 
 ## Test
 `a_batch_that_is_oversized_only_with_all_its_sessions_is_written` in `store/tests/log/stories.rs`.

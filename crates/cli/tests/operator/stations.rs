@@ -41,6 +41,7 @@ impl Fleet {
         let names = Vec::from_iter(self.stations.drain(..).map(|(name, _)| name));
         for name in &names[..count] {
             fs::remove_dir_all(self.path(&format!("{name}.data"))).unwrap();
+            self.text(&format!("station {name}.credential --cluster {INSTALLED} --init"));
         }
         self.start_stations();
         (0..HOSTS).for_each(|host| self.restart(host));

@@ -30,7 +30,9 @@ impl Consensus {
     /// Whether too much of the log is waiting for a sync or a commit to let it out of memory.
     pub fn is_backed_up(&self, ctx: &Context) -> bool {
         self.log().recent_bytes > ctx.host.settings.log_cache_bytes + UNSYNCED_LIMIT
-            || self.is_disk_behind(ctx)
+            // However large the cache is, one session's writes must fit in one of the store's batches.
+            || self.unsynced_bytes > 2 * UNSYNCED_LIMIT
+            || ctx.host.sync_times.is_backed_up()
     }
 
     pub fn is_half_backed_up(&self, ctx: &Context) -> bool {
