@@ -36,3 +36,9 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 - Not yet tried: a repeat that was answered 429 once held the first request's 201 back for 39 s.
 - The model still accepts a loss without a bound, and `Grant::accepts_loss` is now true only in tests.
 - On overloaded cores three of the lab's tests failed after both stations began to note, one with a refusal. They were not traced.
+
+## Cases that failed by chance at `d9812f97`
+All three passed in the full run of its parent. Each failed in its set-up, and none has been traced.
+- `removed_sites_session_is_never_closed:after_a_forced_apply`: `session save` exited with 1, since no source logged the save.
+- `first_source_keeps_a_spoiled_session:control`: 907 of 908 inputs were acknowledged in its time.
+- `revocation_on_a_bare_mount_point:after_an_upgrade`: `revoke credential` ran at once after the start, and no station had stored it.
