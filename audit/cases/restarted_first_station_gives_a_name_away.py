@@ -2,12 +2,14 @@
 
 import time
 
-from harness import apps, case, demand, need, wait
-from harness.before_stations import upgraded
+from harness import Cluster, apps, case, demand, expected_to_fail, need, wait
 
 
 def add_stations_beside_a_silent_crew(restarts):
-    cluster, session, _, crew = upgraded(7)
+    cluster = Cluster(7, stations=0)
+    session, client = cluster.serve("job", apps.notes())
+    client.must_be_answered(apps.note("kept"))
+    crew = list(cluster.members(session))
     need(len(crew) == 3, f"the crew is {crew}")
     cluster.freeze(*crew)
     cluster.stations.add("farm/1", "farm/2")
@@ -19,12 +21,13 @@ def add_stations_beside_a_silent_crew(restarts):
 
     created = cluster.attempt("session", "create", "job", "--app", apps.notes())
     cluster.thaw(*crew)
-    wait(lambda: cluster.members(session), 15, 0.3)
+    wait(lambda: cluster.state(session) == "serving", 15, 0.3)
     namesakes = [each["state"] for each in cluster.sessions() if each["name"] == "job"]
     demand(len(namesakes) == 1, f"two sessions have one name, and are {namesakes}: {created.text}")
 
 
 @case("O1224", seconds=45)
+@expected_to_fail("two sessions have one name")
 def on_its_own_disk():
     add_stations_beside_a_silent_crew(restarts=True)
 

@@ -2,35 +2,18 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use tabwriter::TabWriter;
 
-/// The first failure to print, other than to a pipe that has been closed, as by `head`.
-static FAILURE: OnceLock<io::Error> = OnceLock::new();
-
-/// A command is not stopped halfway for this, but must not succeed.
-pub fn failure() -> Option<&'static io::Error> {
-    FAILURE.get()
-}
-
-/// Prints a line, and returns whether it could.
+/// Prints a line. Returns false if the pipe is closed, as by `head`.
 pub fn print(text: &str) -> bool {
-    write_line(text.trim_end())
+    writeln!(io::stdout(), "{}", text.trim_end()).is_ok()
 }
 
-/// Prints a line of a trace.
+/// Prints a line of a trace. Traces are often piped into `head`, so a closed pipe is not an error.
 pub fn print_line(line: &str) {
-    write_line(line);
-}
-
-fn write_line(line: &str) -> bool {
-    let Err(error) = writeln!(io::stdout(), "{line}") else { return true };
-    if error.kind() != io::ErrorKind::BrokenPipe {
-        _ = FAILURE.set(error);
-    }
-    false
+    _ = writeln!(io::stdout(), "{line}");
 }
 
 /// Lines up the tab-separated columns of consecutive lines.

@@ -170,6 +170,7 @@ impl Oracle {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }
             HostMessage::Refused { .. } | HostMessage::Crew { .. } => Ok(()),
+            HostMessage::ToNote { .. } => unreachable!("the simulator has no stations"),
         }
     }
 
