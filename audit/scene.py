@@ -218,7 +218,9 @@ class Scene:
                     self.expect("reopens", is_told, f"{session} cannot close by itself, and waits for {waits_for}")
                 if state == "suspended" and self.draw.random() < 0.2:
                     self.save(session)
-                if state in ("suspended", "disputed") or is_overdue:
+                if state == "suspended" and "was tried again" in waits_for:
+                    self.run("session", "resume", session, "--wait", "2s", "--drop-event")
+                elif state in ("suspended", "disputed") or is_overdue:
                     if flags := self.run("session", "resume", session, "--wait", "2s")[1].get("needs"):
                         self.run("session", "resume", session, "--wait", "2s", *flags.split())
 

@@ -195,10 +195,10 @@ def restores(scene):
 def races(scene):
     """Two operators bring one suspended session back at once: one restores it, and the other resumes or restores it."""
     while scene.has_time(6):
-        witness = scene.create()
+        witness = scene.create(suspend_after_failures=1)
         original = witness.session
         scene.watched.discard(original)
-        scene.send(witness, BAD_TIMER)
+        scene.send(witness, TRAP)
         copies = [original]
         if scene.wait(lambda: witness.refusal == "suspended", 10) and (saved := scene.save(original)):
 

@@ -7,10 +7,23 @@ Each run has 24 sessions, 24 handovers and 12,479,793 inputs. No client was refu
 |---|---|---|---|---|
 | `193c9407` | 5.93, 6.32, 6.53 | 3.21, 2.94, 3.03 | 29, 25, 122 | 130, 118, 118 |
 | `7cdd0859` | 7.30, 6.71, 7.20 | 3.20, 2.96, 3.00 | 34, 51, 23 | 122, 117, 118 |
+| `193c9407`, in a second set of pairs | 6.71, 5.67, 6.19 | 3.00, 2.84, 2.98 | 25, 25, 106 | 127, 114, 117 |
+| `662efd6b` | 6.67, 7.33, 7.12 | 3.10, 3.02, 3.10 | 24, 43, 25 | 120, 117, 119 |
 
-The pause was longer in every pair, by 0.4 to 1.4 ms. Which fix does that has not been traced. The other figures are within the runs' spread.
+The pause was longer in five pairs of six, by up to 1.7 ms. Which fix does that has not been traced. The other figures are within the runs' spread.
 
-The lab failed all six runs. It called the promise on pauses broken in each, although every p95 is under 10 ms. Its reason was not kept, but the scenario expects 60 handovers, which 130 s cannot give.
-Two runs of each commit also exceeded the limit of 3 ms on the median, which is T13.
+The lab failed all twelve runs, because the scenario expects 60 handovers, which 130 s cannot give. One run of `193c9407` also broke the limit at p99.9, with 38.9 ms.
+Every median over 3 ms is T13.
+
+## Both stations note
+`7e1004b6` shows nothing until both stations have synced its mark ([R901](bugs/r901-one-station-hides-a-rollback.md)). It also checks for overflow. The method is the same, but that machine was busier, as the release's own figures show.
+
+| Commit | Pause p50, ms | Pause p95, ms | Median above the floor, ms | Worst above the floor, ms | The machine's CPU, s | Its wait for cores, s |
+|---|---|---|---|---|---|---|
+| `193c9407` | 6.55, 5.54, 6.01 | 9.26, 7.25, 8.01 | 3.63, 3.57, 3.48 | 20, 19, 96 | 3,262, 3,165, 3,087 | 76, 36, 64 |
+| `7e1004b6` | 7.18, 8.65, 6.37 | 14.34, 15.62, 8.48 | 12.88, 12.97, 11.44 | 31, 158, 34 | 3,348, 3,378, 3,310 | 80, 77, 3 |
+
+Every input waits 8 to 9 ms longer, for a round trip to the ground and a sync. The pause broke its limit of 10 ms in two runs of three. Both are [T1403](bugs/t1403-notes-break-the-limits-on-time.md).
+The fix stays, since the loss of acknowledged inputs is worse. All inputs were served, and nobody was refused.
 
 These runs have no faults, so they do not show what the fixes cost in availability. Each bug's file says that.

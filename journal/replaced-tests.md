@@ -106,3 +106,40 @@ Another tester read the changes that came with the stations' catching up, and ju
 - H916, H917, `in_place_of_one_that_is_gone`, and the stories `a_power_cut_of_everything…` and `a_recovery_waits…` now supply an operator. `without_a_note…` now needs a revocation. That is the cost of giving a station with a lost record no say.
 - The simulator's `needs_operator` excuses the wait after one lost record.
 - `vouch_for_disks` passes `--stations 1`, which the advised command does not.
+
+## Changes after `662efd6b`
+Three testers who wrote none of them read the tests that changed up to `7e1004b6`. In their words, these are less strict. [K1404](bugs/k1404-replaced-tests-reach-less.md) is the part that can be mended.
+- restore_beside_revoked_hosts (O96), all but the last case: the stations are now cut off, so `restore` stops at ensure_stations_answer, and the cases accept "does not answer" in place of "could still". The rules for revoked or removed hosts in admin/src/owner.rs still run after stations lose their records, and these cases no longer reach them.
+- site_without_stations:a_closed_session_is_not_resumed_while_its_last_tombstone_is_silent (R83): `it_is_not_resumed` checks only the blanket refusal. gap_hiding_an_end still runs after stations lose their records. closed_session_serves_again covers three silent hosts, but not one silent tombstone, the naming of the host and flag, or the client being told of the close.
+- site_without_stations:a_silent_crew_keeps_its_name (O150): it no longer demands that the refusal names the silent hosts.
+- site_without_stations:a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine (O2): `it_is_saved_and_is_not_closed` has no silent giver and no later input. The gap is admitted in known-issues.md, with no test.
+- set_crew_loses_its_name (O150): it now has running stations that hold the name, so it passes without hosts_before_a_gap, which the same commit extends to sites with stations. It needs a form with emptied stations.
+- first_station_dies_and_stops_the_site (T1225): the site has a working station throughout, so the trigger is gone. This case no longer kills one of a site's first two stations before they are listed.
+- first_stations_give_a_name_away, restarted_first_station_gives_a_name_away: the silent session is now unconfirmed, not serving, and is not awaited until it serves. The demands are the same.
+- stations_are_added:to_a_cluster_that_serves: it lost its demand on `status`, and starts with one station. The next case checks that text, but not the exit status.
+- stations_are_added:a_headset_at_a_station_waits_for_no_note (in 5cbeaefe): it allows one more trip to the ground, by design.
+- stories/stations.rs no_fault_of_one_station_of_two_delays_a_client_or_a_handover: 260 ms is allowed where 60 was, by design. Its new name says "once", which is false for a slow disk (T1413), and it does not catch that.
+- stories/stations.rs only_a_client_that_is_not_at_a_station_waits_for_a_round_trip_to_one: deleted. It fixed the exact latency, and its replacement checks durability only.
+- stories/log_paths.rs commits_that_depend_on_a_detour..., and Stage::expect_no_service_for in every story: each allows 8 ms more, which is the new round trip.
+- stories/fence.rs a_handover_delays_a_client_without_a_station_no_more_than_one_at_a_station: the measured control became a constant, HOP + 1. It gained cases with a station down. I did not measure whether that constant is higher.
+- stories/disputes.rs a_crew_restarted_from_old_disks_neither_overwrites_nor_releases_the_real_members: the stale crew is now killed before the exact history is checked. Only one input is served beside it.
+- stories/former_crews.rs it_shows_nothing_more_although_it_is_never_reached: it passes a made-up `up_to` in generation 1, which the command never sends, to get past the new bound.
+- old_station_undoes_a_plain_close (O1228): it repeats the close with both stations up before the rollback, so the first fault is no longer made. The fix is the exit status, and `--json` still says `closed: true` for a close that can be undone.
+- source/confirmation.rs `a_source_that_inherits_an_accepted_loss_keeps_the_keys`: deleted. The stories still check the key, but nothing checks that a source which inherits an accepted loss logs `LostEffects`.
+- tests/stories/effects.rs `a_lost_effect_keeps_its_key_...`: it pinned the key as number 1 with no suffix, and now compares with whichever key was sent first, so the number is no longer checked (slight).
+- tests/stories/stage/mod.rs: `position_calls` counts `Call::Position` only, so tests that bound or forbid questions miss `UncachedPosition` (slight).
+- audit/stories.py `races`: BAD_TIMER became a failed input, so no race of restore against resume has a kept event any more, which is just where a copy now suspends itself at once.
+- cli/tests/operator/owners.rs, four tests (`of_restores_that_race_...`, `finishing_a_restore_...`, `a_copy_that_is_out_of_reach_...`, `a_close_that_stalls_...`): the failed timer became three failed inputs, with the same loss of cover.
+- cli/tests/operator/cells.rs, endings.rs, saves.rs: the resume that must succeed now has `--drop-event`, which is another request (`ResumeWithoutEvent`). They no longer show that a plain resume works in another cell, or after a copy was closed. It follows the changed contract.
+- cli/tests/operator/service.rs, lab/src/sink.rs and sim/src/sink.rs: as strict as before, but each accepts a new effect's key with no digest, so none would notice if `DigestsFrom` were never logged.
+- audit/cases/slow_link_with_a_long_queue.py:with_inputs_that_take_half_a_second_each: less strict. It was `expected_to_fail`, which decides a run, and is now `advisory`, which cannot fail; so is the new case for outputs. The fix of T12 is held only by a unit test of the client with hand-made, perfectly even arrivals, with no source and no link.
+- audit/cases/proxys_pongs_end_a_close_early.py:and_the_headset_confirms_nothing: its mark is gone and its demand is the same, but the case now hangs the client up (`client.leave()`) before it waits for the close. Without that, `need(closing.wait() == 0)`, which held before, fails: the close waits 10 minutes. No test covers a headset that stays connected or has gone (see T1442).
+
+Nobody else has checked these:
+- `every_base_is_corrupt:on_every_host` demands `suspended` in place of the final `lost`, and an ending after a close.
+- Seven set-ups in `host_misses_a_retirement` and `retirement_out_of_reach` expect a retirement that is not confirmed.
+- `commands_ignore_a_full_output` accepts status 1 as well as 2.
+- Draw 189 has left T6's `refused_for_good` for a case that is expected to fail. It had passed by chance, and fails on about one seed in three.
+- Two set-ups in `emptied_host_in_a_majority` expect a change that is not confirmed, and the third has stations.
+- The harness and the lab run `station --init` on a directory that does not exist.
+- The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.

@@ -1,5 +1,7 @@
 # Silence at a site without stations
 
+Such sites [no longer serve](no-sites-without-stations.md). This is how commands treated them while they did.
+
 Stations fixed [O150](bugs/o150-silent-crew-loses-its-name.md), [O2](bugs/o2-documented-restore-loses-inputs.md), [O122](bugs/o122-restore-beside-a-resumed-original.md) and [R83](bugs/r83-given-up-close-ends-clients.md).
 A site without them must go on serving, and had all four: its commands took a host's silence to mean that it held nothing.
 

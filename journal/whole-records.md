@@ -19,5 +19,5 @@ although it may have been the only one to note the last inputs, a close or a cha
 
 ## Left alone
 
-- A refill or a page of records does not name the start of the station that it is for. One that a relay holds while that station is refilled and emptied again has the effect of an old disk.
-- The models in `crates/model` still have the earlier rule, which allows more recoveries than the code does.
+- The models `ground` and `endings` keep the earlier rule, which allows more recoveries than the code does. `replicas` has this one.
+- A running crew refills stations that have all been emptied and initialised, although a forced close or a grant may have gone with their disks. `--init` is the operator's word for that.

@@ -6,30 +6,19 @@ The hosts' configuration goes back too. Both stations are up and know better.
 import shutil
 import time
 
-from harness import Cluster, apps, case, changes, demand, need, wait, wait_for
-
-
-def add_stations(cluster):
-    stations, adding = cluster.stations, cluster.operate_in_background("cluster", "add-stations")
-    stations.names = ["farm/1", "farm/2"]
-    for name in stations.names:
-        wait_for(stations.file(name, "credential").exists, "a credential")
-        shutil.copy(cluster.file, stations.file(name, "toml"))
-    stations.start(*stations.names)
-    need(adding.wait() == 0, "the stations were not added")
+from harness import apps, case, changes, demand, wait, wait_for
+from harness.before_stations import must_open, upgraded
 
 
 def roll_back(closes):
-    cluster = Cluster(stations=0)
+    cluster, session, client, _ = upgraded()
     cluster.terminal_file = cluster.directory / "etc-0/cluster.toml"
-    session, client = cluster.serve("notes", apps.notes())
     token = cluster.token(session, 1)
-    client.must_be_answered(apps.note("first"))
     cluster.freeze(*cluster.hosts)
     shutil.copytree(cluster.directory / "data", cluster.directory / "old")
     cluster.thaw(*cluster.hosts)
     changes.other_operator(cluster, "old-operator")
-    add_stations(cluster)
+    must_open(cluster, client)
     client.must_be_answered(apps.note("second"))
     # Every source notes at every station each second.
     time.sleep(2.5)

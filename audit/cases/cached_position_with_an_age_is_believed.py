@@ -1,9 +1,9 @@
-"""docs/outside-service.md: "If a position comes with a cache's `Age` header, the host asks again with a random query."
+"""A cache's copy of another session's position must not make a plain power cut look like a rollback.
 
 The cache ignores a request's `Cache-Control`, stores by the whole address, and gives each answer's `Age`.
 """
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, Service, apps, case, demand, wait_for
 
 
 class CachedService(Service):
@@ -38,7 +38,6 @@ def power_cut(stores):
 
 
 @case("H918", seconds=25)
-@expected_to_fail("a session with whole disks is `disputed`")
 def behind_a_cache_that_gives_an_age():
     power_cut(stores=True)
 

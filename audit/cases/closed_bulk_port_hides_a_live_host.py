@@ -6,7 +6,7 @@ Its bulk port is shut, as by a firewall that has only the first port open. It st
 import itertools
 
 from forwarder import FIRST_HOST
-from harness import Cluster, apps, case, demand, expected_to_fail, sky_of, sleep_until, wait_for
+from harness import Cluster, apps, case, demand, sky_of, sleep_until, wait_for
 
 SHUT, HEALTHY, SETS_AT_S = 3, 4, 25
 
@@ -49,13 +49,11 @@ def hand_over(are_shut):
 
 
 @case("H1180", seconds=55)
-@expected_to_fail("is still needed")
 def from_a_drain():
     drain_a_follower(is_shut=True)
 
 
 @case("H1180", seconds=55)
-@expected_to_fail("nothing was served")
 def from_a_handover():
     hand_over(are_shut=True)
 

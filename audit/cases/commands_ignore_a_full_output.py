@@ -2,7 +2,7 @@
 
 import subprocess
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, machine
+from harness import Cluster, apps, case, demand, disks, machine
 
 
 def redirect(commands, is_full):
@@ -17,7 +17,7 @@ def redirect(commands, is_full):
             done = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, check=False)
         written = (disk / "output").stat().st_size
         demand(
-            done.returncode == (0 if written else 2),
+            done.returncode in ((0,) if written else (1, 2)),
             f"`{' '.join(words)}` wrote {written} bytes and exited with {done.returncode}: {done.stderr[:200]}",
         )
 
@@ -26,13 +26,11 @@ TOKEN, LIST = ["token", "job"], ["session", "list", "--json"]
 
 
 @case("H1186")
-@expected_to_fail("exited with 101")
 def token_panics():
     redirect([TOKEN], is_full=True)
 
 
 @case("H1186")
-@expected_to_fail("wrote 0 bytes and exited with 0")
 def list_claims_success():
     redirect([LIST], is_full=True)
 

@@ -69,7 +69,7 @@ def check_hosts(version: int) -> None:
     if not had_stations:
         for name in names:
             wait_for_an_operator(cluster, name)
-        adding = cluster.operate_in_background("cluster", "add-stations", "--disks-are-current")
+        start_new_stations(cluster, cluster.operate_in_background("cluster", "add-stations", "--disks-are-current"))
     demand({each["id"] for each in cluster.sessions()} == {seen["ids"][name] for name in names}, "the sessions have changed")
     demand(wait(lambda: cluster.state("suspended") == "suspended", 60, 0.2), f"it is {cluster.state('suspended')}")
     cluster.operate("session", "resume", "suspended")
@@ -80,8 +80,6 @@ def check_hosts(version: int) -> None:
     demand(wait(lambda: apps.answered_effects(away) == [5, 6, 7, 8], 30), f"answers to {apps.answered_effects(away)}: {away}")
     demand(away.outputs()[:3] == [bytes(5)] * 3, "the client that was away lacks outputs")
     demand(service.applied(seen["ids"]["effects"]) == 5, "the service lacks effects")
-    if not had_stations:
-        start_new_stations(cluster, adding)
     # Every source notes at every station each second.
     time.sleep(2.5)
     cluster.operate("session", "close", "restored", "--discard-unsaved")

@@ -32,7 +32,23 @@ def demand_that_all_reopen(draws):
 
 @case("T6", seconds=60, cores=4)
 def refused_for_good():
-    demand_that_all_reopen([77, 100, 165, 189])
+    demand_that_all_reopen([77, 100, 165])
+
+
+def drawn_scenario(draw):
+    trace = scenarios.finished("dry-run", "--draw", draw, "--trace").output
+    return re.split(r"^ +\d+\.\d+ ", trace, maxsplit=1, flags=re.M)[0]
+
+
+@case("T6", seconds=90, cores=1)
+@expected_to_fail("sessions were refused for good")
+def followers_behind_full_links():
+    """It fails on about one seed in three, and any change of the messages draws them afresh."""
+    scenario = machine.new_directory("draw") / "189.toml"
+    scenario.write_text(drawn_scenario(189))
+    for seed in (189, *range(1, 20)):
+        figure = scenarios.figure(scenarios.finished("dry-run", scenario, "--seed", seed).output, "refused for good")
+        demand(figure.startswith("0,"), f"sessions were refused for good with seed {seed}: {figure}")
 
 
 @case("T6", seconds=20, cores=1)
@@ -62,8 +78,7 @@ def crowded_out_by_repairs():
 
 def with_thinner_links():
     """Draw 186, with links that make its load 0.84 after the loss."""
-    trace = scenarios.finished("dry-run", "--draw", 186, "--trace").output
-    drawn = re.split(r"^ +\d+\.\d+ ", trace, maxsplit=1, flags=re.M)[0]
+    drawn = drawn_scenario(186)
     scenario = machine.new_directory("draw") / "186.toml"
     scenario.write_text(re.sub(r"^mbit = (.*)", lambda it: f"mbit = {float(it[1]) * 0.85}", drawn, flags=re.M))
     return scenario

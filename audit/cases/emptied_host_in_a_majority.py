@@ -11,7 +11,11 @@ REVOKE = "cluster", "revoke", "credential", FINGERPRINT
 
 def confirm_without_host_2(cluster, *words, file):
     cluster.kill(2)
-    cluster.operate(*words, file=file)
+    if cluster.stations.names:
+        cluster.operate(*words, file=file)
+    else:
+        # An old disk could drop it, but an emptied one still must not.
+        changes.without_a_majority(cluster, *words, file=file)
     cluster.kill(0, 1)
     cluster.empty(1)
 
@@ -57,7 +61,7 @@ def a_rival_does_not_replace_the_layout():
 
 @case("S230")
 def it_counts_again_once_it_has_heard_from_the_others():
-    cluster = Cluster(7, terminals=0, stations=0)
+    cluster = Cluster(7, terminals=0)
     cluster.operate(*REVOKE)
     cluster.restart(1, emptied=True)
     stored = cluster.data(1) / "log/disk-ids"

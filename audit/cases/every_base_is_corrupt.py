@@ -1,4 +1,4 @@
-"""Clients of a session whose every base is corrupt must be told that it is lost, and never while a base may yet be read."""
+"""Clients of a session whose every base is corrupt are told why it is not served, and are ended once an operator closes it."""
 
 import time
 
@@ -22,8 +22,11 @@ def corrupt_in_a_power_cut(hosts):
 def on_every_host():
     cluster, session, client = corrupt_in_a_power_cut([0, 1, 2])
     cluster.start(*cluster.hosts)
-    demand(wait(lambda: client.ending == "lost", 40), f"its client is told to keep trying: {client}")
+    demand(wait(lambda: client.refusal == "suspended", 40), f"its client is not told why: {client}")
     demand(wait(lambda: cluster.state(session) == "lost", 20, 0.3), f"the operator is told `{cluster.state(session)}`")
+    demand(not client.ending, f"its client is ended while a base may yet be read: {client}")
+    cluster.operate("session", "close", session, "--force", "--discard-unsaved")
+    demand(wait(lambda: client.ending, 20), f"its client is told to keep trying: {client}")
 
 
 @case("R12", seconds=25)

@@ -19,7 +19,8 @@ def retire_without_host_2(take_away, **settings):
     new_key = changes.add_key(cluster)
     machine.run("keys", "renew", "--key", new_key, *(cluster.directory / f"host-{host}.credential" for host in (0, 1)))
     cluster.reload(0, 1)
-    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key)
+    # The stations still have credentials of the old key, so none takes it.
+    changes.without_a_majority(cluster, "cluster", "authority", "retire", "--force", "--key", new_key)
     cluster.kill(0, 1)
     return cluster, leaked
 

@@ -1,7 +1,7 @@
 """Ending a ticket that is not open is to be ignored. That must hold while a restored session has inherited unfinished inputs too,
 or an upgrade passes one of them."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need
+from harness import Cluster, apps, case, demand, need
 from old_ticket_hides_a_later_failure import APP
 
 
@@ -18,7 +18,6 @@ def upgrade_after(*endings):
 
 
 @case("O1190", seconds=30)
-@expected_to_fail("an upgrade passed an unfinished input")
 def after_a_restore():
     upgrade_after(b"D1", b"D1")
 

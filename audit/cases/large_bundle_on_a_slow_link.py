@@ -1,23 +1,27 @@
 """An app with large assets must cross an operator's slow link, as a base of that size does.
 
-Bases and logs go in parts of 1 MiB. A bundle goes in one call, and no call may take over 30 s.
+Bases and logs go in parts of 1 MiB. A bundle goes in one call, which must not be cut off while it makes progress.
 """
 
 import os
 
 from forwarder import FIRST_HOST, OPERATOR
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, one_line, wait
+from harness import Cluster, apps, case, changes, demand, one_line, wait
 
 # That takes 34 s.
 MIB, MBIT, WITHIN_S = 12, 3, 52
+
+
+def add_assets(app):
+    (app / "assets/manual").write_bytes(os.urandom(MIB << 20))
+    changes.edit(app / "statite.toml", "output = true", 'output = true\nassets = "assets"')
 
 
 def close_and_save(is_in_the_bundle):
     cluster = Cluster(has_network=True, tables="[protocol]\nleast_log_mib = 1\nlog_budget_mib = 1")
     app = apps.notes(2 if is_in_the_bundle else MIB + 1)
     if is_in_the_bundle:
-        (app / "assets/manual").write_bytes(os.urandom(MIB << 20))
-        changes.edit(app / "statite.toml", "output = true", 'output = true\nassets = "assets"')
+        add_assets(app)
     session, client = cluster.serve("notes", app)
     client.must_be_served(apps.note("a note"))
     has_base = lambda host: any((cluster.data(host) / "bases").glob("*.base"))
@@ -32,9 +36,18 @@ def close_and_save(is_in_the_bundle):
 
 
 @case("H1182", seconds=60)
-@expected_to_fail("there is no save")
 def in_its_assets():
     close_and_save(is_in_the_bundle=True)
+
+
+@case("H1182", seconds=55)
+def on_its_way_to_the_hosts():
+    cluster, app = Cluster(has_network=True), apps.notes()
+    add_assets(app)
+    cluster.network.impose([(OPERATOR, FIRST_HOST + host) for host in cluster.hosts], mbit=MBIT, queue_s=0.1)
+    command = cluster.operate_in_background("deploy", app)
+    wait(lambda: command.poll() is not None, 3 * WITHIN_S)
+    demand(command.poll() == 0, f"it was not deployed: {one_line((cluster.directory / 'operator.log').read_text())}")
 
 
 @case("H1182", seconds=55)

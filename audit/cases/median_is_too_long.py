@@ -1,6 +1,6 @@
 """The median input must be served within 3 ms of the floor that light time sets."""
 
-from harness import advisory, case, demand, scenarios
+from harness import advisory, case, demand, expected_to_fail, scenarios
 
 
 @case("T13", seconds=50, cores=4, memory_gib=8)
@@ -8,4 +8,11 @@ from harness import advisory, case, demand, scenarios
 def on_a_small_farm():
     overrides = ["duration=30s", "sessions[0].count=3", "sessions[1].count=1", "lab.poll=false"]
     median = scenarios.real_run(scenarios.SCENARIOS / "farm.toml", *overrides)["above_floor_ms"]["p50"]
+    demand(median <= 3, f"the median was {median:.2f} ms above the floor")
+
+
+@case("T1403", seconds=30, cores=2)
+@expected_to_fail("ms above the floor")
+def with_hardly_any_load():
+    median = scenarios.real_run(scenarios.SCENARIOS / "smoke.toml")["above_floor_ms"]["p50"]
     demand(median <= 3, f"the median was {median:.2f} ms above the floor")

@@ -1,18 +1,20 @@
-"""A close is final. One station recorded it while the other was down, and then goes back to an old disk with the hosts."""
+"""A close is final once it succeeds. It is tried while one station is down, and the other is put back with the hosts."""
 
 import shutil
 
 import closed_session_serves_again as earlier
-from harness import Cluster, case, demand, expected_to_fail
+from harness import Cluster, case, demand
 
 
-def close_while_a_station_is_down(is_old):
+def close_while_a_station_is_down(is_old, flags=()):
     cluster = Cluster()
     stations, (session, visitor) = cluster.stations, earlier.back_up(cluster)
     stations.back_up()
     stations.kill("farm/2")
-    if cluster.attempt("session", "close", session).status:
-        return "the close was refused"
+    if cluster.attempt("session", "close", session, *flags).status:
+        demand(cluster.attempt("session", "close", session, *flags).status, "a repeat succeeded with the station still down")
+        stations.start("farm/2")
+        cluster.operate("session", "close", session, *flags)
     if is_old:
         stations.kill("farm/1")
         shutil.rmtree(stations.data("farm/1"))
@@ -23,9 +25,13 @@ def close_while_a_station_is_down(is_old):
 
 
 @case("O1228", seconds=25)
-@expected_to_fail("the closed session serves again")
 def with_the_hosts():
     return close_while_a_station_is_down(is_old=True)
+
+
+@case("O1228", seconds=25)
+def after_a_forced_close():
+    return close_while_a_station_is_down(is_old=True, flags=["--force"])
 
 
 @case("O1228", seconds=25)

@@ -3,7 +3,7 @@
 One host of four has a full base disk. It has drained, and holds nothing.
 """
 
-from harness import Cluster, case, changes, demand, disks, expected_to_fail, machine, wait_for
+from harness import Cluster, case, changes, demand, disks, machine, wait_for
 
 
 def change_beside_a_full_disk(is_running):
@@ -28,7 +28,6 @@ def change_beside_a_full_disk(is_running):
 
 
 @case("T1184")
-@expected_to_fail("three hosts of four have both changes")
 def while_its_host_runs():
     change_beside_a_full_disk(is_running=True)
 

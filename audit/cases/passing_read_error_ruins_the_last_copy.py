@@ -10,7 +10,7 @@ import time
 from harness import Cluster, apps, case, demand, machine, need, say, wait, wait_for
 
 
-def return_with_the_last_copy(error_s):
+def return_with_the_last_copy(error_s, files="*.base"):
     cluster = Cluster(start=False, tables="[protocol]\nleast_log_mib = 1\nlog_budget_mib = 1")
     cluster.environment["LD_PRELOAD"] = machine.library("refused_blocks")
     cluster.start(*cluster.hosts, "t0")
@@ -36,7 +36,7 @@ def return_with_the_last_copy(error_s):
     cluster.kill(2)
     cluster.empty(2)
     (cluster.directory / "real/2").rename(cluster.data(2))
-    twins = need([it.with_name(it.name + ".refused") for it in cluster.data(2).glob("bases/*.base")], "there is no base")
+    twins = need([it.with_name(it.name + ".refused") for it in cluster.data(2).glob(f"bases/{files}")], "there is no base")
     for twin in twins:
         twin.write_bytes(bytes(512 * bool(error_s)))
     cluster.start(2)
@@ -58,6 +58,11 @@ def return_with_the_last_copy(error_s):
 @case("R1203", seconds=30)
 def an_error_of_a_few_seconds():
     return_with_the_last_copy(error_s=15)
+
+
+@case("H915", seconds=30)
+def in_the_bundle_too():
+    return_with_the_last_copy(error_s=15, files="*.b*e")
 
 
 @case("R1203", seconds=30)

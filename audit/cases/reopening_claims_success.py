@@ -1,8 +1,7 @@
 """`add-stations --disks-are-current` exits with 0 only if it has left no session stopped."""
 
-import shutil
-
-from harness import Cluster, apps, case, demand, machine, wait_for
+from harness import Cluster, case, demand, machine, wait_for
+from harness.before_stations import upgraded
 
 
 def reopen(cluster: Cluster) -> machine.Result:
@@ -14,26 +13,15 @@ def reopen(cluster: Cluster) -> machine.Result:
 
 @case("O310", seconds=40)
 def a_client_disputes() -> None:
-    cluster = Cluster(stations=0)
-    session, client = cluster.serve("notes", apps.notes())
-    cluster.freeze(*cluster.hosts)
-    shutil.copytree(cluster.directory / "data", cluster.directory / "old")
-    cluster.thaw(*cluster.hosts)
-    client.must_be_answered(apps.note("after the backup"))
-    cluster.kill(*cluster.hosts)
-    shutil.rmtree(cluster.directory / "data")
-    (cluster.directory / "old").rename(cluster.directory / "data")
-    cluster.start(*cluster.hosts)
+    cluster, session, *_ = upgraded(has_old_disks=True)
     wait_for(lambda: cluster.state(session) == "disputed", "the dispute", 0.2)
     done = reopen(cluster)
-    demand(done.status == 1 and "notes" in done.text, f"it exited with {done.status}: {done.text}")
+    demand(done.status == 1 and "job" in done.text, f"it exited with {done.status}: {done.text}")
 
 
 @case("O310", seconds=60)
 def a_crew_has_not_started_yet() -> None:
-    cluster = Cluster(7, stations=0)
-    session, client = cluster.serve("notes", apps.notes())
-    crew = sorted(cluster.members(session))
+    cluster, _, client, crew = upgraded(7)
     cluster.kill(*cluster.hosts)
     cluster.start(*(host for host in cluster.hosts if host not in crew))
     done = reopen(cluster)

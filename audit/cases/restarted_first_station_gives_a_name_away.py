@@ -2,14 +2,12 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait
+from harness import apps, case, demand, need, wait
+from harness.before_stations import upgraded
 
 
 def add_stations_beside_a_silent_crew(restarts):
-    cluster = Cluster(7, stations=0)
-    session, client = cluster.serve("job", apps.notes())
-    client.must_be_answered(apps.note("kept"))
-    crew = list(cluster.members(session))
+    cluster, session, _, crew = upgraded(7)
     need(len(crew) == 3, f"the crew is {crew}")
     cluster.freeze(*crew)
     cluster.stations.add("farm/1", "farm/2")
@@ -21,13 +19,12 @@ def add_stations_beside_a_silent_crew(restarts):
 
     created = cluster.attempt("session", "create", "job", "--app", apps.notes())
     cluster.thaw(*crew)
-    wait(lambda: cluster.state(session) == "serving", 15, 0.3)
+    wait(lambda: cluster.members(session), 15, 0.3)
     namesakes = [each["state"] for each in cluster.sessions() if each["name"] == "job"]
     demand(len(namesakes) == 1, f"two sessions have one name, and are {namesakes}: {created.text}")
 
 
 @case("O1224", seconds=45)
-@expected_to_fail("two sessions have one name")
 def on_its_own_disk():
     add_stations_beside_a_silent_crew(restarts=True)
 

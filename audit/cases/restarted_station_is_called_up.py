@@ -1,7 +1,7 @@
 """`status` names any station that needs attention. One that has restarted, and notes nothing until it has heard from the other,
 must not be called `up`: an operator goes by that before stopping the other."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 def restart(*stopped):
@@ -17,7 +17,6 @@ def restart(*stopped):
 
 
 @case("T1227", seconds=25)
-@expected_to_fail("the station is `up` and serves nobody")
 def while_the_other_is_down():
     restart("farm/2", "farm/1")
 

@@ -1,6 +1,6 @@
 """Two hosts of a crew are cut off with the site's terminal, and serve on. No restore without a flag may succeed beside them.
 
-Stations would stop them. So the site has none, but for the last case.
+The operator would stop them through the stations. So those are cut off with them, but for the last case.
 """
 
 import json
@@ -12,10 +12,11 @@ from forwarder import FIRST_HOST, FIRST_TERMINAL, OPERATOR
 from harness import Cluster, Service, apps, case, demand, need, say, wait_for
 
 
-def serve_through_the_sites_terminal(stations=0):
-    cluster = Cluster(5, keys="file_pool_mib = 8", has_network=True, terminals=2, start=False, stations=stations)
-    # No cut reaches this address.
-    cluster.stations.flags = {name: ["--bind", f"127.{cluster.net}.0.{FIRST_TERMINAL + 1}"] for name in cluster.stations.names}
+def serve_through_the_sites_terminal(are_stations_cut_off=True):
+    cluster = Cluster(5, keys="file_pool_mib = 8", has_network=True, terminals=2, start=False)
+    # No cut reaches the address after the terminal's.
+    address = f"127.{cluster.net}.0.{FIRST_TERMINAL + (not are_stations_cut_off)}"
+    cluster.stations.flags = {name: ["--bind", address] for name in cluster.stations.names}
     cluster.start(*cluster.hosts, "t1")
     cluster.terminal_file = cluster.directory / "site.toml"
     cluster.terminal_file.write_text(f'bind = "127.{cluster.net}.0.{FIRST_TERMINAL}:0"\n' + cluster.file.read_text())
@@ -56,7 +57,7 @@ def check(step):
     # Both pieces of advice are followed.
     run("status")
     saved = cluster.directory / "saved"
-    run("session", "save", "job", "--out", saved)
+    run("session", "save", "job", "--out", saved, "--unrecorded")
     run("session", "close", "job", "--force")
     expel(cluster, step, far)
     restore = run("session", "restore", "job", "--from", saved, "--json")
@@ -71,7 +72,7 @@ def check(step):
         time.sleep(3)
         grown = [after - it for after, it in zip(counts(), before)]
         demand(not all(grown), f"both run: in 3 s, inputs acknowledged and effects applied by the original and its copy: {grown}")
-    need("could still" in restore.text or "unanswered effects" in restore.text, restore.text)
+    need("does not answer" in restore.text, restore.text)
 
 
 @case("O96", seconds=60)
@@ -107,13 +108,13 @@ def after_the_crew_has_moved_and_a_voter_has_lost_its_disk():
     cluster.start(emptied)
     time.sleep(3)
     saved = cluster.directory / "saved"
-    cluster.attempt("session", "save", "job", "--out", saved)
+    cluster.attempt("session", "save", "job", "--out", saved, "--unrecorded")
     cluster.attempt("session", "close", "job", "--force")
     for host in (source, spare):
         cluster.attempt("cluster", "revoke", "host", host)
     restore = cluster.attempt("session", "restore", "job", "--from", saved)
     need(client.is_served(10), "the original stopped")
-    demand("could still" in restore.text, f"the original serves, and the restore says: {restore.text}")
+    demand("does not answer" in restore.text, f"the original serves, and the restore says: {restore.text}")
 
 
 def restore_after_the_crew_has_left_every_last_voter(step, has_old_disk=False):
@@ -148,7 +149,7 @@ def restore_after_the_crew_has_left_every_last_voter(step, has_old_disk=False):
     restore = cluster.attempt("session", "restore", "job", "--from", saved)
     need(client.is_served(10), "the original stopped")
     demand(restore.status != 0, "the original serves, and the restore succeeded")
-    need("could still" in restore.text, restore.text)
+    need("does not answer" in restore.text, restore.text)
 
 
 @case("O96", seconds=40)
@@ -168,7 +169,7 @@ def after_the_crew_has_moved_and_a_voter_has_an_old_disk():
 
 @case("O96", seconds=35)
 def stations_stop_the_original_before_a_restore_succeeds():
-    cluster, service, original, client = serve_through_the_sites_terminal(stations=2)
+    cluster, service, original, client = serve_through_the_sites_terminal(are_stations_cut_off=False)
     client.stream(20, b"E")
     client.must_be_served()
     cut_off(cluster, [client.source, next(host for host in cluster.members(original) if host != client.source)])

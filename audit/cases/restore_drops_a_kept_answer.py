@@ -1,7 +1,7 @@
 """An app traps on an effect's answer, so its session is suspended and the answer is kept. The session is saved and restored, and
 then upgraded to a version without the fault, before anybody resumes it. That version must get the answer."""
 
-from harness import Cluster, Service, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, Service, case, demand, need, say, wait, wait_for
 from resume_drops_the_failed_event import app
 
 
@@ -24,7 +24,6 @@ def mend(restores):
 
 
 @case("O1173", seconds=30)
-@expected_to_fail("never got its answer")
 def after_a_restore():
     mend(restores=True)
 

@@ -64,7 +64,7 @@ def replace_the_key(cluster):
     new_key = changes.add_key(cluster)
     machine.run("keys", "renew", "--key", new_key, *(cluster.directory / f"host-{host}.credential" for host in MOST))
     cluster.reload(*MOST)
-    cluster.operate(*RETIRE, "--key", new_key)
+    changes.without_a_majority(cluster, *RETIRE, "--key", new_key)
 
 
 def reissue(cluster):
@@ -110,4 +110,4 @@ def nor_beside_such_a_peer_that_became_known_before():
 
 @case("S2", seconds=25)
 def nor_does_a_missed_revocation():
-    compare_histories(lambda cluster: cluster.operate(*REVOKE))
+    compare_histories(lambda cluster: changes.without_a_majority(cluster, *REVOKE))

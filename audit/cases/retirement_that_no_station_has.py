@@ -8,7 +8,7 @@ returns on an old disk. A second operator's revocation must not be confirmed, or
 import shutil
 import time
 
-from harness import Cluster, case, changes, demand, expected_to_fail, machine, say, wait
+from harness import Cluster, case, changes, demand, machine, say, wait
 
 FINGERPRINT = f"{1:032x}"
 
@@ -52,7 +52,6 @@ def retire_and_revoke(renews_stations):
 
 
 @case("O1202", seconds=55)
-@expected_to_fail("the revocation is gone with every host back")
 def stations_have_old_credentials():
     return retire_and_revoke(renews_stations=False)
 

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail
+from harness import Cluster, apps, case, changes, demand
 
 
 def leave_only_the_revoked_host_in_range(keeps_its_address):
@@ -23,7 +23,6 @@ def leave_only_the_revoked_host_in_range(keeps_its_address):
 
 
 @case("T1183", seconds=25)
-@expected_to_fail("exited with 0 and stranded")
 def that_is_still_in_the_book():
     leave_only_the_revoked_host_in_range(keeps_its_address=True)
 

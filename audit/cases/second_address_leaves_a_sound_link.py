@@ -5,7 +5,7 @@ import contextlib
 import threading
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, apps, case, demand, need, say, wait, wait_for
 from harness.headset import Headset
 from second_address_starves_a_slow_link import RadioTo
 
@@ -48,7 +48,6 @@ def download(addresses):
 
 
 @case("T1176", seconds=25)
-@expected_to_fail("refused again and again")
 def with_two_addresses():
     download(addresses=2)
 

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need
+from harness import Cluster, apps, case, demand, need
 
 
 def close_and_restore(cluster, session, name):
@@ -12,7 +12,6 @@ def close_and_restore(cluster, session, name):
 
 
 @case("O1009", seconds=25)
-@expected_to_fail("the state has three inputs of client 1")
 def of_a_client_that_had_not_joined_again():
     cluster = Cluster()
     session, returning = cluster.serve("first", apps.notes())

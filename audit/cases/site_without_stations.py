@@ -1,79 +1,61 @@
-"""Without stations only hosts know of names, saves, closes and owners. No command may take their silence for absence."""
+"""A site without stations keeps its data and serves nothing. All of that data opens once it has stations."""
 
-from harness import Cluster, apps, case, changes, demand, wait, wait_for
-from harness.histories import FIRST, back_up, put_the_backups_back
+from harness import apps, case, changes, demand
+from harness.before_stations import must_open, upgraded
 
 
-@case("O150", seconds=25)
+def must_be_refused(cluster, *words, file=None):
+    result = cluster.attempt("session", *words, file=file)
+    demand(result.status == 2 and "has no station" in result.text, f"{words} exited with {result.status}: {result.text}")
+
+
+@case("O150", seconds=35)
 def a_silent_crew_keeps_its_name():
-    cluster = Cluster(8, stations=0)
-    session, _ = cluster.serve("turbine-7", apps.echo())
-    crew = list(cluster.members(session))
+    cluster, session, client, crew = upgraded(8)
     cluster.freeze(*crew)
     listed = cluster.attempt("session", "list")
     demand(listed.status == 1 and "has no station" in listed.text, f"the list passes for whole: {listed.text}")
-    created = cluster.attempt("session", "create", "turbine-7", "--app", apps.echo())
-    demand(created.status and all(f"h{host}" in created.text for host in crew), created.text)
+    must_be_refused(cluster, "create", "job", "--app", apps.echo())
+    must_be_refused(cluster, "create", "job", "--app", apps.echo(), "--name-is-unused")
     cluster.thaw(*crew[1:])
     demand([it["id"] for it in cluster.sessions()] == [session], "one silent host hides a session")
-    cluster.create("turbine-8", apps.echo())
+    cluster.thaw(crew[0])
+    must_open(cluster, client)
+    cluster.create("other", apps.echo())
 
 
 @case("O2", seconds=25)
-def a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine():
-    cluster = Cluster(4, stations=0)
+def it_is_saved_and_is_not_closed():
+    cluster, _, client, _ = upgraded(4)
     elsewhere = changes.other_operator(cluster, "elsewhere")
-    session, client = cluster.serve("job", apps.notes())
-    giver = next(host for host in cluster.members(session) if host != client.source)
-    rest = [host for host in cluster.members(session) if host != giver]
-    cluster.freeze(*rest)
     cluster.operate("session", "save", "job", "--out", cluster.directory / "saved")
-    cluster.kill(giver)
-    cluster.thaw(*rest)
-    client.must_be_served(apps.note("after the save"))
-    closed = cluster.attempt("session", "close", "job", file=elsewhere)
-    demand(closed.status == 1 and f"h{giver} does not answer" in closed.text, f"the note was deleted: {closed.text}")
-    client.must_be_served(apps.note("after the refusal"))
-    cluster.operate("session", "close", "job", "--save", cluster.directory / "last", file=elsewhere)
+    for flags in [], ["--force"], ["--discard-unsaved"], ["--save", cluster.directory / "last"]:
+        must_be_refused(cluster, "close", "job", *flags, file=elsewhere)
+    must_open(cluster, client)
 
 
-def close_elsewhere(drained):
-    cluster = Cluster(3 + len(drained), keys="file_pool_mib = 8", start=False, stations=0)
-    session, client = back_up(cluster, "--name-is-unused")
-    cluster.start(*cluster.hosts[3:])
-    for host in drained:
-        cluster.operate("host", "drain", host)
-    cluster.operate("session", "close", session, "--save", cluster.directory / "last")
-    wait_for(lambda: not cluster.show(session).get("holders"), "its deletion", every=0.5)
-    return cluster, session, client
+@case("R83", seconds=25)
+def it_is_not_resumed():
+    cluster, _, client, _ = upgraded()
+    must_be_refused(cluster, "resume", "job", "--accept-loss", "--copy-will-never-run", "--without-service")
+    must_open(cluster, client)
 
 
-def must_not_be_resumed(cluster, session, client):
-    others = cluster.hosts[3:]
-    cluster.freeze(*others)
-    put_the_backups_back(cluster, running=others)
-    client.come_back()
-    wait_for(lambda: cluster.state(session) == "unconfirmed", "the recovery", every=0.3)
-    resumed = cluster.attempt("session", "resume", session, "--accept-loss")
-    demand(resumed.status and not client.is_served(3), "the closed session was resumed")
-    demand("--copy-will-never-run" in resumed.text and "h3" in resumed.text, resumed.text)
-    cluster.thaw(*others)
-    resumed = cluster.attempt("session", "resume", session, "--accept-loss")
-    demand(not client.is_served(3), f"it was resumed as soon as its tombstones were back: {resumed.text}")
+@case("O122", seconds=25)
+def no_copy_is_restored():
+    cluster, _, client, _ = upgraded()
+    saved = cluster.directory / "saved"
+    cluster.operate("session", "save", "job", "--out", saved)
+    must_be_refused(cluster, "restore", "copy", "--from", saved, "--original-will-never-run")
+    must_open(cluster, client)
 
 
-@case("R83", seconds=45)
-def a_closed_session_is_not_resumed_while_its_last_tombstone_is_silent():
-    cluster, session, client = close_elsewhere(drained=[0])
-    must_not_be_resumed(cluster, session, client)
-    demand(wait(lambda: client.ending, 15), f"its client is not told of the close: {client}")
-
-
-@case("O122", seconds=50)
-def an_original_is_not_resumed_beside_its_silent_copy():
-    cluster, session, client = close_elsewhere(drained=FIRST)
-    cluster.operate("session", "restore", "copy", "--from", cluster.directory / "last")
-    visitor = cluster.client("copy")
-    visitor.must_be_answered(apps.note("copy"))
-    must_not_be_resumed(cluster, session, client)
-    visitor.must_be_served()
+@case("R1233", seconds=25)
+def all_of_its_stations_have_been_revoked():
+    cluster, _, client, _ = upgraded()
+    edited = cluster.directory / "edited.toml"
+    text = cluster.file.read_text()
+    edited.write_text(text + "\n[revoked]\n" * ("[revoked]" not in text))
+    edited.write_text(edited.read_text().replace("[revoked]\n", '[revoked]\nstations = ["farm/1", "farm/2"]\n'))
+    cluster.operate("cluster", "apply", edited)
+    must_open(cluster, client, ("farm/3", "farm/4"))

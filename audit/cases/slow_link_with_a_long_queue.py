@@ -4,7 +4,7 @@ The link carries 1 Mbit/s from the ground, and has room for 2 s of that. The cli
 """
 
 from forwarder import FIRST_HOST, OPERATOR
-from harness import Cluster, advisory, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, advisory, apps, case, demand, wait
 
 
 def upload(mbit, queue_s, length=1000):
@@ -36,10 +36,21 @@ def downwards():
     demand(has_all, f"the outputs did not come: {client}")
 
 
-@case("T12", seconds=20)
-@expected_to_fail("refused with no fault")
+@case("T12", seconds=20, cores=3)
 def with_inputs_that_take_half_a_second_each():
     upload(1, 2, 65536)
+
+
+@case("T12", seconds=20, cores=3)
+def with_outputs_that_take_half_a_second_each():
+    cluster = Cluster(has_network=True)
+    _, client = cluster.serve("turbine", apps.probe())
+    cluster.network.impose([(FIRST_HOST + host, OPERATOR) for host in cluster.hosts], mbit=1, queue_s=2)
+    client.must_be_served()
+    client.send(apps.broadcast(10, 65536))
+    has_all = wait(lambda: client.output_count > 10, 20)
+    demand(not client.refusals(), f"the client was refused with no fault: {client.refusals()}")
+    demand(has_all, f"the outputs did not come: {client}")
 
 
 @case("T12", seconds=15)

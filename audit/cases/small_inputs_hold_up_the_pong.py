@@ -1,13 +1,13 @@
 """A headset with both stations' addresses and a way up of 24 kbit/s loses a connection while 30 kB of small inputs wait.
 
-Each new connection sends 16 KiB of them at once, and is served only when the pong behind them arrives. Hosts and stations are
+Each new connection sends some of them at once, and is served only when the pong behind them arrives. Hosts and stations are
 well, so the headset must be served again, as it is with one address.
 """
 
 import contextlib
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 from harness.headset import Headset
 from second_address_starves_a_slow_link import RadioTo
 
@@ -46,7 +46,6 @@ def lose_a_connection(addresses):
 
 
 @case("H1174", seconds=45)
-@expected_to_fail("not saved after 40 s")
 def with_two_addresses():
     lose_a_connection(addresses=2)
 

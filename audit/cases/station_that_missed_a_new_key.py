@@ -4,7 +4,7 @@ a new credential and SIGHUP. Here one station is down during `authority add`, an
 import signal
 import time
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, machine
+from harness import Cluster, apps, case, changes, demand, machine
 
 
 def replace_the_key(down):
@@ -26,7 +26,6 @@ def replace_the_key(down):
 
 
 @case("H1204", seconds=35)
-@expected_to_fail("the session does not reopen")
 def down_while_the_key_is_added():
     replace_the_key(down=["farm/2"])
 

@@ -3,7 +3,7 @@ for seconds, so all that the revoked one had noted is at the third."""
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 
 def power_cut(is_down_meanwhile):
@@ -11,7 +11,7 @@ def power_cut(is_down_meanwhile):
     stations = cluster.stations
     session, client = cluster.serve("job", apps.notes())
     stations.kill("farm/2", *["farm/3"] * is_down_meanwhile)
-    cluster.operate("cluster", "revoke", "station", "farm/2")
+    stations.revoke("farm/2")
     for _ in range(5):
         client.must_be_answered(apps.note("after the revocation"))
         time.sleep(1)
@@ -23,7 +23,6 @@ def power_cut(is_down_meanwhile):
 
 
 @case("R1223", seconds=30)
-@expected_to_fail("no disk was harmed, and the session waits for an operator")
 def until_the_power_cut():
     power_cut(is_down_meanwhile=True)
 

@@ -4,7 +4,7 @@ import json
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need
+from harness import Cluster, apps, case, demand, need
 
 
 def check(is_from_before_the_second):
@@ -36,7 +36,6 @@ def check(is_from_before_the_second):
 
 
 @case("O1222", seconds=35)
-@expected_to_fail("the closed session serves again")
 def on_a_disk_from_that_time():
     check(is_from_before_the_second=True)
 

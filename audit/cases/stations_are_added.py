@@ -3,7 +3,8 @@
 import time
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, wait, wait_for
+from harness import Cluster, apps, case, demand, wait
+from harness.before_stations import must_open, upgraded
 
 
 def waits_for(cluster, session, words):
@@ -18,40 +19,26 @@ def survive_a_power_cut(cluster, client):
     demand(client.is_served(15), f"with stations, a power cut still needs an operator: {client}")
 
 
-def add_in_one_step(cluster, client):
-    demand("add-stations --disks-are-current" in cluster.attempt("status").text, "`status` does not name the step")
-    adding = cluster.operate_in_background("cluster", "add-stations", "--disks-are-current")
-    demand(client.is_served(15), f"the session waits for its stations to be started: {client}")
-    wait_for(cluster.stations.file("farm/2", "credential").exists, "the credentials")
-    cluster.stations.install("farm/1", "farm/2")
-    cluster.stations.start("farm/1", "farm/2")
-    demand(adding.wait() == 0, "the stations were not added")
-    survive_a_power_cut(cluster, client)
-
-
 @case("stations", seconds=15)
 def to_a_cluster_that_serves():
-    cluster = Cluster(stations=0)
+    cluster = Cluster(stations=1)
     _, client = cluster.serve("notes", apps.notes())
-    demand("cluster add-stations" in cluster.operate("status"), "`status` does not say what is missing")
     began = time.time()
     client.stream(20, b"hello")
     demand(cluster.attempt("cluster", "add-stations", "--wait", "0s").status == 1, "it succeeded, and no station runs")
     time.sleep(3)
-    cluster.stations.add("farm/1", "farm/2")
+    cluster.stations.add("farm/2")
     demand(client.is_served(5) and not client.refusals(began), f"the session stopped until its stations ran: {client}")
     client.stream(0)
     survive_a_power_cut(cluster, client)
 
 
-@case("stations", seconds=15)
+@case("stations", seconds=25)
 def to_a_cluster_whose_hosts_have_all_restarted():
-    cluster = Cluster(stations=0)
-    session, client = cluster.serve("notes", apps.notes())
-    client.must_be_answered(b"hello")
-    cluster.restart(*cluster.hosts)
-    demand(waits_for(cluster, session, "has no station"), "with no station, the recovery did not wait for an operator")
-    add_in_one_step(cluster, client)
+    cluster, _, client, _ = upgraded()
+    demand("add-stations --disks-are-current" in cluster.attempt("status").text, "`status` does not name the step")
+    must_open(cluster, client)
+    survive_a_power_cut(cluster, client)
 
 
 @case("stations", seconds=20)
@@ -64,7 +51,7 @@ def in_place_of_one_that_is_gone():
     unrevoked = cluster.directory / "edited.toml"
     unrevoked.write_text(cluster.file.read_text().replace('"farm/1", ', ""))
     demand("revoke station" in cluster.attempt("cluster", "apply", unrevoked).text, "it could be taken out unrevoked")
-    cluster.operate("cluster", "revoke", "station", "farm/1")
+    cluster.stations.revoke("farm/1")
     cluster.stations.vouch_for_disks(session)
     demand(client.is_served(15), f"the recovery waits for a revoked station: {client}")
     cluster.stations.add("farm/3")
@@ -73,8 +60,8 @@ def in_place_of_one_that_is_gone():
 
 
 @case("stations", seconds=15)
-def a_headset_at_a_station_waits_for_no_note():
-    """Only the stations are far from the hosts. The terminal's client waits for a note, and the station's must not."""
+def a_headset_at_a_station_waits_for_one_note():
+    """Only the stations are far from the hosts. Every client waits for one note, which both stations are sent at once."""
     cluster, trip_s = Cluster(start=False, has_network=True), 0.3
     for index, name in enumerate(cluster.stations.names):
         cluster.stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
@@ -90,4 +77,4 @@ def a_headset_at_a_station_waits_for_no_note():
         return int((time.time() - began) / trip_s)
 
     demand(min(trips(plain) for _ in range(5)) >= 1, "a terminal's client was answered before any station had a note")
-    demand(min(trips(own) for _ in range(5)) == 1, "a station's headset waited for a second round trip")
+    demand(min(trips(own) for _ in range(5)) == 2, "a station's headset did not wait for exactly one note")

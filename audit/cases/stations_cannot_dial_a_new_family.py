@@ -4,7 +4,7 @@ Every host listens on `[::]` throughout, so it is at both its old address and it
 """
 
 from dual_stack_cannot_dial import cluster_with
-from harness import apps, case, changes, demand, expected_to_fail
+from harness import apps, case, changes, demand
 
 
 def renumber(new_ip):
@@ -25,7 +25,6 @@ def renumber(new_ip):
 
 
 @case("H1181", seconds=35)
-@expected_to_fail("everything is running")
 def to_ipv6():
     renumber("[::1]")
 

@@ -110,7 +110,9 @@ def one_station_of_two_is_enough_to_close_and_not_to_name_or_restore():
     _, client = cluster.serve("job", apps.notes())
     cluster.stations.kill("farm/1")
     client.must_be_answered(apps.note("kept"))
-    cluster.operate("session", "close", "job", "--save", saved)
+    closed = cluster.attempt("session", "close", "job", "--save", saved, "--json")
+    told = json.loads(closed.output)
+    demand((closed.status, told["closed"], told["saved"], told["silent_stations"]) == (1, True, True, ["farm/1"]), closed.text)
     for told in (create(cluster, "other"), cluster.attempt("session", "restore", "job", "--from", saved)):
         demand(told.status and "farm/1" in told.text, told.text)
     demand([it["state"] for it in cluster.sessions()] in ([], ["closed"]), "a refused command has left a session")

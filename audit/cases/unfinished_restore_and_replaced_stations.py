@@ -4,7 +4,7 @@ one at a time, as docs/stations.md says. No disk is harmed."""
 import time
 
 import unfinished_restore_stops_its_original as earlier
-from harness import case, demand, expected_to_fail
+from harness import case, demand
 
 
 def cut_again(replacements):
@@ -24,7 +24,6 @@ def cut_again(replacements):
 
 
 @case("R1229", seconds=40)
-@expected_to_fail("because the session went on beyond its recovered log")
 def both_in_turn():
     cut_again({"farm/1": "farm/3", "farm/2": "farm/4"})
 

@@ -4,7 +4,7 @@ import json
 import shutil
 import time
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, Service, apps, case, demand, need, say, wait, wait_for
 from harness.histories import send_away
 
 
@@ -321,7 +321,6 @@ def the_original_then_closes():
 
 
 @case("O1103", seconds=50)
-@expected_to_fail("the original does not close")
 def an_original_whose_state_was_taken_then_closes():
     cluster, crew, others = Cluster(6), (0, 1, 2), (3, 4, 5)
     for host in others:

@@ -8,14 +8,14 @@ files/replaced-station.tar.xz has what the earlier build left on hosts and stati
 import shutil
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, releases, wait_for
+from harness import Cluster, apps, case, demand, machine, releases, wait_for
 
 ARCHIVE = machine.FILES / "replaced-station.tar.xz"
 
 
 def replace_a_station(cluster):
     cluster.stations.kill("farm/2")
-    cluster.operate("cluster", "revoke", "station", "farm/2")
+    cluster.stations.revoke("farm/2")
     cluster.stations.add("farm/3")
 
 
@@ -64,7 +64,6 @@ def upgrade(history):
 
 
 @case("R1220", seconds=25)
-@expected_to_fail("after the upgrade, the session waits for an operator")
 def long_before():
     upgrade("replaced")
 

@@ -36,6 +36,19 @@ tests:
           - exp_labels: { state: suspended, severity: page }
             exp_annotations:
               summary: A session is suspended; `statite status` says what it waits for
+  # Hosts 0 and 1 leave crews in turn, and host 2 really has no source.
+  - interval: 1m
+    input_series:
+      - { series: 'statite_session_states{state="sourceless",instance="h0"}', values: 1 0 1 0 1 0 }
+      - { series: 'statite_session_states{state="sourceless",instance="h1"}', values: 0 1 0 1 0 1 }
+      - { series: 'statite_session_states{state="sourceless",instance="h2"}', values: 1x5 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: StatiteSessionNotServing
+        exp_alerts:
+          - exp_labels: { instance: h2, state: sourceless, severity: page }
+            exp_annotations:
+              summary: A session is sourceless; `statite status` says what it waits for
   # The session moves every 90 s, and each time one scrape finds it on neither host.
   - interval: 15s
     input_series:

@@ -14,7 +14,10 @@ groups:
           summary: A session lost its source, and this host was elected
       - alert: StatiteSessionNotServing
         # A session goes on moving, so this sums over hosts. The minute covers a move between two hosts' scrapes.
-        expr: sum by (state) (max_over_time(statite_session_states{state!~"serving|closed"}[1m])) > 0
+        # One without a source stays where it is, and every host that leaves a crew is without one for a moment.
+        expr: >
+          sum by (state) (max_over_time(statite_session_states{state!~"serving|closed|sourceless"}[1m])) > 0
+          or statite_session_states{state="sourceless"} > 0
         for: 2m
         labels: { severity: page }
         annotations:

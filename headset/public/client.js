@@ -5,11 +5,13 @@ const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
+const PART_CONFIRM_MS = 500;
 const MAX_PAYLOAD = 65536;
+const PART = 2n ** 64n - 1n;
 const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
 const MAX_UNACKNOWLEDGED = 65536;
-const OPENING_WINDOW = 16 << 10;
+const OPENING_WINDOW = 2 << 10;
 const MAX_BUFFERED_BYTES = 256 << 10;
 const QUEUE_MS = 1000;
 const LEAST_UNDER_WAY = 64 << 10;
@@ -52,6 +54,7 @@ export class Session {
     connectedAt = 0;
     uplink = new Uplink(0);
     stuckOutputBytes = 0;
+    parts = [];
     sent = 0;
     sentBytes = 0;
     window = 0;
@@ -80,6 +83,9 @@ export class Session {
                 throw new TypeError(`${each} is not a WebSocket's address`);
         }
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+        if (this.position.check !== undefined && this.position.check !== checksum(this.position))
+            delete this.position.seal;
+        delete this.position.check;
         this.keptBytes = cost(this.position.unacknowledged);
         const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
         if (unserved < 2 * REFUSE_MS)
@@ -120,6 +126,7 @@ export class Session {
         this.hangUp();
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
         this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
+        this.position.check = checksum(this.position);
         return this.position;
     }
     watch() {
@@ -188,10 +195,13 @@ export class Session {
             this.beginWaitAtSilence();
             this.awaitsMessage = true;
         }
-        if (now - this.remindedAt >= REFUSE_MS) {
-            this.remindedAt = now;
-            this.control({ type: "confirm", through: this.position.outputs });
-        }
+        this.remind(now, REFUSE_MS);
+    }
+    remind(now, everyMs) {
+        if (now - this.remindedAt < everyMs)
+            return;
+        this.remindedAt = now;
+        this.control({ type: "confirm", through: this.position.outputs });
     }
     allowLongerSilence() {
         if (this.stage !== "served")
@@ -226,7 +236,8 @@ export class Session {
     }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
-        this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest, seal } : null });
+        const resume = served ? { acknowledged, outputs, digest, seal } : null;
+        this.control({ type: "open", token: this.token, resume, output_parts: true });
     }
     adopt(socket, dialledAt) {
         [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
@@ -247,6 +258,7 @@ export class Session {
         discard(this.socket);
         this.dropSpare();
         this.socket = this.cutOffSince = undefined;
+        this.parts = [];
         this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
         [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
     }
@@ -349,6 +361,11 @@ export class Session {
     }
     onOutput(frame) {
         const head = new DataView(frame);
+        if (head.getBigUint64(0) === PART) {
+            this.parts.push(new Uint8Array(frame, 8));
+            return this.remind(performance.now(), PART_CONFIRM_MS);
+        }
+        const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
         this.stage = "delivering";
         this.position.outputs = Number(head.getBigUint64(0));
         this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
@@ -359,9 +376,9 @@ export class Session {
                 this.confirm();
             }, CONFIRM_MS);
         }
-        this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+        this.handlers.output?.(this.position.outputs, payload);
         const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
-        this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + frame.byteLength : 0;
+        this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
         if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES)
             this.reconnect();
     }
@@ -393,6 +410,21 @@ function discard(socket) {
         return;
     socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
     socket.close();
+}
+function joined(parts, last) {
+    if (parts.length === 0)
+        return last;
+    const whole = new Uint8Array(parts.reduce((total, part) => total + part.length, last.length));
+    let at = 0;
+    for (const part of [...parts, last]) {
+        whole.set(part, at);
+        at += part.length;
+    }
+    return whole;
+}
+function checksum({ acknowledged, outputs, digest }) {
+    const mix = (hash, letter) => Math.imul(hash ^ letter.charCodeAt(0), 0x01000193);
+    return [...`${acknowledged} ${outputs} ${digest}`].reduce(mix, 0x811c9dc5) >>> 0;
 }
 function cost(inputs) {
     return inputs.reduce((total, input) => total + input.length + INPUT_OVERHEAD, 0);

@@ -4,7 +4,7 @@
 const RECONNECT_MS = 200;
 /** A terminal that is silent for this long is lost. A client that has lost one, and has had no service for as long, reports a refusal itself. */
 const REFUSE_MS = 1800;
-/** Nothing is heard while a large output arrives, which on a slow link looks the same. So that wait can grow, up to this. */
+/** Nothing is heard while a message arrives, which on a very slow link looks the same. So that wait can grow, up to this. */
 const LONGEST_SILENCE_MS = 120_000;
 /** The first message of a connection takes several round trips. The wait for it grows too, up to this. */
 const LONGEST_OPENING_MS = 4 * REFUSE_MS;
@@ -12,14 +12,18 @@ const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
 const CONFIRM_MS = 50;
+/** A close does not wait for a client that has been silent for 2 s. */
+const PART_CONFIRM_MS = 500;
 const MAX_PAYLOAD = 65536;
+/** In place of an output's number, it marks a part of the next output. */
+const PART = 2n ** 64n - 1n;
 /** What the window charges for an input beside its bytes. */
 const INPUT_OVERHEAD = 32;
 const MAX_KEPT_BYTES = 64 << 20;
 /** A session can compare only this many inputs with their repeats on a new connection. */
 const MAX_UNACKNOWLEDGED = 65536;
-/** A new connection is served only once it has answered a ping, and that answer waits behind its inputs. */
-const OPENING_WINDOW = 16 << 10;
+/** A new connection is served only once it has answered a ping, and that answer waits behind its inputs. This takes 1 s at 16 kbit/s. */
+const OPENING_WINDOW = 2 << 10;
 /** Confirmations wait behind whatever the socket has been given, so further inputs wait here. */
 const MAX_BUFFERED_BYTES = 256 << 10;
 /** Kernels and proxies buffer more, unseen. So only as much is under way as has been acknowledged in this time. */
@@ -83,6 +87,8 @@ export interface Position {
   digest: string;
   /** The proof that a host has served this client. */
   seal?: string;
+  /** A checksum of the counts and the digest, as they were when the session closed. */
+  check?: number;
   /** The inputs that have been reported as pending, and not yet as settled. */
   unsettled?: number[];
   unacknowledged: Uint8Array[];
@@ -143,6 +149,8 @@ export class Session {
   private connectedAt = 0;
   private uplink = new Uplink(0);
   private stuckOutputBytes = 0;
+  /** What has come of the next output. */
+  private parts: Uint8Array[] = [];
   /** How many of the unacknowledged inputs this connection has carried, and what they cost. */
   private sent = 0;
   private sentBytes = 0;
@@ -182,6 +190,9 @@ export class Session {
       if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
     }
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+    // With its seal, a damaged count would pass for proof that the session has lost something, and stop it for everyone.
+    if (this.position.check !== undefined && this.position.check !== checksum(this.position)) delete this.position.seal;
+    delete this.position.check;
     this.keptBytes = cost(this.position.unacknowledged);
     const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
     // The earlier session closed before its refusal was due. So after this long, the wait was for the page, and says nothing of the hosts.
@@ -226,6 +237,7 @@ export class Session {
     this.hangUp();
     const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
     this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
+    this.position.check = checksum(this.position);
     return this.position;
   }
 
@@ -296,10 +308,14 @@ export class Session {
       this.awaitsMessage = true;
     }
     // The terminal's pings wait behind the output too, and it hangs up on a client that says nothing.
-    if (now - this.remindedAt >= REFUSE_MS) {
-      this.remindedAt = now;
-      this.control({ type: "confirm", through: this.position.outputs });
-    }
+    this.remind(now, REFUSE_MS);
+  }
+
+  /** Repeats the last confirmation, which shows that this client is still taking an output. */
+  private remind(now: number, everyMs: number): void {
+    if (now - this.remindedAt < everyMs) return;
+    this.remindedAt = now;
+    this.control({ type: "confirm", through: this.position.outputs });
   }
 
   /** A connection is being left for its silence. If that hid its first output, the next one needs more time for it. */
@@ -338,7 +354,9 @@ export class Session {
 
   private open(): void {
     const { served, acknowledged, outputs, digest, seal } = this.position;
-    this.control({ type: "open", token: this.token, resume: served ? { acknowledged, outputs, digest, seal } : null });
+    const resume = served ? { acknowledged, outputs, digest, seal } : null;
+    // Nothing of a message is seen until it is whole, so a large one on a slow link would pass for a silent terminal.
+    this.control({ type: "open", token: this.token, resume, output_parts: true });
   }
 
   private adopt(socket: WebSocket, dialledAt: number): void {
@@ -359,6 +377,7 @@ export class Session {
     discard(this.socket);
     this.dropSpare();
     this.socket = this.cutOffSince = undefined;
+    this.parts = [];
     this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
     [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
   }
@@ -464,6 +483,11 @@ export class Session {
 
   private onOutput(frame: ArrayBuffer): void {
     const head = new DataView(frame);
+    if (head.getBigUint64(0) === PART) {
+      this.parts.push(new Uint8Array(frame, 8));
+      return this.remind(performance.now(), PART_CONFIRM_MS);
+    }
+    const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
     this.stage = "delivering";
     this.position.outputs = Number(head.getBigUint64(0));
     this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
@@ -474,10 +498,10 @@ export class Session {
         this.confirm();
       }, CONFIRM_MS);
     }
-    this.handlers.output?.(this.position.outputs, new Uint8Array(frame, 16));
+    this.handlers.output?.(this.position.outputs, payload);
     // The link has become much slower than it was when the inputs were sent. Only a new connection can overtake them.
     const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
-    this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + frame.byteLength : 0;
+    this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
     if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.reconnect();
   }
 
@@ -509,6 +533,23 @@ function discard(socket: WebSocket | undefined): void {
   if (!socket) return;
   socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
   socket.close();
+}
+
+function joined(parts: Uint8Array[], last: Uint8Array): Uint8Array {
+  if (parts.length === 0) return last;
+  const whole = new Uint8Array(parts.reduce((total, part) => total + part.length, last.length));
+  let at = 0;
+  for (const part of [...parts, last]) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  return whole;
+}
+
+/** FNV-1a. */
+function checksum({ acknowledged, outputs, digest }: Position): number {
+  const mix = (hash: number, letter: string) => Math.imul(hash ^ letter.charCodeAt(0), 0x01000193);
+  return [...`${acknowledged} ${outputs} ${digest}`].reduce(mix, 0x811c9dc5) >>> 0;
 }
 
 function cost(inputs: Uint8Array[]): number {

@@ -8,7 +8,7 @@ import { Session } from "../public/client.js";
 function served(t, urls = "ws://terminal") {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
   t.mock.method(performance, "now", () => Date.now());
-  const world = { socket: undefined, sent: [], refusals: [], reports: [], isServing: false };
+  const world = { socket: undefined, sent: [], refusals: [], reports: [], outputs: [], isServing: false };
   globalThis.WebSocket = class {
     constructor(url) {
       [world.socket, this.url] = [this, url];
@@ -19,6 +19,7 @@ function served(t, urls = "ws://terminal") {
     close() {}
   };
   const session = new Session(urls, "token", {
+    output: (_, payload) => world.outputs.push([...payload]),
     inputPending: (input) => world.reports.push(`${input} pending`),
     inputSettled: (input) => world.reports.push(`${input} settled`),
     refused: (refusal) => ((world.isServing = false), world.refusals.push({ at: Date.now(), ...refusal })),
@@ -269,4 +270,29 @@ test("a mistake in the addresses shows at once", () => {
   for (const urls of [[], ["ws://first", "second:7300"], ["ws://first", ""]]) {
     assert.throws(() => new Session(urls, "token", {}), /address|URL/);
   }
+});
+
+test("an output's parts are joined, and those of a lost connection are dropped", (t) => {
+  const world = served(t);
+  const hear = (number, ...rest) => world.socket.onmessage({ data: new Uint8Array([0, 0, 0, 0, 0, 0, 0, number, ...rest]).buffer });
+  const part = (...rest) => world.socket.onmessage({ data: new Uint8Array([...Array(8).fill(255), ...rest]).buffer });
+  const digest = Array(8).fill(0);
+  part(9, 9);
+  world.socket.onclose();
+  t.mock.timers.tick(200);
+  part(1, 2), part(3), hear(1, ...digest, 4), hear(2, ...digest, 5);
+  assert.deepEqual(world.outputs, [[1, 2, 3, 4], [5]]);
+});
+
+test("a position that was damaged in storage presents no seal", (t) => {
+  const world = served(t);
+  world.say({ type: "moved", host: 1, term: 2, seal: "the seal" });
+  const position = world.session.close();
+  const seals = [0, 2].map((flipped) => {
+    const next = new Session("ws://terminal", "token", {}, { ...position, acknowledged: position.acknowledged ^ flipped });
+    world.socket.onopen();
+    next.close();
+    return JSON.parse(world.sent.at(-1)).resume.seal;
+  });
+  assert.deepEqual(seals, ["the seal", undefined]);
 });

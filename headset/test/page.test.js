@@ -32,12 +32,16 @@ function observer(client) {
   window.WebSocket = class extends WebSocket {
     constructor(url) {
       super(url);
+      let firstPart;
       this.addEventListener("message", ({ data }) => {
         if (typeof data === "string") return;
         const frame = new DataView(data);
+        if (frame.getBigInt64(0) === -1n) return void (firstPart ??= new DataView(data, 8));
+        const payload = firstPart ?? new DataView(data, 16);
+        firstPart = undefined;
         check("output", Number(frame.getBigUint64(0)), ++seen.outputs);
-        const isReceipt = [2, 6].includes(frame.getUint8(16)) && frame.getUint32(20, true) === client;
-        if (isReceipt) check("receipt", Number(frame.getBigUint64(32, true)), ++seen.receipts);
+        const isReceipt = [2, 6].includes(payload.getUint8(0)) && payload.getUint32(4, true) === client;
+        if (isReceipt) check("receipt", Number(payload.getBigUint64(16, true)), ++seen.receipts);
       });
     }
   };

@@ -1,4 +1,4 @@
-Open. **H1180: a learner that can get no base is never passed over, so a drain never ends, or a session stops beside an idle, healthy host.**
+Fixed. **H1180: a learner that can get no base is never passed over, so a drain never ends, or a session stops beside an idle, healthy host.**
 
 **Promise.** A session stays on a host that is overhead (promise 12), and `host drain` empties a host (operating.md). It is of the kind of H41 and H907.
 
@@ -9,6 +9,11 @@ Open. **H1180: a learner that can get no base is never passed over, so a drain n
 **Cause.** By reading: `Follower::watch_base` in `protocol/src/source/follower_tracker.rs` times a missing base only for voters, so `is_stuck_without_base` never holds for a learner. Its log grows, so it is not lost, and it reports no load, so it is not too slow. It fails a fetch every 1.2 s without end. Timing learners may not be enough: `Exclusion::Stalled` lasts 3 s, so two such hosts could take turns.
 
 **Runs.** The drain failed in 6 of 6 runs, and the handover in 5 of 5. The controls, with the ports open, always passed.
+
+**Fix.** A member reports for how long its fetches have kept failing. After 1.25 s it may use any donor, in case the advised one is at fault. After 5 s the source passes it over for two minutes, if another host is in range.
+So it does with a voter whose base is stuck, where it was 3 s. Once no other host is left, all are tried again.
+
+**Cost.** Each such host still delays a handover or a repair by about 7 s, and each new source finds them out afresh. Their `/health` still says `ok`.
 
 Found by the tester of operators' tools, disks and signals.
 

@@ -1,4 +1,4 @@
-Open. **H1181: running stations cannot reach a host that `apply` has given an IPv6 address.**
+Fixed. **H1181: running stations cannot reach a host that `apply` has given an IPv6 address.**
 
 **Promise.** Hosts can be changed while sessions are served (changing-a-cluster.md). H919, on mixed address families, is said to be fixed.
 
@@ -13,3 +13,10 @@ Open. **H1181: running stations cannot reach a host that `apply` has given an IP
 Found by the tester of operators' tools, disks and signals.
 
     audit/cases/run stations_cannot_dial_a_new_family
+
+## Fix
+An endpoint that only dials, and was given no address of its own, moves to an IPv6 socket when its book first lists such an address (`Endpoint::follow_address_family`). That covers stations, forwarders, clients and commands.
+Always binding IPv6 was rejected, since every packet would be 20 bytes shorter, and some machines have no IPv6.
+
+## Cost
+Its connections are made again, once. A process with an IPv4 `bind` of its own keeps that.

@@ -1,4 +1,4 @@
-Open. **H1182: an app whose bundle takes over 30 s on the operator's link cannot be saved or deployed, and `close --save` leaves its session stopped.**
+Fixed. **H1182: an app whose bundle takes over 30 s on the operator's link cannot be saved or deployed, and `close --save` leaves its session stopped.**
 
 **Promise.** `session save` works in any state if one host answers (saving.md), and a bundle may have 64 MiB (manifest.md).
 
@@ -12,4 +12,11 @@ Open. **H1182: an app whose bundle takes over 30 s on the operator's link cannot
 
 Found by the tester of operators' tools, disks and signals.
 
-    audit/cases/run large_bundle_on_a_slow_link
+## Fix
+Any call whose connection has carried 64 more frames of data, in either direction, gets its time again. That is about 20 kbit/s for each host. A command's own `--wait` still ends it.
+
+## Cost
+A host that takes a large call and then never answers is waited for twice as long.
+
+## Test
+`audit/cases/run H1182`.

@@ -1,4 +1,4 @@
-Open. **H1186: with its output on a full disk, `token` panics, and other commands write nothing and exit with 0.**
+Fixed. **H1186: with its output on a full disk, `token` panics, and other commands write nothing and exit with 0.**
 
 **Promise.** The exit status is 0 for success, and 2 if the command could not run (operating.md).
 
@@ -12,4 +12,11 @@ Open. **H1186: with its output on a full disk, `token` panics, and other command
 
 Found by the tester of operators' tools, disks and signals.
 
-    audit/cases/run commands_ignore_a_full_output
+## Fix
+`output` remembers any error but a closed pipe. The command runs to its end, says that its output was lost, and exits with 2. A `println!` that fails says so and exits with 2 at once.
+
+## Cost
+After that message, status 2 does not mean that nothing was changed.
+
+## Test
+`audit/cases/run H1186`.

@@ -11,7 +11,7 @@ A host raises its soft limit. Once a quarter of the limit, or 1,024 requests, ar
 The checks of bases and bundles do not take a lack of descriptors or memory for damage.
 
 ## Cost
-While the budget is used up, a call on a dead connection is not repeated on that host until its request ends, which may take 5 minutes.
+While the budget was used up, a call on a dead connection was not repeated for up to 5 minutes, which is [H1261](h1261-full-budget-hides-a-services-return.md).
 
 ## Tests
 `audit/cases/run H905`, and `repeats_take_a_quarter_of_the_files_at_most_and_never_stop_a_first_request`.

@@ -22,7 +22,11 @@ Found by the tester of apps and SDKs. A command had an acknowledged `quit` left 
 
 **Runs:** 2 of 2 for each form. The control passed 2 of 2. Also seen once by hand, under `statite dev`.
 
-**Fix to try:** no host can foresee this, so give the operator a way back: `session restore --before-input N`, or `--before ENTRY`, from a save whose log reaches that far. The script would then need that step. At least, list it in commands.md and H7, and advise one whole statement for each input.
+**Why no host can fix it:** after `(assert (= a b` and after `(assert (= a a`, a host sees the same: the program has read a line and asks for more. It must acknowledge the line, or a client that waits for that would never send the rest.
+When the next line fails, only the program's own grammar says whether any other could succeed. Going back a line would lose an acknowledged input wherever the mistake was in the second, and staying is this bug, which loses nothing.
+The solver is its publishers' build, so it cannot be changed to survive the error.
+
+**A remedy, not built:** give the operator a way back: `session restore --before-input N`, or `--before ENTRY`, from a save whose log reaches that far. The script would then need that step. At least, list it in commands.md and H7, and advise one whole statement for each input.
 
 Found by the tester of apps and SDKs.
 

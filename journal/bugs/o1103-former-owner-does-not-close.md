@@ -1,4 +1,4 @@
-Partly fixed. **O1103: after a power cut, a former owner with unanswered effects does not close without `--force`.** Nothing is lost.
+Fixed. **O1103: after a power cut, a former owner with unanswered effects does not close without `--force`.** Nothing is lost.
 
 Found by CI, where the last step of R72's case failed. `close` said that the session waited for the service to answer 5 effects.
 
@@ -12,10 +12,10 @@ So every former owner counted as one whose state had been taken. After a recover
 ## Fix
 `take_ownership` remembers whom it asked, and tells that session's stations of the agreement.
 
-Still open: a session whose state really was taken, or whose successor's command was cut short before it told the stations, needs `--force` in the same way. Its source could call the effects that were noted before the recovery, if its log holds that mark.
+A session whose state really was taken, or whose successor's command was cut short, still gets no note. Its source now calls the effects that were noted before the takeover, if its log descends from that mark.
 
 ## Cost
-None.
+None beyond O901's. An effect that no station had noted by the takeover must never be sent, so a session that owes one needs `--force`. So does one whose log lacks the mark.
 
 ## Test
 `audit/cases/run O1103`.

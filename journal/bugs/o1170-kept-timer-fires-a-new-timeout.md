@@ -21,3 +21,4 @@ One byte on the tape of such a turn.
 
 ## Tests
 `audit/cases/run O1170`, and `a_kept_timer_that_is_set_again_does_not_fire_early_unless_the_log_says_that_it_did`.
+A tester suspected that a kept timer could still fire after an upgrade had cancelled it. `a_kept_timer_does_not_fire_if_either_version_cancels_it` shows that it does not.

@@ -1,4 +1,4 @@
-Open. **O1173: restoring a suspended session drops its kept answer, although nobody has resumed it.**
+Fixed. **O1173: restoring a suspended session drops its kept answer, although nobody has resumed it.**
 
 **Promise.** docs/app-interface.md: an answer whose turn fails is kept, and "is tried once more when the session is resumed". docs/sessions.md: it is dropped if it fails again, "so upgrade a faulty app first".
 
@@ -16,3 +16,6 @@ Found by the tester of apps, SDKs and clients.
 
 ## What was tried
 The restored session inherited the suspension whenever the app had a kept event. The case then passed. But a session whose timer had failed no longer served once it was restored, and two tests in `crates/cli/tests/operator/owners.rs` depend on that, as operators' scripts may. So the change was left out.
+
+## Fix
+Since the rest of [O929](o929-resume-drops-the-failed-event.md) was fixed, an event that fails again is still kept, and suspends the restored session. That costs what the first attempt did, but only if the event really fails again.

@@ -1,4 +1,4 @@
-Open. **O1190: in a restored session, ending a ticket twice lets an upgrade pass another unfinished input.** It is what the fixes of O930 and O1171 leave.
+Fixed. **O1190: in a restored session, ending a ticket twice lets an upgrade pass another unfinished input.** It is what the fixes of O930 and O1171 leave.
 
 **Promise.** docs/app-interface.md: "A ticket that is not open is ignored", and an upgrade is refused while any input is unfinished.
 
@@ -6,8 +6,15 @@ Open. **O1190: in a restored session, ending a ticket twice lets an upgrade pass
 
 **Harm.** The upgrade exits with 0, and the unfinished input's work is never done.
 
-**Cause.** The ledger has no tickets for inherited inputs, so `Membrane::input_ended` takes any unknown ticket for one of them. A fix to try: keep those tickets in the ledger across a restore and an expiry, which changes the stored format.
+**Cause.** The ledger has no tickets for inherited inputs, so `Membrane::input_ended` takes any unknown ticket for one of them.
 
 Found by the author of the fix of O1171.
 
-    audit/cases/run inherited_ticket_ended_twice
+## Fix
+The ledger keeps the tickets of unfinished inputs through a restore and their client's removal, until they are ended or the app is upgraded.
+
+## Cost
+A few bytes of each base for each such ticket. Tickets that an earlier release has dropped cannot be had back, so a session that it restored behaves as before until those inputs end.
+
+## Test
+`audit/cases/run O1190`, and `a_ticket_outlasts_its_client_and_a_restore_until_it_is_ended`.

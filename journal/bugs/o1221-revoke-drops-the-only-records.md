@@ -1,4 +1,4 @@
-Open. **O1221: `revoke station` drops the only records while the other station is down, and a closed session serves beside its copy.**
+Fixed. **O1221: `revoke station` drops the only records while the other station is down, and a closed session serves beside its copy.**
 
 - **Promise.** A close is final, and only one copy runs. docs/stations.md says that `revoke` refuses a station that is still being copied (O903).
 - **Trigger.** Both stations record a forced close of a frozen crew, and a copy is restored. farm/1 is down for a new disk. `revoke station farm/2` exits with 0 although farm/2 answers. farm/1 starts empty, and the crew returns.
@@ -8,4 +8,12 @@ Open. **O1221: `revoke station` drops the only records while the other station i
 
 Found by the tester of the stations' and commands' fixes.
 
-    audit/cases/run revoke_drops_the_only_records
+## Fix
+`revoke station` needs two positive answers: the station's own, and another's that it has copied the records. `--will-never-run` stands in for the first, and `--discard-records` for the second.
+`cluster apply` could revoke a station through an edit of `revoked.stations`, with no check at all. It now refuses that.
+
+## Cost
+Revoking a dead station needs a flag. It needs both if the site's other stations cannot show that they have its records.
+
+## Test
+`audit/cases/run O1221`.

@@ -1,4 +1,4 @@
-Partly fixed. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
+Fixed. **O150: while a crew was silent, `session list` left its session out and succeeded, and `session create` gave its name to an empty session.** `token` then opened that one.
 
 ## How it showed
 Found by the review of `bf8c219`, by freezing the three members of a session among eight hosts.
@@ -11,7 +11,7 @@ Names were known only to crews, and commands took silence for absence.
 [Stations record names](../endings-at-stations.md) before a session is founded. The list and `status` show a session that no answering host holds as `silent` or `missing`, `token` opens it, and other commands say what it waits for.
 If the stations have restarted and two hosts that they have not heard from are silent, the commands say so and fail. `--name-is-unused` lets a creation go on.
 
-A name can still be given away if a site's stations are both emptied while the crew is silent and every other host restarts too, which looks exactly like a new site.
+Emptied stations beside a silent crew look exactly like a new site's, so [only an operator can say that a site is new](../a-first-start.md).
 
 ## Cost
 `create` and `restore` need every station of the site, and a sync at each. A name may have at most 1,024 bytes.
@@ -41,7 +41,7 @@ The command [refuses while silent hosts could hide this](../silence-without-stat
 
 **Cost:** under such a sky, and without stations, `list` exits with 1 and `create` needs `--name-is-unused` while those hosts are away.
 
-**Still open:** a crew that failed to hand over under unbroken cover, or that has been away for longer. Counting every host that has set would refuse every `create` on a train.
+**The last form,** a crew that failed to hand over under unbroken cover, ended with [sites without stations](../no-sites-without-stations.md). Its case now has stations. Stations that are both emptied are [O911](o911-emptied-stations-give-a-name-away.md).
 
 Found by a review of the code and the journal, and then reproduced.
 

@@ -14,4 +14,4 @@ A connection needs a round trip under 600 ms, and a host that gets no answer dia
 
 With both, 8 of 8 runs passed at a load of about 110, and `up` took 2.1 to 2.7 s. No test fails without the fix on a quiet machine.
 
-Left alone: hosts do not back off when they dial, so a machine that is busy enough can still get into that state. An operator still dials for only 1 s.
+Hosts now also dial more slowly after a late answer. An operator still dials for only 1 s.

@@ -1,4 +1,4 @@
-Partly fixed. **O907: `--accept-loss` deletes the work of a crew that is still serving.**
+Fixed. **O907: `--accept-loss` deletes the work of a crew that is still serving.**
 
 **Promise:** Q10, Q100, Q8. The operator does accept "all that it did since", so this is a missing guard and not a silent loss.
 
@@ -17,11 +17,16 @@ Found by a review of the code and the journal, and then reproduced.
 
 `resume` also remembers, on the operator's machine, the mark at which it showed a loss. If the mark has changed by the time that the loss is accepted, it says so and refuses once. That covers a crew which is idle during the watch.
 
-Still open: the request does not carry that mark. So the bound does not hold between two machines, or for what is acknowledged between the command's last look and the stations' grants, though that is saved. A base that no log leads to is not saved once a loss is accepted.
+The source remembers that mark too, so the same holds if the loss was shown on another machine.
+
+The request carries the highest mark that the command saw. The source asks for grants only up to that, so each station itself refuses if it has noted more, and the acceptance then lapses. A base that no log leads to is saved like a log.
+
+If both the machine and the source have changed since a loss was shown, `resume --accept-loss` counts as a first look. It covers what it then shows, as it does when given with no earlier look.
 
 ## Cost
 Such a `resume` takes 1.2 s longer. Each host of a crew that is given up keeps a save until an operator deletes it, and one with a full disk is not released until it has room.
+If one station grants and the other refuses, neither crew may serve until the operator accepts again.
 
 ## Test
 `audit/cases/run accepted_loss_has_no_bound`. Line numbers above are those of `193c9407`.
-Also `a_crew_whose_work_is_given_up_saves_it`.
+Also `a_crew_whose_work_is_given_up_saves_it`, `an_accepted_loss_ends_at_the_mark_that_the_operator_was_shown` and `a_base_from_beyond_the_logs_is_saved_although_the_loss_is_accepted`.

@@ -1,4 +1,4 @@
-Partly fixed. **O911: Emptied stations give a silent session's name away.**
+Fixed. **O911: Emptied stations give a silent session's name away.**
 
 ## Emptied stations give a silent session's name away
 
@@ -33,12 +33,10 @@ Found by a review of the code and the journal, and then reproduced.
 Found by the tester of the operator's tools.
 
 ## Fix
-A station that starts before it is listed is being added, so it no longer claims to have seen its site's whole life.
-
-Still open: a listed station that starts with no records, whether it was emptied, or was added and has restarted since. Nothing tells that from a new cluster, so it needs an explicit first start. That was not tried.
+A station claims to know all of its site's sessions only after `statite station --init --new-site`, and only until it restarts. [a-first-start.md](../a-first-start.md) has the design.
 
 ## Cost
-At a site that has just been added, `create` refuses while hosts that could hold a crew have never answered its stations.
+Without that word, `create` refuses while hosts that could hold a crew have never answered its stations.
 
 ## Test
 `audit/cases/run emptied_stations_give_a_name_away first_stations_give_a_name_away`. Line numbers above are those of `193c9407`.

@@ -21,6 +21,8 @@ Found by the tester who checked clients' records under faults.
 ## Fix
 A `lost` session, or one that waits for want of a mark, gives up its name on the same proof as one that no host holds (O909). A mark that a station took from the founders' disks, for the founding entries alone, is no sign that it ran. What the founders hold is not deleted: it stays listed until `close --force` is given its id.
 
+A fixer later found that `restore` still refused after a cut just before the first note. It looked for copies that could run before it looked for abandoned ones, and now does so afterwards.
+
 ## Cost
 The repeated command waits 5 s.
 

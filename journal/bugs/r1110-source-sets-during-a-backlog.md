@@ -1,4 +1,4 @@
-Partly fixed. **R1110: A source that sets while it runs a backlog hands over late, and its client is refused.**
+Fixed. **R1110: A source that sets while it runs a backlog hands over late, and its client is refused.**
 
 Found by the simulator, when new messages between stations changed the random delays of seed 24995. It has not been shown with real processes.
 
@@ -10,10 +10,10 @@ No follower makes a delta sync while the source runs a backlog, since it expects
 ## Fix
 In the source's last second, a successor that is behind may make its delta sync at once. One that takes longer than a second still ends after the source has set, as for any successor that is late.
 
-Still open, by reading, and with no test: the seed's hosts always catch up by pages. Those that choose for themselves still replay a lag of under 3 s, and may hand over as late. That needs the source to slow to its successor's pace.
+That left hosts which choose for themselves how to catch up, since they replay a lag of under 3 s. A source that is about to set now slows to their pace: while its successor is behind, it runs turns for 15 ms in every 115 (`source/slow_successor.rs`).
 
 ## Cost
-That delta sync slows a source that is busy.
+That delta sync slows a source that is busy. In its last 2 to 11 s, a source runs a backlog no faster than its successor will.
 
 ## Test
-Seed 24995 in `seeds_that_once_failed_keep_every_promise` fails without the fix. It has no story yet, so a change in that seed's delays can leave it untested.
+Seed 24995 in `seeds_that_once_failed_keep_every_promise` failed without the first part. The story `a_source_that_sets_during_a_backlog_hands_over_in_time_to_a_slower_successor` fails without the second.

@@ -1,4 +1,4 @@
-Open. **R1210: after an accepted loss an effect is applied twice, and the next plain power cut stops the session for good.**
+Fixed. **R1210: after an accepted loss an effect is applied twice, and the next plain power cut stops the session for good.**
 
 - **Promise.** 5, effects once, and 17, ordinary faults need nobody. `resume --without-service` tells the operator: "New effects may reuse keys that the outside service has seen, and it will not apply those."
 - **Trigger.** An app makes one effect, on a timer. The hosts' disks go back to before it, and the stations catch that. The service's position answers 503, so the operator runs `resume --accept-loss --without-service`. Later the hosts restart, with no disk harmed.
@@ -6,15 +6,28 @@ Open. **R1210: after an accepted loss an effect is applied twice, and the next p
 - **Cause.** The fix for R903 gives a new key to every effect that is made after a recovery. The warning in `commands/session/resume.rs`, the comparison with the service's position, and `unwaived_service` in `source/confirmation.rs` still assume that one number is one key.
 - **Runs.** Both functions failed in 3 of 3, and the control passed in 3 of 3. Both pass on the build from before that fix.
 
-**Fixed so far.** A recovery that is resumed with `--without-service` logs no new generation, so keys are reused, as the operator is told. Every other recovery still logs one, as [R903](r903-effect-key-is-used-again.md) needs.
+## Fix
+A key ends with a digest of its effect's path and body, in place of the generation (`ledger/key_forms.rs`). It then depends on nothing that a rollback can lose.
+The entry with a session's first such effect says so, and effects that earlier releases logged keep their keys.
 
-**Cost.** After that option a different effect can get a used key, as it could before R903 was fixed. The crew records that a loss was accepted, but not with which options. So if the source changes between the two entries of a confirmation, its successor keeps the keys after any `--accept-loss`.
+The service still counts more effects than the log if the app makes a different one, or none. So a confirmation logs how many effects the stations had noted beyond the log, and later recoveries allow for those.
 
-**Still open.** Both harms remain in two forms, in which the session cannot know the lost effect's key:
+| Option | Verdict |
+|---|---|
+| Log no generation after `--without-service` | The first fix, now removed. A different effect got a used key. The same effect got a new one if a recovery was lost too, or nobody saw the loss |
+| A digest only after the first recovery | A rollback past that recovery changes the key |
+| `SESSION/NUMBER`, with the digest in another header | A service that goes by the key has [R903](r903-effect-key-is-used-again.md) again |
+| A digest of all effects so far | One that differs would give new keys to repeated effects after it |
 
-- The lost part of the log had a recovery of its own, before the effect (`a_recovery_is_lost_too`, which is marked). Stations know that generation, but not its first effect.
-- The stations go back with the hosts and the service gives no position, so nobody sees the loss. This is by reading. R903 demands a new key there, for an effect that differs.
+No design can keep `193c9407`'s key of two parts. After a loss that nobody sees, a host cannot know which effect had this number. It must repeat the key if that was the same effect, and must not otherwise, so the first key must depend on its effect.
 
-A digest of the effect in its key, in place of the generation, would tell a repeated effect from a different one in both forms. It would change every key, and has not been tried.
+## Limits
+- An effect is the same only by its number and bytes. Nothing else tells a repeat from a new one.
+- A lost effect that an earlier release sent had no digest, so it is applied again. `resume` says so.
+- The count of lost effects is forgotten if the source changes between the two entries of a confirmation, or if a second loss takes its note. The next recovery may then be `disputed`, and need a restore.
+
+## Cost
+A service that parses the key meets its third part with the first effect, and no longer only after a recovery. One that goes by the whole key needs no change.
+After a loss of effects has been accepted, the service's position shows a further loss only by its count.
 
 Found by the tester of the fixes to the protocol's core. Test: `audit/cases/run R1210`, and the story `a_lost_effect_keeps_its_key_if_an_operator_does_without_the_sink_whenever_the_source_is_lost`.

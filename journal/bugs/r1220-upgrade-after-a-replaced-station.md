@@ -1,4 +1,4 @@
-Open. **R1220: at a site that once replaced a station, the upgrade leaves sessions waiting for an operator.**
+Fixed, as far as the earlier records allow. **R1220: at a site that once replaced a station, the upgrade leaves sessions waiting for an operator.**
 
 - **Promise.** CHANGELOG.md gives the upgrade as a stop and a start, and promise 17 says that this needs nobody.
 - **Trigger.** On the earlier build, revoke a station and add its replacement. Any time later, stop everything and start the new build.
@@ -9,3 +9,12 @@ Open. **R1220: at a site that once replaced a station, the upgrade leaves sessio
 Found by the tester of the stations' and commands' fixes.
 
     audit/cases/run upgrade_after_a_replaced_station
+
+## Fix
+A replacement's record lists a later station and skips the revoked one, so its source knew of the revocation. The migration to version 3 marks it as [making up for that station](r1223-station-that-missed-a-revocation.md).
+
+No fix is possible if no station was added after the revocation. The earlier build then wrote the same records whether or not the session had run since, and one that had not may have lost what the revoked station noted (R901).
+Such a site needs `cluster add-stations --disks-are-current` once after the upgrade.
+
+## Test
+The case, and `an_earlier_builds_record_makes_up_only_for_revoked_stations_that_its_list_skips`.

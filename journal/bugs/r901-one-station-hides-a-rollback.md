@@ -1,4 +1,4 @@
-Partly fixed. **R901: One station's fault, or none, hides a rollback.**
+Fixed. **R901: One station's fault, or none, hides a rollback.**
 
 **Promise:** Q1, Q5, Q7, Q25, Q30, B12.
 
@@ -22,11 +22,14 @@ Found by a review of the code and the journal, and then reproduced.
 A recovery asks for the operator's word unless every station that any record lists has a whole record. Only an announcement, or a refill by a source with its lease, makes one whole. [whole-records.md](../whole-records.md) has the design.
 That fixes the five forms with an emptied or revoked station.
 
-Still open, with no fix tried: a station's disk that is old, one that was once not mounted, and a mark that was shown before its sync. They need both stations to note, an explicit first start, and a sync before each answer.
+[Both stations now note, and sync first](../both-stations-note.md). That fixes the forms with an old disk and with a mark that was shown before its sync.
+
+[An empty directory is not refilled until it is initialised](../a-first-start.md). That fixes the form with a disk that was not mounted.
 
 ## Cost
 A power cut that also empties or damages a station's disk, or after which a station is revoked, needs `cluster add-stations --disks-are-current`.
+A headset waits for one more round trip to the ground and a sync. When a station fails, each session pauses once for 0.2 s. A replaced disk needs `statite station --init`.
 
 ## Test
-`audit/cases/run one_station_hides_a_rollback`. Line numbers above are those of `193c9407`.
-Also the story `a_station_that_was_down_does_not_speak_for_one_that_is_emptied_or_revoked`.
+`audit/cases/run one_station_hides_a_rollback station_on_an_empty_directory`. Line numbers above are those of `193c9407`.
+Also the stories `what_is_acknowledged_is_on_the_disk_of_every_station_that_answers` and `a_station_that_was_down_does_not_speak_for_one_that_is_emptied_or_revoked`.

@@ -10,7 +10,9 @@ Fixed. **R903: A new effect gets a used key, and the app the old answer.**
 
 **Runs at 193c9407:** three forms 5 of 5 each. Controls (farm/1 keeps its disk; one 503 in place of the 403) passed 5 of 5. In one separate run with both stations well, a passing 401 caused no reuse: `--accept-loss` asked for `--without-service`.
 
-**Fix:** the entry that confirms a recovery also logs its generation, and no turn runs before that. Later effects have it in their keys: `SESSION/NUMBER/GENERATION`. The ledger, bases and restores keep the generation of each effect that may be sent again (`ledger/generations.rs`). Logs of earlier releases have no such note, so their effects keep their keys.
+**Fix:** the entry that confirms a recovery also logs its generation, and no turn runs before that. Later effects have it in their keys: `SESSION/NUMBER/GENERATION`. The ledger, bases and restores keep the generation of each effect that may be sent again. Logs of earlier releases have no such note, so their effects keep their keys.
+
+That let an effect be applied twice, so a digest of the effect has since replaced the generation ([R1210](r1210-accepted-loss-repeats-an-effect.md)).
 
 The rollback itself is R901. A service that goes by `Statite-Effect` alone can still take the new effect for the old. Waiting for the service's position would not help one that keeps none.
 

@@ -20,7 +20,9 @@ Found by the tester who checked clients' records under faults.
 ## Fix
 A host with a copy that has not been recovered asks the copy's stations which epoch it has owned. It believes them if all answer, and one has the copy's record from its founding or from a source. Ignoring such copies altogether would have been simpler, but would let an original run beside its copy once the stations had forgotten the restore.
 
-Still open: a host that is out of range of the copy's site, or whose stations have all lost that record, reports the copy as ahead, and the message does not name the copy.
+Without their answer, a copy of which the host has only the founding counts as never having owned the state. That covers a restore that was cut short, wherever its site is.
+
+Still open: a copy that was founded whole, was left `restoring`, and now cannot be recovered. A host that cannot hear all of that copy's stations reports it as ahead, and the message does not name it. A fix to try: have the host read the copy's log for an owner.
 
 ## Cost
 A read from each station, at most five times a second, while the original is being recovered.

@@ -110,3 +110,8 @@ Serving the older key's operators only after hearing from a majority or a statio
 **Cost.** Up to two more handshakes a second from each station, for each such host in range. While two keys are trusted, one station can shut out the hosts in its range that have not been renewed.
 
 **Test.** `audit/cases/run retired_key_reads_a_session`.
+
+## What is beyond any design
+A host cannot refuse a retired key while nobody whom it reaches has seen the retirement, and it has to serve in the same state if there was none. That is the table above. Only a time limit on the key would end it, at the price of every long partition.
+
+The three points under **Left** are not of that kind, since a station that knows better is in reach. None has been reproduced or tried. The station could send the version in which the old key added the new, and the host could store that.

@@ -13,14 +13,19 @@ A station passed on only the version that it had at its start or at a command's 
 - A station also passes on a version that a host already had when they connected, or that it was still fetching at the command's call.
 
 Counting no restarted host until it has caught up was rejected [as before](../majorities-and-lost-disks.md): after a power cut with one dead host, nobody could count again.
+- A cluster that lists no station is no exception, so a bare majority confirms nothing there.
+- A station says whether the host that relays its answer has taken what it offers (`StationInfo::is_spreading`). Until then a bare majority treats it as silent. This race was found by reading, and no test forces it.
 
 ## What is left
-By reading: a cluster that lists no station still depends on one disk. So a change can also be lost with two disks, if it was confirmed while every station was down and all other hosts that have it are silent.
-Nothing makes a command wait until a host has taken what a station offers it. That takes a round trip, and the command has by then waited seconds for the silent hosts.
+By reading, and not reproduced:
+- Two old disks lose a change that every station missed, while all other hosts that have it are silent. Nobody who answers has seen it, so this looks exactly like a power cut with one dead host, after which commands must work.
+  Only refusing every confirmation while the stations are down would prevent it, and then dead stations could never be replaced.
+- A change that adds a station can be confirmed by that station alone, if all earlier ones fall silent during the command. A rival does not wait for a station that it has never heard of.
 
 ## Cost
 With one host of three down, `apply` and `revoke` exit with 1 unless a station answers. A change of the layout and `retire` are then refused while any station is silent.
 
 ## Tests
+The four histories of `retirement_out_of_reach` have no station, so their set-ups now expect status 1. So do the first two of `emptied_host_in_a_majority`, and its third has stations.
 `audit/cases/run S901`. The first `apply` of `station_keeps_a_change_to_itself` would now be refused. So all three hosts take it, and two return on old disks. The demand is the same.
 `confirmed_change_is_dropped` repeats its command with the stations that it asks for, or else it would end before its demand.

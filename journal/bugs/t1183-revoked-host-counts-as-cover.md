@@ -1,4 +1,4 @@
-Open. **T1183: `apply` counts a revoked host as covering a site, and strands its sessions without `--force`.**
+Fixed. **T1183: `apply` counts a revoked host as covering a site, and strands its sessions without `--force`.**
 
 **Promise.** `apply` refuses a change that would strand a session, such as one that leaves its site with no host in range for 20 minutes (changing-a-cluster.md).
 
@@ -13,3 +13,6 @@ Open. **T1183: `apply` counts a revoked host as covering a site, and strands its
 Found by the tester of operators' tools, disks and signals.
 
     audit/cases/run revoked_host_counts_as_cover
+
+## Fix
+`is_covered` asks `ClusterFile::is_usable`, as the other checks of that file do. It costs nothing.

@@ -1,4 +1,4 @@
-Open. **T1184: one host's full base disk makes every `apply` and `revoke` exit with 1, although a majority has the change.**
+Fixed. **T1184: one host's full base disk makes every `apply` and `revoke` exit with 1, although a majority has the change.**
 
 **Promise.** A change is confirmed once a majority of the hosts has it. Status 1 means that it may yet be replaced, and is cured by running the command again when a majority answers (changing-a-cluster.md).
 
@@ -13,3 +13,6 @@ Open. **T1184: one host's full base disk makes every `apply` and `revoke` exit w
 Found by the tester of operators' tools, disks and signals.
 
     audit/cases/run one_full_disk_fails_every_change
+
+## Fix
+A host that cannot store a version gives an answer of its own, `NotStored`. Commands name that host, and otherwise treat it as a silent one. Any other refusal still makes them exit with 1.

@@ -1,4 +1,4 @@
-Open. **T1185: a base disk that hangs while the configuration is written is called healthy, and the host then takes no further revocation.**
+Fixed. **T1185: a base disk that hangs while the configuration is written is called healthy, and the host then takes no further revocation.**
 
 **Promise.** A host drains once a call to its base disk has waited for 10 s, and `/health` says which disk is at fault (resources.md).
 
@@ -13,3 +13,10 @@ Open. **T1185: a base disk that hangs while the configuration is written is call
 Found by the tester of operators' tools, disks and signals.
 
     audit/cases/run hung_configuration_write_goes_unseen
+
+## Fix
+Each of the two directories has a thread for these files (`configuration/directory.rs`), and its calls are watched like those for bases. So a hang drains the host, and `/health` names the disk, which may be the log's.
+A caller waits for 10 s, and later callers not at all while that call lasts. So further versions come into force, are reported as not stored, and are written in order when the disk answers.
+
+## Cost
+A revocation can wait 10 s behind the call that hangs. Beyond 64 waiting calls, a write is dropped as on a full disk.

@@ -1,5 +1,5 @@
-Open. **T12: a client is refused with no fault if its own traffic fills a long queue on a slow link.** Promise 11 forbids that. Nothing is lost, and the refusal ends by itself.
-It could happen before, and the fix of [T4](t4-no-answer-behind-a-backlog.md) made it more common. It is fixed for a steady link that carries each payload within a quarter of a second.
+Partly fixed. **T12: a client is refused with no fault if its own traffic fills a long queue on a slow link.** Promise 11 forbids that. Nothing is lost, and the refusal ends by itself.
+It could happen before, and the fix of [T4](t4-no-answer-behind-a-backlog.md) made it more common. It is fixed for one client on a steady link, unless payloads that take over a quarter of a second alternate with many small ones.
 
 ## How it showed
 Found by a tester of the fix of T4.
@@ -32,10 +32,12 @@ That alone left two routes, which runs with other links showed:
 A third route showed in virtual time. With 5% of packets lost, hellos took 400 to 840 ms on a link that was full one way only. A repeat moved the time from which the link's rate was measured, so the window grew too large.
 A small item was also repeated again while its first repeat was still in the queue. The rate is now measured from an item's first sending, and every repeat carries a probe number.
 
+One payload that takes over a quarter of a second, such as 64 KiB at 2 Mbit/s, delays a hello by itself. When two such payloads in a row take equally long for their size, the client now takes that silence for the link's
+(`client/large_payloads.rs`). A fault during either makes them differ, and is refused as before. It also complains that much later, so that the session is not moved.
+
 **Still open:**
 
-- One payload that takes over a quarter of a second on the link, such as 64 KiB at 2 Mbit/s or less, delays a hello by itself. Left to try: have the transport pace a message's fragments, and let hellos pass them.
-  A source could not do that as things are, since the transport cannot check the lease before each fragment.
+- A lone large payload with a backlog of small ones behind it, by reading. It has no neighbour to be compared with.
 - A link that is full both ways was still refused once or twice in 10 s if the session was moved meanwhile, or if it lost 5% of its packets. Those runs were not repeated. In virtual time its hellos under loss now take 180 to 420 ms, where they took 240 to 750.
 - Each client has a window of its own. Four with backlogs on one uplink of 2 Mbit/s were each refused once, and before the fix two or three times.
 - A link that suddenly becomes slower is sent one window of the old size.
@@ -49,7 +51,7 @@ carry less than it did: [T15](t15-window-shrinks-on-a-longer-path.md).
 The pause was compared only on an overloaded machine, with debug builds at the reference rate. Over 33 handovers each, its median was 13 ms before and 15 ms after, and its p95 63 ms and 40 ms.
 
 ## Tests
-In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each` is expected to fail.
+In `audit/cases/run T12`, `upwards` and `downwards` were refused without the fix. They decide nothing, since a stall of the machine is a fault. `with_inputs_that_take_half_a_second_each`, its twin for outputs, and `a_backlog_of_payloads_that_take_half_a_second_each_is_refused_only_after_a_fault` have the large payloads.
 
 `a_burst_fills_a_link_without_delaying_hellos_as_a_fault_would` runs in virtual time, and fails with a fixed window. `a_client_takes_both_windows_to_the_next_source` and `a_new_source_sends_as_much_at_once_as_the_last_one_did` have the handover.
 The route under loss is `a_lossy_link_gets_no_longer_a_queue`, which failed without its fix. The other routes are `a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outage` and `a_hello_that_a_report_has_overtaken_causes_no_repeats_unless_the_next_agrees`.

@@ -1,4 +1,4 @@
-Open. **T1225: one station that dies while a site gets its first two stops the site's sessions.**
+Fixed. **T1225: one station that dies while a site gets its first two stops the site's sessions.**
 
 - **Promise.** Promise 11, and docs/stations.md: sessions are served throughout `add-stations`.
 - **Trigger.** farm/2 answers `add-stations`, and is killed before farm/1 is started. The command lists both and exits with 0.
@@ -7,5 +7,11 @@ Open. **T1225: one station that dies while a site gets its first two stops the s
 - **Runs.** 3 of 3. The earlier build passes. The control always passed.
 
 Found by the tester of the stations' and commands' fixes.
+
+## Fix
+The trigger is gone: [no site serves before it has stations](../no-sites-without-stations.md), so adding the first two can stop nothing. That is no gain in availability. Such a site's sessions wait for both stations, as every recovery does.
+
+## Test
+The case keeps its fault and its demand, at a site that has one station and gets two more.
 
     audit/cases/run first_station_dies_and_stops_the_site

@@ -1,4 +1,4 @@
-Open. **T1227: `status` calls a station `up` although it can note nothing.**
+Fixed. **T1227: `status` calls a station `up` although it can note nothing.**
 
 - **Promise.** docs/stations.md: `status` names any station that needs attention.
 - **Trigger.** A station restarts while the other is down. That it then serves nothing is documented, but it is `up`, and `session show` says that it has yet to answer.
@@ -9,3 +9,7 @@ Open. **T1227: `status` calls a station `up` although it can note nothing.**
 Found by the tester of the stations' and commands' fixes.
 
     audit/cases/run restarted_station_is_called_up
+
+## Fix
+A station says whether it could serve its site alone. If not, `status` calls it `catching-up`, `refilling` or `uninitialized`, and says what ends that. `add-stations` gives its stations up to 5 s to become `up`.
+`station_on_an_empty_directory` stops the other station as soon as an emptied one is `up`.

@@ -1,5 +1,5 @@
-Open. **T15: a client falls ever further behind once its path's delay has risen by over 100 ms.** Nothing is lost. [T12's fix](t12-refused-behind-a-long-queue.md) brought this in.
-It is fixed for a rise of any size on a link of over about 2 Mbit/s, unless the stream needs over half of one that is both long and lossy, or that is full the other way.
+Partly fixed. **T15: a client falls ever further behind once its path's delay has risen by over 100 ms.** Nothing is lost. [T12's fix](t12-refused-behind-a-long-queue.md) brought this in.
+It is fixed for a rise of any size on a link of over about 2 Mbit/s, unless that is full the other way, or is long and lossy and the items are large.
 
 ## How it showed
 Found by a tester of that fix. A client sent 4,000 inputs a second, and 60 ms of delay were then added each way. It was 33,000 inputs behind after 12 s, where the build before stayed about 520 behind.
@@ -26,7 +26,7 @@ Now a probe is believed only if the stream had room to spare until its round tri
 That alone got a client refused in five runs of five on real hosts, with 1 Mbit/s full both ways, where none had been before. The other way's least window passed for a path.
 So a stream whose burst has shown its link to be narrow measures nothing until its round trips take 300 ms. None of five runs was then refused, nor any of six with 8 kB payloads or 2 Mbit/s.
 
-**Still open:** on a link of 4 Mbit/s with 2% of loss and 300 ms more delay, two streams of 300 kB a second fall behind by a fifth, and items of 64 KiB can from 140 ms on. With a fixed window they kept up.
+**Still open:** on a link of 4 Mbit/s with 2% of loss, items of 64 KiB could fall behind from 140 ms more delay on. That has not been measured since [the last fix](#a-long-and-lossy-link). With a fixed window they kept up.
 On a narrow link, a round trip that has risen to between 110 and 300 ms carries 12 KiB. The second attempt did better than that up to 180 ms.
 Three times the path's worth of window did not help. A stream also gets as little as 12 KiB in each round trip for as long as the other way is full.
 Left to try: have reports carry the receiver's time, so that each way's queue is known by itself and nothing needs to drain. That changes the protocol.
@@ -43,7 +43,7 @@ These figures are from virtual time.
 
 ## Tests
 In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_longer` and `so_does_one_that_had_a_backlog_at_the_time` fail without the fix. The first replaces a test of the same name, which drove the window alone and stopped at 170 ms. Like that one, it allows no lasting shortfall.
-`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate` and `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` are expected to fail.
+`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` is expected to fail.
 `nor_on_a_link_that_the_least_windows_fill` fails without the rule for narrow links. It stops at 750 kbit/s: at 900 a hello takes 252 ms even so.
 
 On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before, and it decides CI. `moves_on_a_long_path` is expected to fail. It makes up to 30 moves, and failed at the first in five runs of five.
@@ -132,3 +132,20 @@ A client now times no input that it has sent to an earlier source. A new source 
 
 **Tests.** The cases `note_passes_for_a_queue`, `move_gives_a_false_round_trip`, `moves_on_a_long_path` and `after_a_slow_first_turn`.
 In `stream/tests.rs`, `a_wait_for_a_note_is_not_taken_for_a_queue` and `a_move_on_a_long_path_leaves_the_window_as_it_was`.
+
+## A long and lossy link
+This form is fixed for small items. A report named four holes, so only four were repaired in each round trip, where 300 kB a second lose six. What had arrived behind them also counted against the limit of 256 KiB.
+A report now names 16, and up to 448 KiB may be outstanding. The cost is longer reports while there are many holes.
+
+These are from `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate`, in virtual time.
+
+| Change | Behind after 40 s |
+|---|---|
+| None | 7.8 s |
+| More outstanding | 6.4 s |
+| That, and 16 holes | 0.6 s |
+| Both, and a window of 1.5 times the path in place of 2 | 4.1 s |
+| Only a timer for repeats that follows a long path | 9.1 s |
+
+**An attempt for narrow links failed.** Without the rule that a narrow link measures nothing, the narrow test ends 0.2 s behind in place of 21 s. But hellos on a link of 600 kbit/s that is full both ways then take 368 ms in place of 202, which is T12 again.
+Lifting the rule only while the client's own other way is idle would do the same to two clients that share a link.

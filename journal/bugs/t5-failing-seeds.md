@@ -1,5 +1,5 @@
 Open. **T5: some seeds of the simulator miss the limits on service.** After at most one fault, with a standby in the sky, a client waits for over 2 s or
-is refused. Five causes are fixed, and those under "Left" are not.
+is refused. Six causes are fixed, and those under "Left" are not.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -20,6 +20,7 @@ about the rate at `171906a`. The seeds below are as they ran at `93cb9a9`.
 | 32003134, 41017464 | A winner out of range waited 150 ms for a hot voter to report, which is less than one far round trip. It then began a change of crew, which bars a fence | It waits a round trip more | `a_winner_out_of_range_waits_for_a_far_voter_to_report_before_it_changes_the_crew` |
 | 32002272, 41042217, 41053560, 930088755 | All four have a paced backlog after a far handover. The pacer took round trips through the site for its baseline, saw a queue in every later one, and ran the backlog slower than inputs came | It ignores those round trips | `a_backlog_is_soon_gone_after_a_far_handover` |
 | 845, at `48697998` | A source that had set waited for the advised voter, which had restarted and was replaying, although a learner in range was hot | While clients wait, such a learner replaces a voter that is out of range | `a_source_that_has_set_gives_a_vote_to_the_only_hot_host_in_range` |
+| 1320003312, after `662efd6b` | A late append from the dead source ended a member's pre-vote. It then granted its rival's, and they split the vote across a far hop | During a pre-vote, an overtaken message is dropped | `nor_does_it_end_a_pre_vote`, a unit test |
 | 41006185 | The simulator did not know that a client which is away can lose its place in a full session | It knows | |
 
 Left:
@@ -46,6 +47,9 @@ Between `ff675d2` and the fix of R46, 5 of 20,000 more plain seeds failed, and 6
 Five seeds reported that a client was falsely told `recovering`, and now pass. In harsh 92001843 that was so: a host with an old log said it before a far host had had time to name the newer crew.
 It now waits for every voter's answer, or 500 ms (`nor_while_a_host_has_had_no_time_to_answer`). In 93000860 and harsh 60000046, 92005447 and 96004168 it was true, since half of a joint crew had lost its majority.
 The simulator had taken a host that had rejoined for the voter that it was, and now tells the two identities apart.
+
+Just before the pre-vote was fixed, 41039770 was the only one of the 17 seeds left above that still failed. The others now draw other runs, so their causes may remain. 1320003312 was the one failure among 4,000 fresh seeds.
+In 41039770 the slow voter has the whole log and a base, and the learner that should have replaced it is too slow as well. A second one has just joined when the time is up.
 
 ## Fix
 See the first table. Left to try: have a winner that is being removed hand over before it completes the change.

@@ -98,3 +98,21 @@ The sixth fix was attacked on six real hosts, with one session of 8 MiB whose ba
 Five seconds before the old plane left, the host with the base was restarted or emptied, the last old voter was killed or emptied, or the voter without a base was killed. Each time the session reopened on the new plane with every input.
 The host with the base was already the source in those runs, so one that is still replaying is covered only by the story. The seventh fix caused [T14](t14-queued-repair-has-no-vote.md). The eighth and ninth were only read.
 A tester broke the tenth on real hosts with wide links: one cut or pause of the successor for 1.1 to 2.5 s made a source in range refuse its client as `overloaded` until the planned handover, 23 to 30 s later. The build before served throughout. That is [T16](t16-short-fault-stops-a-source.md), which is fixed. The eleventh was only read.
+
+## Draw 189 had passed by chance
+It began to fail when the stations' messages changed after `662efd6b`. With ten seeds, it stranded sessions on four after that change, and on two before it.
+
+Learners beyond a full link fall silent for over a second, and are dropped when their bases have nearly arrived. Each replacement needs the log and a base again. In the end the source sets with no hot voter in range, and then flies out of reach.
+
+Waiting longer for followers was tried on those four seeds, and not kept. These are the sessions that were refused for good:
+
+| Wait | 189 | 3 | 6 | 9 |
+|---|---|---|---|---|
+| 1 s, as it is | 1 | 1 | 10 | 2 |
+| Doubled for newcomers, from the second lost follower on | 1 | 0 | 9 | 2 |
+| Doubled for all, from the first | 0 | 1 | 9 | 2 |
+| 4 s for learners | 1 | 2 | 3 | 7 |
+| The last two, and longer with the round trip | 2 | 1 | 3 | 2 |
+
+Left to try: keep a lost learner that has a base while the source is leaving, and stop turns for it too (`source/stranding.rs` ignores lost followers).
+The draw is now the case `followers_behind_full_links`, with 20 seeds, and is expected to fail.

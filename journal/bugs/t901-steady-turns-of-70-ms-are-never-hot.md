@@ -1,4 +1,4 @@
-Partly fixed. **T901: With steady turns of over 50 ms, no follower is ever hot: no bases, no trimming, no planned move, and a slow recovery.**
+Fixed. **T901: With steady turns of over 50 ms, no follower is ever hot: no bases, no trimming, no planned move, and a slow recovery.**
 
 **Promises:** Q22 (P17: reopens in 5 s; R130's excuse is 60 ms a MiB, and this state is 1 MiB), Q106 (`session move`), Q12 and
 Q16 (a planned move before the window ends), B9, and protocol.md's "A member saves a new base once its log has grown...".
@@ -24,11 +24,11 @@ load in turns of 28 ms) passed, once each.
 
 **Fix.** A copy is hot within 50 ms plus the processor time of its longest recent order, up to 250 ms. For cutting a base there is no such cap.
 
-**Still open,** by reading: with steady turns of over 300 ms and gaps under 150 ms, there is no planned move.
+That left steady turns of over 300 ms with no planned move. The cap is there so that one long turn is waited out, and is now twice the length that recurs, if that is more.
 
 **Cost.** A planned move may pause for the rest of the successor's turn.
 
 Found by the tester of storage and replay.
 
 ## Test
-`audit/cases/run steady_turns_of_70_ms_are_never_hot`. Line numbers above are those of `193c9407`.
+`audit/cases/run steady_turns_of_70_ms_are_never_hot`, and the story `a_session_whose_every_turn_takes_400_ms_is_moved_without_a_refusal`. Line numbers above are those of `193c9407`.

@@ -1,4 +1,4 @@
-Open. **T903: An upgrade takes all three hosts of a crew far past their memory limit.**
+Fixed. **T903: An upgrade takes all three hosts of a crew far past their memory limit.**
 
 **Promise:** Q44 ("A host stays within its memory limit"). docs/resources.md names only donors' kept cuts as uncharged.
 journal/upgrading-an-app.md admits that admission does not count what *the source* needs; no user page or known bug has it.
@@ -15,8 +15,13 @@ is a no-op (`host/src/copy/memory.rs:43`). The old memory, its duplicate (`upgra
 
 **Runs.** 3 of 3. Control (a drain): 3 of 3 pass.
 
-**Fix to try.** Reserve the sum, and charge exported data as it grows; fail the upgrade with the reason if it does not fit.
-Drop the duplicate (or, in replay, the old memory) before the import.
+**Fix.** The duplicate and the exported data are charged until the upgrade ends, and it fails with the reason if they do not fit.
+The instance that exported is freed before the import, so the source holds three times the state and a follower twice.
+
+A follower may use the room that is kept for cutting a base, or a committed upgrade might never be replayed. So it can still pass
+its limit by the size of one cut, if it is making one at that moment.
+
+**Cost.** An upgrade that used to pass the limit unharmed is now refused. An app that exports all its memory needs a limit of four times that.
 
 Found by the tester of storage and replay.
 

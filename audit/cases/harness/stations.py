@@ -30,6 +30,7 @@ class Stations:
         self.flags: dict[str, list[str]] = {}
         self.environment: dict[str, str] = {}
         self.install(*tomllib.loads(cluster.file.read_text())["book"].get("stations", []))
+        self.founders = list(self.names)
 
     def install(self, *names: str) -> None:
         for name in names:
@@ -43,6 +44,10 @@ class Stations:
         self.start(*names)
         self.cluster.operate("cluster", "add-stations")
 
+    def revoke(self, name: str) -> None:
+        """Whether or not it answers, or another has its records."""
+        self.cluster.operate("cluster", "revoke", "station", name, "--will-never-run", "--discard-records")
+
     def file(self, name: str, extension: str) -> Path:
         return self.cluster.directory / f"station-{name.replace('/', '-')}.{extension}"
 
@@ -53,8 +58,17 @@ class Stations:
         """Where its headsets connect."""
         return self.cluster.ground_ip, FIRST_PORT + self.names.index(name)
 
+    def init(self, name: str, *flags: str) -> None:
+        words: list[str | Path] = [self.file(name, "credential"), "--cluster", self.file(name, "toml"), *self.flags.get(name, ())]
+        # Earlier builds lack the option. Any other failure shows when the station starts.
+        subprocess.run([machine.statite(), "station", *words, "--init", *flags], capture_output=True, check=False)
+
     def start(self, *names: str) -> None:
+        """A directory that has been deleted stands for a new disk. One that is there and empty stands for a mount point."""
         for name in names:
+            has_run = self.file(name, "log").exists()
+            if not self.data(name).exists() and (has_run or name in self.founders):
+                self.init(name, *["--new-site"] * (not has_run))
             words = [self.file(name, "credential"), "--cluster", self.file(name, "toml"), *self.flags.get(name, ())]
             command = [machine.statite(), "station", *words, "--listen", "{}:{}".format(*self.address(name))]
             self.processes[name] = machine.spawn(command, self.file(name, "log"), self.environment)

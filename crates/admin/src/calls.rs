@@ -110,6 +110,8 @@ pub enum Reply {
     Reservation(Reservation),
     /// The answer to every call while the host cannot tell whether the operator's key has been retired.
     OutOfTouch,
+    /// The host has put the configuration in force, and its disk has failed to store it for this reason.
+    NotStored(String),
     ConnectedStations(Vec<StationId>),
     Station(StationReply),
 }

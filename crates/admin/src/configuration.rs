@@ -58,29 +58,23 @@ impl Operator {
     }
 
     /// Whether `hosts` may have only one host in common with another majority, so that stations must cover for its disk.
-    pub fn needs_stations_beside(&self, quorum: &Quorum, hosts: &[ProcessId]) -> bool {
-        self.cluster.file.stations().next().is_some() && !quorum.overlaps_twice(hosts, &self.catching_up)
+    pub fn is_bare_majority(&self, hosts: &[ProcessId]) -> bool {
+        !self.quorum().overlaps_twice(hosts, &self.catching_up)
     }
 
-    /// The silent stations that may have a confirmed change which all of the majority `hosts` lack. The others give hosts
-    /// what they have by themselves.
+    /// The stations that may have a confirmed change which all of the majority `hosts` lack. They are silent, or have yet
+    /// to pass it on.
     pub fn stations_missing_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
-        if !self.needs_stations_beside(&self.quorum(), hosts) {
+        if !self.is_bare_majority(hosts) {
             return Vec::new();
         }
         let stations = Vec::from_iter(self.cluster.file.stations());
-        self.await_stations(&stations, CATCHING_UP_TIME)
+        self.await_info(&stations, CATCHING_UP_TIME, &StationCall::Info, |it| !it.is_spreading)
     }
 
     /// Returns those that have not answered in time.
     pub fn await_stations(&mut self, stations: &[StationId], time: Duration) -> Vec<StationId> {
-        let mut silent = stations.to_vec();
-        self.within(time, |operator| {
-            let mut infos = operator.info_of_stations(&silent).into_iter();
-            silent.retain(|_| !matches!(infos.next(), Some(Ok(_))));
-            silent.is_empty().then_some(())
-        });
-        silent
+        self.await_info(stations, time, &StationCall::Info, |_| true)
     }
 
     /// `hosts` must have been asked for their [info](Self::info_of).

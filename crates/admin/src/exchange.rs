@@ -12,6 +12,9 @@ use super::{Call, Callee, LANE, Operator, OperatorError, Reply};
 
 /// Enough to ask 1,600 hosts in a few seconds without a storm of handshakes.
 const MAX_OUTSTANDING: usize = 128;
+/// A call that moves this many frames within its time gets that time again. Resending a short call to a silent host
+/// takes fewer.
+const LEAST_PROGRESS: u64 = 64;
 
 type Answer = Result<Reply, OperatorError>;
 
@@ -19,6 +22,8 @@ struct Outstanding {
     /// Where the answer goes.
     at: usize,
     deadline: Instant,
+    /// How many frames its connection had carried when the deadline was set.
+    frames: u64,
     /// The call went on a connection left from an earlier one, which may have died since.
     may_repeat: bool,
 }
@@ -70,10 +75,11 @@ impl Operator {
             {
                 let peer = self.endpoint.peer_for(host);
                 let may_repeat = self.endpoint.is_connected(peer);
-                let deadline = Instant::now() + self.timeout;
-                let deadline = self.deadline().map_or(deadline, |latest| latest.min(deadline));
+                let (deadline, frames) = (self.call_deadline(), self.frames(host));
                 match self.endpoint.send(peer, LANE, calls[at].1.clone()) {
-                    Ok(()) => drop(outstanding.insert(host, Outstanding { at, deadline, may_repeat })),
+                    Ok(()) => {
+                        outstanding.insert(host, Outstanding { at, deadline, frames, may_repeat });
+                    }
                     Err(cause) => answers[at] = Err(OperatorError::Unsendable { host, cause }),
                 }
             }
@@ -98,11 +104,25 @@ impl Operator {
                 }
             }
             let now = Instant::now();
+            for (&host, call) in outstanding.iter_mut().filter(|(_, call)| call.deadline <= now) {
+                if self.frames(host) >= call.frames + LEAST_PROGRESS {
+                    (call.deadline, call.frames) = (self.call_deadline(), self.frames(host));
+                }
+            }
             for (host, _) in outstanding.extract_if(.., |_, call| has_enough || call.deadline <= now) {
                 // Otherwise a late reply would be mistaken for the reply to the next call.
                 self.endpoint.disconnect(self.endpoint.peer_for(host));
             }
         }
+    }
+
+    fn call_deadline(&self) -> Instant {
+        let own = Instant::now() + self.timeout;
+        self.deadline().map_or(own, |latest| latest.min(own))
+    }
+
+    fn frames(&self, host: ProcessId) -> u64 {
+        self.endpoint.path(self.endpoint.peer_for(host)).map_or(0, |it| it.stream_frames)
     }
 
     fn repeat(&mut self, host: ProcessId, call: &Bytes) -> bool {
@@ -115,6 +135,7 @@ fn answer_in(event: Event, endpoint: &Endpoint) -> Option<(ProcessId, Answer)> {
         Event::Message { from, bytes, .. } => {
             endpoint.process_of(from).map(|host| match wire::decode(&bytes) {
                 Ok(Reply::OutOfTouch) => (host, Err(OperatorError::OutOfTouch(host))),
+                Ok(Reply::NotStored(reason)) => (host, Err(OperatorError::NotStored { host, reason })),
                 Ok(Reply::Refused(reason) | Reply::Node(Response::Refused(reason))) => {
                     (host, Err(OperatorError::Refused { host, reason }))
                 }

@@ -12,28 +12,16 @@ use super::{Discarded, Operator, OperatorError, Records, SessionSurvey, Unheld};
 
 /// How far a forced close has got.
 pub struct ForcedClose {
-    pub crew: CrewReached,
+    /// Some host that answers had the session.
+    pub was_held: bool,
     pub hosts: Discarded,
     pub stations: Records,
 }
 
-/// Whose data the hosts that answer had.
-#[derive(Clone, Copy, PartialEq)]
-pub enum CrewReached {
-    None,
-    /// Enough hosts are silent to be a majority of a later crew.
-    PerhapsFormer,
-    Last,
-}
-
 impl ForcedClose {
-    /// One station is enough to stop every recovery. A crew that is running needs only one too, so all must refuse it.
+    /// A running crew needs only one station, and any one station's disk can be lost. So all must have the close.
     pub fn is_closed(&self) -> bool {
-        if self.stations.has_no_stations() {
-            return !self.hosts.may_serve;
-        }
-        let has_stopped = self.crew == CrewReached::Last && !self.hosts.may_serve;
-        self.stations.silent().is_empty() || (has_stopped && self.stations.has_any_answer())
+        self.stations.silent().is_empty()
     }
 }
 
@@ -46,19 +34,11 @@ impl Operator {
     ) -> Result<ForcedClose, OperatorError> {
         let (id, site) = (session.id(), session.status().site);
         let stations = self.record_end(site, id, End::Closed);
-        let is_confirmed = is_logged && session.status().crew.is_confirmed();
-        let mut crew = CrewReached::Last;
-        if !is_confirmed && !stations.silent().is_empty() {
-            let survey = self.survey()?;
-            if self.could_hide_a_crew(&survey, session) {
-                crew = CrewReached::PerhapsFormer;
-            }
-        }
         if is_logged {
-            return Ok(ForcedClose { crew, hosts: Discarded::default(), stations });
+            return Ok(ForcedClose { was_held: true, hosts: Discarded::default(), stations });
         }
         let hosts = self.discard(session)?;
-        Ok(self.discard_if_closed(site, id, ForcedClose { crew, hosts, stations }))
+        Ok(self.discard_if_closed(site, id, ForcedClose { was_held: true, hosts, stations }))
     }
 
     /// Only stations can close it, so nothing is changed unless all of them answer.
@@ -69,7 +49,7 @@ impl Operator {
             stations = self.record_end(site, id, End::Closed);
         }
         let hosts = Discarded { unreached: silent.iter().copied().collect(), may_serve: !silent.is_empty() };
-        self.discard_if_closed(site, id, ForcedClose { crew: CrewReached::None, hosts, stations })
+        self.discard_if_closed(site, id, ForcedClose { was_held: false, hosts, stations })
     }
 
     /// For a session that no host shows, and whose close every station has. An earlier attempt may have deleted it on the
@@ -95,7 +75,7 @@ impl Operator {
         let unreached = &silent.iter().map(|it| it.host).collect::<BTreeSet<_>>() & &voters;
         let hosts = Discarded { may_serve: unreached.len() > voters.len() / 2, unreached };
         let stations = self.record_end(label.site, id, End::Discarded);
-        Ok(Some(ForcedClose { crew: CrewReached::None, hosts, stations }))
+        Ok(Some(ForcedClose { was_held: false, hosts, stations }))
     }
 
     fn discard_if_closed(&mut self, site: SiteName, id: SessionId, close: ForcedClose) -> ForcedClose {
@@ -103,9 +83,5 @@ impl Operator {
             self.record_end(site, id, End::Discarded);
         }
         close
-    }
-
-    fn record_end(&mut self, site: SiteName, id: SessionId, end: End) -> Records {
-        self.record(site, id, Facts { end, ..Facts::default() })
     }
 }

@@ -38,7 +38,7 @@ pub use self::cells::Callee;
 pub use self::create::NewSession;
 pub use self::discard::Discarded;
 pub use self::feed::*;
-pub use self::forced_close::{CrewReached, ForcedClose};
+pub use self::forced_close::ForcedClose;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::names::{Gap, Unheld};
 pub use self::owner::{OwnerError, Search};
@@ -76,6 +76,8 @@ pub enum OperatorError {
     Refused { host: ProcessId, reason: String },
     #[error("host {} has a sky or addresses that another operator has applied meanwhile", .0.number())]
     RivalLayout(ProcessId),
+    #[error("host {} cannot store it: {reason}", host.number())]
+    NotStored { host: ProcessId, reason: String },
     #[error("cannot call host {}: {cause}", host.number())]
     Unsendable { host: ProcessId, cause: statite_net::SendError },
     #[error("host {} gave an answer that makes no sense here; is it another version?", .0.0)]
@@ -85,6 +87,10 @@ pub enum OperatorError {
          it, or revoke it if it is gone for good"
     )]
     StationNeeded(StationId),
+    #[error(
+        "site {0} has no station, so its sessions are kept as they are; run `statite cluster add-stations`"
+    )]
+    NoStations(statite_net::SiteName),
     #[error(
         "host {} has a configuration without station {station}, which may know more of the session; run `statite \
          cluster apply` first",
@@ -110,7 +116,7 @@ pub struct Operator {
     cell: CellId,
     /// The host through which each station was last reached.
     relays: BTreeMap<StationId, ProcessId>,
-    /// How long a host that is connected may take over one call.
+    /// How long a host that is connected may take over one call, while that makes no progress.
     pub timeout: Duration,
     /// How long a host may take to give its status, if that is less.
     patience: Duration,

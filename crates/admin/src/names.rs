@@ -1,8 +1,7 @@
 //! Which sessions exist, and which has a name, even while their crews are silent.
 //!
 //! A name is recorded at every station of its session's site. So any one station of each site can say whether a name is
-//! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew. At a site without stations, only
-//! those hosts can say.
+//! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -178,8 +177,18 @@ impl Operator {
         self.record(spec.site, spec.id(), Facts { end: End::Closed, ..Facts::of_spec(spec) });
     }
 
+    /// Stations that are added later would not know of an owner or a close. A site that is not in the sky gets none.
+    pub fn ensure_site_has_stations(&self, site: SiteName) -> Result<(), OperatorError> {
+        if self.cluster.sky.site_named(&site).is_some() && self.stations_at(site).is_empty() {
+            Err(OperatorError::NoStations(site))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Fails unless every station of the site answers, so that a command which needs them can stop before it does anything.
     pub fn ensure_stations_answer(&mut self, site: SiteName) -> Result<(), OperatorError> {
+        self.ensure_site_has_stations(site)?;
         let request = StationRequest::Read(Wanted::Sessions(Vec::new()));
         self.ask_for_records(&self.stations_at(site), request).ensure_all_answered()
     }
@@ -230,11 +239,6 @@ impl Operator {
         sites.filter_map(gap).collect()
     }
 
-    /// Where a save of the session can hide. One host is enough to have given it, unless stations had to record that.
-    pub fn gap_hiding_a_save(&self, survey: &Survey, session: &SessionSurvey) -> Option<Gap> {
-        self.gap_around(survey, &Records::default(), session).filter(|gap| !gap.has_stations)
-    }
-
     /// Where a tombstone of the session can hide, or a restored copy. A station with its whole record would know of those.
     pub fn gap_hiding_an_end(&mut self, survey: &Survey, session: &SessionSurvey) -> Option<Gap> {
         let records = self.read_records(Wanted::Sessions(vec![session.id()]));
@@ -242,11 +246,6 @@ impl Operator {
             return None;
         }
         self.gap_around(survey, &records, session).or_else(|| self.gaps(survey, &records).pop())
-    }
-
-    /// Whether the session could be running on silent hosts, if those that hold it have old disks.
-    pub(super) fn could_hide_a_crew(&self, survey: &Survey, session: &SessionSurvey) -> bool {
-        self.gap_around(survey, &Records::default(), session).is_some_and(|gap| gap.hosts.len() > CREW / 2)
     }
 
     fn gap_around(&self, survey: &Survey, records: &Records, session: &SessionSurvey) -> Option<Gap> {
@@ -273,9 +272,7 @@ impl Operator {
         let near = sky.site_named(&site).map_or_else(Vec::new, |site| sky.hosts_near(site, now));
         let holders = sky.possible_holders(&site, if crew.is_empty() { &near } else { crew }, now, now);
         let mut holders = BTreeSet::from_iter(holders);
-        if let Some(id) =
-            sky.site_named(&site).filter(|_| crew.is_empty() && self.stations_at(site).is_empty())
-        {
+        if let Some(id) = sky.site_named(&site).filter(|_| crew.is_empty()) {
             holders.extend(sky.hosts_before_a_gap(id, now));
         }
         let mut unheard = BTreeMap::<_, Vec<_>>::new();

@@ -2,7 +2,7 @@
 //!
 //! A state and the sessions restored from it have one owner at a time, and only the owner may run turns. The
 //! next owner is recorded in the present owner's log or tombstones, and then at every station of both sessions' sites.
-//! Without stations, the hosts of the earlier owners that lead to it have to answer too.
+//! If those have lost their records, the hosts of the earlier owners that lead to it have to answer too.
 
 use std::collections::BTreeSet;
 use std::thread;
@@ -63,6 +63,8 @@ pub enum OwnerError {
     Overtaken(SessionId),
     #[error("{}", OperatorError::StationNeeded(*.0))]
     SilentStation(StationId),
+    #[error("{}", OperatorError::NoStations(*.0))]
+    NoStations(SiteName),
     #[error(transparent)]
     Effects(#[from] CallError),
 }
@@ -176,15 +178,22 @@ impl Operator {
             let mut all = takeovers_at(records, site);
             all.push((session, Facts { origin, owner: Some(next), logged_epoch, ..Facts::default() }));
             let request = StationRequest::Record(all);
-            for station in self.stations_at(site) {
-                match self.ask_for_records(&[station], request.clone()).get(session).and_then(|it| it.owner) {
-                    Some(owner) if owner != next => return Err(OwnerError::Overtaken(owner.session)),
-                    None if Some(site) == new_site || !search.is_vouched_for => {
-                        return Err(OwnerError::SilentStation(station));
-                    }
-                    _ => {}
+            let ensure_recorded = |records: &Records| match records.silent().first() {
+                Some(&station) if Some(site) == new_site || !search.is_vouched_for => {
+                    Err(OwnerError::SilentStation(station))
                 }
+                _ => Ok(()),
+            };
+            let mut written = Records::default();
+            for station in self.stations_at(site) {
+                let answer = self.ask_for_records(&[station], request.clone());
+                if let Some(other) = answer.get(session).and_then(|it| it.owner).filter(|&it| it != next) {
+                    return Err(OwnerError::Overtaken(other.session));
+                }
+                ensure_recorded(&answer)?;
+                written.append(answer);
             }
+            ensure_recorded(&self.without_restarted(written))?;
         }
         Ok(())
     }
@@ -243,6 +252,9 @@ impl Operator {
         let (mut owner, give_up) =
             (self.first_owner(search, records, closes, new_owner), self.give_up_after(DECISION_TIME));
         loop {
+            if let Some(site) = search.site_of(records, owner.session) {
+                self.ensure_site_has_stations(site).or(Err(OwnerError::NoStations(site)))?;
+            }
             let record = self.read_ownership(search.survey, owner.session).given(closes);
             let later = record.owner.filter(|later| later.epoch > owner.epoch);
             let is_in_doubt = record.is_in_doubt();

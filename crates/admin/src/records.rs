@@ -24,11 +24,6 @@ const FOUNDING_ENTRIES: Index = Index(2);
 pub struct Records(Vec<(StationId, Option<StationAnswer>)>);
 
 impl Records {
-    /// Whether no station was asked, because none is listed.
-    pub fn has_no_stations(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn silent(&self) -> Vec<StationId> {
         self.0.iter().filter(|(_, answer)| answer.is_none()).map(|&(station, _)| station).collect()
     }
@@ -114,6 +109,17 @@ impl Records {
         })
     }
 
+    pub(super) fn append(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    fn keep_starts_of(&mut self, later: &Self) {
+        for (station, answer) in &mut self.0 {
+            answer
+                .take_if(|it| !later.answers().any(|(same, now)| same == *station && now.start == it.start));
+        }
+    }
+
     fn answers(&self) -> impl Iterator<Item = (StationId, &StationAnswer)> {
         self.0.iter().filter_map(|(station, answer)| Some((*station, answer.as_ref()?)))
     }
@@ -153,15 +159,29 @@ impl Operator {
         self.ask_for_records(&self.stations_at(site), StationRequest::Record(vec![(session, facts)]))
     }
 
-    /// The stations' highest mark, unless it is the surveyed crew's own.
-    pub fn mark_of_another_crew(&mut self, session: &SessionSurvey) -> Option<Rank> {
-        let (id, own) = (session.id(), session.status().crew.reformed);
-        self.read_records(Wanted::Sessions(vec![id])).highest_mark(id).filter(|it| it.generation != own)
+    /// Records a session's end at all of its site's stations. Those that may not have kept it count as silent.
+    pub fn record_end(&mut self, site: SiteName, session: SessionId, end: End) -> Records {
+        let written = self.record(site, session, Facts { end, ..Facts::default() });
+        self.without_restarted(written)
+    }
+
+    /// Asks the stations that have answered a write again, and drops the answer of any that has restarted since. It may be
+    /// on an old disk, and have copied the others' records before they had the write.
+    pub(super) fn without_restarted(&mut self, mut written: Records) -> Records {
+        let stations = Vec::from_iter(written.answers().map(|(station, _)| station));
+        let again = self.ask_for_records(&stations, StationRequest::Read(Wanted::Sessions(Vec::new())));
+        written.keep_starts_of(&again);
+        written
+    }
+
+    pub fn highest_mark(&mut self, session: SessionId) -> Option<Rank> {
+        self.read_records(Wanted::Sessions(vec![session])).highest_mark(session)
     }
 
     /// Whether stations go on noting new commits of another crew than the surveyed one. An idle crew is not seen.
     pub fn is_served_elsewhere(&mut self, session: &SessionSurvey) -> bool {
-        let mut read = || self.mark_of_another_crew(session);
+        let mut read =
+            || self.highest_mark(session.id()).filter(|it| it.generation != session.status().crew.reformed);
         let mut mark = read();
         // One rise may only be a station's refill from a disk that has returned.
         mark.is_some()
@@ -175,7 +195,7 @@ impl Operator {
     /// take an operator's word against all that they have recorded.
     pub fn ensure_source_lists_stations(&mut self, session: &SessionSurvey) -> Result<(), OperatorError> {
         let stations = self.stations_at(session.status().site);
-        let Some(source) = session.source().filter(|_| !stations.is_empty()) else { return Ok(()) };
+        let Some(source) = session.source() else { return Ok(()) };
         let host = source.in_cell(session.cell);
         let theirs = self.in_force_on(&[host])?;
         let listed: BTreeSet<_> =
@@ -194,5 +214,28 @@ impl Operator {
         });
         self.silent_stations.extend(records.silent());
         records
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_protocol::wire::StartId;
+
+    use super::*;
+
+    #[test]
+    fn a_station_that_restarts_or_falls_silent_after_a_write_does_not_count() {
+        let station = |number| StationId { site: "farm".parse().unwrap(), number };
+        let answer = |start| StationAnswer {
+            records: Vec::new(),
+            coverage: Coverage::Of([].into()),
+            start: StartId(start),
+        };
+        let answers = |starts: [Option<_>; 3]| {
+            Records((1..).map(station).zip(starts.map(|it| it.map(answer))).collect())
+        };
+        let mut written = answers([Some(1), Some(2), Some(3)]);
+        written.keep_starts_of(&answers([Some(1), Some(3), None]));
+        assert_eq!(written.silent(), [2, 3].map(station));
     }
 }

@@ -7,12 +7,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_cluster::Stamp;
 use statite_net::{HostId, ProcessId, SiteName, StationId};
+use statite_protocol::StationReadiness;
 use statite_protocol::wire::{self, StationAnswer, StationRequest};
 
 use super::{Call, Operator, OperatorError, Reply};
 
 /// A station that works answers within a round trip and a sync.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// A running station has stored a change, copied the others and been refilled well within this.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// A station with another clock or another sky dials other hosts. So this many are asked beside those in range.
 const OUT_OF_RANGE_ASKED: usize = 16;
 
@@ -24,6 +27,8 @@ pub enum StationCall {
     SpreadConfiguration,
     /// Asks whether it has copied the records of its site's station with this number.
     HasCopied(u32),
+    /// The station is being added, so its directory is the only one that it has had. Answered with `Info`.
+    Init,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,11 +41,16 @@ pub enum StationReply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StationInfo {
     pub stamp: Stamp,
+    /// It has a version that may have been confirmed, and that the host which passes this on has yet to take.
+    pub is_spreading: bool,
     pub certificate: Vec<u8>,
     /// How many sessions it has a record of, closed ones included.
     pub sessions: u64,
     /// Its sync is so late that it notes and grants nothing.
     pub is_disk_stalled: bool,
+    /// Its directory records that it may be refilled there.
+    pub is_initialized: bool,
+    pub readiness: StationReadiness,
     /// Another process has its credential. Only the host that passes the reply on can tell, and sets it.
     pub is_duplicated: bool,
     /// It has found damage in its records, and no operator has deleted the damaged file yet.
@@ -83,12 +93,44 @@ impl Operator {
         self.info_after(stations, &StationCall::Info)
     }
 
-    /// Whether `station` answers, and so does another of its site, but none of those has copied its records yet.
-    pub fn is_being_copied(&mut self, station: StationId) -> bool {
+    /// Whether another station of its site says that it has copied this one's records.
+    pub fn is_copied(&mut self, station: StationId) -> bool {
         let others = Vec::from_iter(self.stations_at(station.site).into_iter().filter(|&it| it != station));
         let has_copied = |reply| if let StationReply::HasCopied(has) = reply { Some(has) } else { None };
         let answers = self.call_stations(&others, &StationCall::HasCopied(station.number), has_copied);
-        answers.into_iter().flatten().max() == Some(false) && self.info_of_stations(&[station])[0].is_ok()
+        answers.into_iter().flatten().any(|has_copied| has_copied)
+    }
+
+    /// Initialises the directories of stations that are about to be listed. Returns those that have not answered in time.
+    pub fn init_new_stations(&mut self, stations: &[StationId], time: Duration) -> Vec<StationId> {
+        let silent = self.await_stations(stations, time);
+        let running = Vec::from_iter(stations.iter().copied().filter(|it| !silent.contains(it)));
+        [silent, self.await_info(&running, SETTLING_TIME, &StationCall::Init, |info| info.is_initialized)]
+            .concat()
+    }
+
+    /// Gives these stations a few seconds in which to become able to serve their sites alone.
+    pub fn await_readiness(&mut self, stations: &[StationId]) {
+        self.await_info(stations, SETTLING_TIME, &StationCall::Info, |info| {
+            info.readiness == StationReadiness::Ready
+        });
+    }
+
+    /// Repeats the call to each station until its answer `is_final`. Returns those for which the time ran out.
+    pub(super) fn await_info(
+        &mut self,
+        stations: &[StationId],
+        time: Duration,
+        call: &StationCall,
+        is_final: fn(&StationInfo) -> bool,
+    ) -> Vec<StationId> {
+        let mut left = stations.to_vec();
+        self.within(time, |operator| {
+            let mut infos = operator.info_after(&left, call).into_iter();
+            left.retain(|_| !matches!(infos.next(), Some(Ok(info)) if is_final(&info)));
+            left.is_empty().then_some(())
+        });
+        left
     }
 
     pub(super) fn info_after(

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use statite_cluster::Cluster;
-use statite_net::{CellId, HostId, Plane, ProcessId};
+use statite_net::{CellId, HostId, ProcessId};
 use statite_sky::{SiteName, SkyTime};
 
 use super::{Operator, Removal, SessionSurvey, Survey};
@@ -142,6 +142,5 @@ fn loses_cover(old: &Cluster, new: &Cluster, site: SiteName, cell: CellId, now: 
 
 fn is_covered(cluster: &Cluster, site: SiteName, cell: CellId, now: SkyTime, within: Duration) -> bool {
     let windows = cluster.sky.site_named(&site).map(|site| cluster.sky.windows(site, now, now + within));
-    let has_address = |host: HostId| cluster.file.book.address(host.in_cell(cell), Plane::Live);
-    windows.into_iter().flatten().any(|window| has_address(window.host).is_some())
+    windows.into_iter().flatten().any(|window| cluster.file.is_usable(window.host.in_cell(cell)))
 }

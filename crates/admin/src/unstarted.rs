@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use statite_protocol::wire::{State, StationRequest, Wanted};
-use statite_protocol::{End, Facts, SessionId};
+use statite_protocol::{End, SessionId};
 
 use super::{NameError, Operator, OperatorError, Survey};
 
@@ -56,7 +56,7 @@ impl Operator {
             if !records.never_noted().contains(&id) {
                 return Err(NameError::Taken { name: label.name, id }.into());
             }
-            self.record(label.site, id, Facts { end: End::Closed, ..Facts::default() });
+            self.record_end(label.site, id, End::Closed).ensure_all_answered()?;
         }
         Ok(())
     }

@@ -39,19 +39,27 @@ struct Cli {
 fn main() -> ExitCode {
     statite_sys::prefer(Slices::Short);
     statite_sys::sweep_heap_in_background();
-    end_quietly_when_unread();
-    Cli::parse().command.run().unwrap_or_else(|error| {
-        // Standard error may be a file on the very disk that has failed.
-        let _ = writeln!(io::stderr(), "{error:?}");
-        ExitCode::from(COULD_NOT_RUN)
-    })
+    exit_when_printing_fails();
+    let (problem, status) = match (Cli::parse().command.run(), output::failure()) {
+        (Ok(status), None) => return status,
+        (Ok(_), Some(error)) => {
+            (format!("the command has run, but its output could not be written: {error}"), ExitCode::FAILURE)
+        }
+        (Err(error), _) => (format!("{error:?}"), ExitCode::from(COULD_NOT_RUN)),
+    };
+    // Standard error may be a file on the very disk that has failed.
+    let _ = writeln!(io::stderr(), "{problem}");
+    status
 }
 
-/// `println!` panics once the other end of a pipe has gone, as `head` does.
-fn end_quietly_when_unread() {
+/// `println!` panics on a full disk, and once the other end of a pipe has gone, as `head` does.
+fn exit_when_printing_fails() {
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
-        Some(why) if why.starts_with("failed printing to stdout: Broken pipe") => {
+        Some(why) if why.starts_with("failed printing to stdout") => {
+            if !why.contains("Broken pipe") {
+                let _ = writeln!(io::stderr(), "{why}");
+            }
             std::process::exit(COULD_NOT_RUN.into())
         }
         _ => usual(panic),

@@ -7,7 +7,7 @@ use miette::{IntoDiagnostic, Result, miette};
 use statite_cluster::{ClusterFile, read_secret, write_secret};
 use statite_net::{ClusterKey, Credential, Identity, SiteName, StationId};
 
-/// Either of two may note, so a site is served while one is down.
+/// With two, a site is served while one is down.
 pub const STATIONS_PER_SITE: u8 = 2;
 /// Every recovery waits for all of a site's stations.
 pub const MOST_STATIONS: i64 = 8;

@@ -2,18 +2,35 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use tabwriter::TabWriter;
 
-/// Prints a line. Returns false if the pipe is closed, as by `head`.
-pub fn print(text: &str) -> bool {
-    writeln!(io::stdout(), "{}", text.trim_end()).is_ok()
+/// The first failure to print, other than to a pipe that has been closed, as by `head`.
+static FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// A command is not stopped halfway for this, but must not succeed.
+pub fn failure() -> Option<&'static io::Error> {
+    FAILURE.get()
 }
 
-/// Prints a line of a trace. Traces are often piped into `head`, so a closed pipe is not an error.
+/// Prints a line, and returns whether it could.
+pub fn print(text: &str) -> bool {
+    write_line(text.trim_end())
+}
+
+/// Prints a line of a trace.
 pub fn print_line(line: &str) {
-    _ = writeln!(io::stdout(), "{line}");
+    write_line(line);
+}
+
+fn write_line(line: &str) -> bool {
+    let Err(error) = writeln!(io::stdout(), "{line}") else { return true };
+    if error.kind() != io::ErrorKind::BrokenPipe {
+        _ = FAILURE.set(error);
+    }
+    false
 }
 
 /// Lines up the tab-separated columns of consecutive lines.

@@ -86,6 +86,7 @@ fn exclusion(why: Exclusion) -> &'static str {
     match why {
         Exclusion::Declined => "it declined, being full or draining",
         Exclusion::Silent => "it did not answer",
+        Exclusion::Unseeded => "no base reached it",
         Exclusion::Stalled => "its log stopped growing",
         Exclusion::TooSlow => "it could not keep up",
     }

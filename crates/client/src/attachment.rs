@@ -6,7 +6,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use statite_net::{Certificate, Credential, Rejection, SendError, Slot};
 use statite_protocol::wire::{self, ClientMessage, HostMessage};
-use statite_protocol::{Client, HostId, SessionId, Time};
+use statite_protocol::{Client, HostId, Time};
 
 use crate::Cluster;
 use crate::transport::{Arrival, News, OpenError, Options, SkyView, Transport, locate};
@@ -31,19 +31,18 @@ pub(crate) struct Attachment {
 impl Attachment {
     /// With a transport of its own.
     pub fn open(cluster: &Cluster, token: Credential, options: Options) -> Result<(Self, Client), OpenError> {
-        let grant = locate(cluster, &token, options.bind)?;
+        locate(cluster, &token, options.bind)?;
         let transport = Arc::new(Transport::bind(cluster, &token, options.bind, None)?.into());
-        Ok(Self::new(transport, SessionId(grant.session), token, options, false))
+        Ok(Self::new(transport, token, options, false))
     }
 
     pub fn new(
         transport: Arc<Mutex<Transport>>,
-        session: SessionId,
         token: Credential,
         options: Options,
         is_in_hub: bool,
     ) -> (Self, Client) {
-        let (slot, origin) = (transport.lock().add_client(session, token), Instant::now());
+        let (slot, origin) = (transport.lock().add_client(token), Instant::now());
         let (rejection, rejected, pending_hellos, news, outgoing) = Default::default();
         let mut attachment =
             Self { transport, slot, is_in_hub, rejection, rejected, origin, pending_hellos, news, outgoing };

@@ -13,7 +13,6 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use nix::poll::{PollFd, PollFlags, ppoll};
 use parking_lot::Mutex;
 use statite_net::Credential;
-use statite_protocol::SessionId;
 
 use crate::attachment::Attachment;
 use crate::transport::{OpenError, Options, Transport};
@@ -52,7 +51,7 @@ impl Hub {
             }
         };
         options.settings.batch_interval = Duration::ZERO;
-        Ok(Driver::new(Attachment::new(transport, SessionId(grant.session), token, options, true)))
+        Ok(Driver::new(Attachment::new(transport, token, options, true)))
     }
 
     /// Nothing is to be sent before this. It is in the past if the last tick had nothing to send, so an input after a

@@ -1,6 +1,6 @@
 //! A configuration with its sky built.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -134,11 +134,7 @@ impl Cluster {
 
     /// The settings of a client's or an operator's endpoint. `bind` overrides the file's.
     pub fn caller(&self, bind: Option<SocketAddr>, credential: Credential) -> Config {
-        let any = if self.file.book.hosts.iter().any(|host| host.live.is_ipv6()) {
-            (Ipv6Addr::UNSPECIFIED, 0).into()
-        } else {
-            (Ipv4Addr::UNSPECIFIED, 0).into()
-        };
+        let any = self.file.book.caller_address();
         let at_site = credential.grant().and_then(|grant| self.file.site_binds.get(&grant.site).copied());
         self.file.endpoint(bind.or(at_site).or(self.file.bind).unwrap_or(any), Plane::Live, credential)
     }

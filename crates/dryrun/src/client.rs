@@ -84,9 +84,12 @@ impl Terminal {
         self.client.poll(env.time(), &mut self.outgoing);
         for (host, message) in self.outgoing.drain(..) {
             let Some(delay) = env.ground_delay(session.site, host) else { continue };
-            let (station, client) = (env.setup.station_of_client(self.number), ClientId(1));
-            let event =
-                HostEvent::Input(Input::ClientAtStation { station, session: self.session, client, message });
+            let event = HostEvent::Input(Input::Client {
+                site: env.setup.stations(session.site)[0].site,
+                session: self.session,
+                client: ClientId(1),
+                message,
+            });
             env.agenda.after(delay, Event::Host { to: host.in_cell(session.cell), life: None, event });
         }
         self.wake_at_deadline(env);

@@ -1,6 +1,6 @@
-//! Each site's two stations, which never fail. A site's clients are shared between them.
+//! Each site's two stations, which never fail.
 
-use statite_protocol::wire::{HostMessage, ToStation};
+use statite_protocol::wire::ToStation;
 use statite_protocol::{Input, StationAction, StationInput, Time};
 use statite_simhost::{Alarm, SimulatedStation};
 use statite_sky::{ProcessId, SiteId, StationId};
@@ -26,22 +26,9 @@ impl Setup {
         let site = self.sky.stable_name(site).expect("a session's site is in its sky");
         [1, 2].map(|number| StationId { site, number })
     }
-
-    pub(crate) fn station_of_client(&self, session: usize) -> StationId {
-        self.stations(self.sessions[session].site)[session % 2]
-    }
 }
 
 impl World<'_> {
-    /// What the session's client is given, once its station has noted that.
-    pub(crate) fn pass(&mut self, session: usize, message: HostMessage) -> Option<HostMessage> {
-        let id = self.env.setup.station_of_client(session);
-        let station = &mut self.stations.entry(id).or_default().process;
-        let passed = station.pass(self.env.time(), self.terminals[session].session, message);
-        self.poll_station(id);
-        passed
-    }
-
     pub(crate) fn tell_station(&mut self, id: StationId, from: ProcessId, message: ToStation) {
         let input = StationInput::Host { from, message };
         self.stations.entry(id).or_default().process.handle(self.env.time(), input);

@@ -89,10 +89,8 @@ impl<'a> World<'a> {
                 }
             }
             Event::Reply { session, from, message } => {
-                if let Some(message) = self.pass(session, message) {
-                    self.terminals[session].receive(&self.env, from, message);
-                    self.poll_client(session);
-                }
+                self.terminals[session].receive(&self.env, from, message);
+                self.poll_client(session);
             }
             Event::ToStation { to, from, message } => self.tell_station(to, from, *message),
             Event::SyncStation(station) => self.sync_station(station),

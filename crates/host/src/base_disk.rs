@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError, bounded};
-use statite_protocol::{DiskReport, Position, SessionId};
+use statite_protocol::{DiskReport, HungDisk, Position, SessionId};
 use statite_store::{Bases, PendingCalls};
 use statite_sys::{Slices, prefer};
 
@@ -24,9 +24,13 @@ pub(crate) struct BaseDiskWatcher {
 
 impl BaseDiskWatcher {
     /// It looks once before it returns, so a host that starts on a full disk accepts no session.
-    pub fn start(bases: Bases, calls: PendingCalls, mailbox: Mailbox) -> Self {
+    ///
+    /// `log_calls` are those to the log's disk that are not the log's own, whose syncs the protocol times.
+    pub fn start(bases: Bases, calls: PendingCalls, log_calls: PendingCalls, mailbox: Mailbox) -> Self {
         let (stop, stopped) = bounded(0);
-        watch_for_hangs(calls, OldestCall::default(), mailbox.clone(), stopped.clone());
+        for (disk, calls) in [(HungDisk::Bases, calls), (HungDisk::Log, log_calls)] {
+            watch_for_hangs(disk, calls, OldestCall::default(), mailbox.clone(), stopped.clone());
+        }
         let mut scrubber = Scrubber { bases, mailbox, is_unfit: false, next: None, due: Instant::now() };
         scrubber.check_fitness();
         scrubber.repeat(stopped);
@@ -35,19 +39,26 @@ impl BaseDiskWatcher {
 }
 
 /// This runs on a thread that never touches the disk.
-fn watch_for_hangs(calls: PendingCalls, mut oldest: OldestCall, mailbox: Mailbox, stopped: Receiver<()>) {
+fn watch_for_hangs(
+    disk: HungDisk,
+    calls: PendingCalls,
+    mut oldest: OldestCall,
+    mailbox: Mailbox,
+    stopped: Receiver<()>,
+) {
     let was_hung = oldest.is_hung();
     oldest.observe(calls.oldest());
     if oldest.is_hung() != was_hung {
+        let whose = if disk == HungDisk::Log { "log's" } else { "bases'" };
         if was_hung {
-            tracing::info!("the bases' disk answers again");
+            tracing::info!("the {whose} disk answers again");
         } else {
-            tracing::error!("the bases' disk hangs; sessions will leave this host");
+            tracing::error!("the {whose} disk hangs; sessions will leave this host");
         }
-        mailbox.disk(DiskReport::BasesHung(oldest.is_hung()));
+        mailbox.disk(DiskReport::Hung(disk, oldest.is_hung()));
     }
     if stopped.try_recv() == Err(TryRecvError::Empty) {
-        statite_sys::after(INTERVAL, move || watch_for_hangs(calls, oldest, mailbox, stopped));
+        statite_sys::after(INTERVAL, move || watch_for_hangs(disk, calls, oldest, mailbox, stopped));
     }
 }
 

@@ -1,6 +1,8 @@
 //! A host's configuration file.
 
+use std::fmt::Debug;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -168,6 +170,13 @@ pub enum ConfigError {
     Read { path: PathBuf, cause: io::Error },
     #[error("{} is wrong: {cause}", path.display())]
     Syntax { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{} is wrong: {problem}", path.display())]
+    OutOfRange { path: PathBuf, problem: String },
+}
+
+fn within<T: PartialOrd + Debug>(name: &str, value: T, range: RangeInclusive<T>) -> Result<(), String> {
+    let problem = || format!("`{name}` is {value:?}; give {:?} to {:?}", range.start(), range.end());
+    range.contains(&value).then_some(()).ok_or_else(problem)
 }
 
 fn default_file_pool_mib() -> u64 {
@@ -213,7 +222,30 @@ impl HostConfig {
         for relative in [cluster, credentials, log_directory, base_directory] {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
         }
+        config.check_ranges().map_err(|problem| ConfigError::OutOfRange { path: path.into(), problem })?;
         Ok(config)
+    }
+
+    /// Any other number works with every value that its type has.
+    fn check_ranges(&self) -> Result<(), String> {
+        /// Sums of times and of sizes must not overflow.
+        const ANY_TIME: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(100_000_000_000);
+        const MOST_MIB: u64 = 1 << 30;
+        /// With a longer one, no session would resume within 2 s of a loss.
+        const DELAY: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(1);
+
+        let Self { protocol: it, limits, .. } = self;
+        within("drain_time", self.drain_time, ANY_TIME)?;
+        within("limits.cores", limits.cores.unwrap_or_default(), 0.0..=f32::INFINITY)?;
+        within("protocol.datagram_bytes", it.datagram_bytes, 1..=64 << 10)?;
+        within("protocol.round_interval", it.round_interval, DELAY)?;
+        within("protocol.prompt_within", it.prompt_within, ANY_TIME)?;
+        within("protocol.gather_interval", it.gather_interval, DELAY)?;
+        within("protocol.replay_interval", it.replay_interval, DELAY)?;
+        within("protocol.longest_sync_delay", it.longest_sync_delay, DELAY)?;
+        within("protocol.log_cache_kib", it.log_cache_kib as u64, 0..=MOST_MIB << 10)?;
+        within("protocol.least_log_mib", it.least_log_mib, 0..=MOST_MIB)?;
+        within("protocol.log_budget_mib", it.log_budget_mib, 0..=MOST_MIB)
     }
 
     pub fn process(&self) -> ProcessId {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, io, thread};
 
 use statite_cluster::ClusterFile;
-use statite_migrate::current_mark_name;
+use statite_migrate::{MigrationError, current_mark_name};
 use statite_net::Fingerprint;
 use statite_protocol::{Position, Stored};
 use statite_sky::{CellId, HostId, ProcessId};
@@ -83,16 +83,15 @@ impl Directories {
         }
     }
 
-    /// Converts whatever an earlier release has left in them.
+    /// Converts whatever an earlier release has left in them, but for their marks.
     pub fn migrate(&self, disk: &dyn Disk) -> Result<(), HostError> {
         let [log, bases] = &self.paths;
-        let outcome = with_retries(|| match statite_migrate::migrate(disk, self.process.host, log, bases) {
-            Err(error) if !error.is_damage() && !error.is_lack_of_room() => {
-                Err(StoreError::Disk { path: error.path, source: error.cause })
-            }
-            outcome => Ok(outcome),
-        });
-        Ok(outcome??)
+        retry_migration(|| statite_migrate::migrate(disk, self.process.host, log, bases))
+    }
+
+    pub fn migrate_marks(&self, disk: &dyn Disk) -> Result<(), HostError> {
+        let [log, bases] = &self.paths;
+        retry_migration(|| statite_migrate::migrate_marks(disk, log, bases))
     }
 
     /// The file of the log's mark, if the base directory has none.
@@ -181,6 +180,16 @@ fn lock(path: &Path) -> Result<fs::File, HostError> {
             Err(cause) => return Err(HostError::Lock { path: path.to_owned(), cause: cause.into() }),
         }
     }
+}
+
+fn retry_migration(step: impl Fn() -> Result<(), MigrationError>) -> Result<(), HostError> {
+    let outcome = with_retries(|| match step() {
+        Err(error) if !error.is_damage() && !error.is_lack_of_room() => {
+            Err(StoreError::Disk { path: error.path, source: error.cause })
+        }
+        outcome => Ok(outcome),
+    });
+    Ok(outcome??)
 }
 
 fn on_disk<T>(path: &Path, step: impl Fn() -> io::Result<T>) -> Result<T, StoreError> {

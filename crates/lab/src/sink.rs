@@ -37,8 +37,8 @@ struct SinkState {
 
 struct SessionEffects {
     journal: Arc<Journal>,
-    /// The number and generation in each key that has been applied.
-    keys: BTreeSet<(Seq, Term)>,
+    /// The number and suffix in each key that has been applied.
+    keys: BTreeSet<(Seq, u64)>,
     applied: Seq,
     digest: Digest,
     term: Term,
@@ -145,13 +145,13 @@ impl SinkState {
             );
         }
         let key = request.header("idempotency-key").and_then(|key| parse_key(session, key));
-        let (Some((effect, generation)), Some(term)) = (key, term) else {
+        let (Some((effect, suffix)), Some(term)) = (key, term) else {
             return Response::text(
                 StatusCode::BAD_REQUEST,
                 "an effect needs the headers Idempotency-Key and Statite-Term",
             );
         };
-        let (applied, response) = effects.take(effect, generation, term, &body);
+        let (applied, response) = effects.take(effect, suffix, term, &body);
         effects.journal.add(self.clock.now(), Event::Effect { term, effect, body, applied });
         response
     }
@@ -160,7 +160,7 @@ impl SinkState {
 impl SessionEffects {
     /// Returns whether the effect was applied. Every new key is, so that the checker sees an effect that skips a number
     /// or comes again with another key.
-    fn take(&mut self, effect: Seq, generation: Term, term: Term, body: &Bytes) -> (bool, Response) {
+    fn take(&mut self, effect: Seq, suffix: u64, term: Term, body: &Bytes) -> (bool, Response) {
         if term < self.term {
             return (
                 false,
@@ -169,7 +169,7 @@ impl SessionEffects {
             );
         }
         self.term = term;
-        let new = self.keys.insert((effect, generation));
+        let new = self.keys.insert((effect, suffix));
         if new {
             (self.applied, self.digest) = (effect, self.digest.chain(body));
         }
@@ -178,14 +178,14 @@ impl SessionEffects {
     }
 }
 
-/// The generation is zero if the key has none.
-fn parse_key(session: SessionId, key: &str) -> Option<(Seq, Term)> {
+/// The suffix is zero if the key has none.
+fn parse_key(session: SessionId, key: &str) -> Option<(Seq, u64)> {
     let rest = key.strip_prefix(&format!("{session}/"))?;
-    let (number, generation) = match rest.split_once('/') {
-        Some((number, generation)) => (number, generation.parse().ok().filter(|&it| it > 0)?),
+    let (number, suffix) = match rest.split_once('/') {
+        Some((number, suffix)) => (number, suffix.parse().ok().filter(|&it| it > 0)?),
         None => (rest, 0),
     };
-    Some((Seq(number.parse().ok()?), Term(generation)))
+    Some((Seq(number.parse().ok()?), suffix))
 }
 
 fn header<T: FromStr>(request: &Request, name: &str) -> Option<T> {
@@ -205,7 +205,7 @@ mod tests {
     fn an_effect_that_comes_with_another_key_is_applied_again() {
         let (journal, keys, applied, digest, term) = Default::default();
         let mut effects = SessionEffects { journal, keys, applied, digest, term };
-        let is_applied = [7, 7, 0, 8].map(|it| effects.take(Seq(1), Term(it), Term(9), &Bytes::new()).0);
+        let is_applied = [7, 7, 0, 8].map(|it| effects.take(Seq(1), it, Term(9), &Bytes::new()).0);
         assert_eq!(is_applied, [true, false, true, true]);
     }
 }

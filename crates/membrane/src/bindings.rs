@@ -40,6 +40,13 @@ pub trait Bindings: Send + 'static {
         true
     }
 
+    /// The same for so many more bytes, which an upgrade holds beside the copy's memory until it returns them all.
+    fn borrow_memory(&mut self, _bytes: u64, _is_replaying: bool) -> bool {
+        true
+    }
+
+    fn return_memory(&mut self) {}
+
     /// How many times a turn's time limit its replay may take, before the copy counts as diverged. `None` is no limit.
     fn replay_time_factor(&self) -> Option<u32> {
         None

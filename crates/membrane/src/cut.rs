@@ -26,7 +26,7 @@ use crate::{
 /// The most pages that are copied while the app waits: about a quarter of a millisecond's worth.
 const PAGES_IN_STOP: usize = 256;
 
-/// An app that writes more than that during even the shortest round would never be cut. After this
+/// An app that grows, or writes more than that, in even the shortest round would never be cut. After this
 /// many rounds it is stopped for as long as its remaining pages take.
 const MOST_ROUNDS: u32 = 32;
 
@@ -73,7 +73,7 @@ impl Cut {
         self.changed = Some(Lines::default());
     }
 
-    /// One round of copying, for any thread but the app's. The first takes all of memory.
+    /// One round of copying, during which the app may run on another thread. The first takes all of memory.
     pub fn copy(&mut self) -> Result<(), ImageError> {
         let copy = match &mut self.copy {
             Some(copy) => copy,
@@ -158,6 +158,11 @@ impl Cuts {
         let Some(watch) = watch else { return Finish::Foreign };
         merge(&mut cut.stale, &mem::take(&mut watch.written));
 
+        let has_grown = cut.copy.as_ref().is_some_and(|copy| copy.len() != cut.source.size());
+        // If this fails, so does the caller's next round, which reports it.
+        if cut.rounds >= MOST_ROUNDS && has_grown && cut.copy().is_err() {
+            return Finish::Again(cut);
+        }
         let is_quick = cut.rounds > 0 && (cut.stale.len() <= PAGES_IN_STOP || cut.rounds >= MOST_ROUNDS);
         // Memory that has grown needs fresh pages, and the kernel can take milliseconds to supply them.
         match cut.copy.take_if(|copy| is_quick && copy.len() == cut.source.size()) {

@@ -3,7 +3,11 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ImageError, Program, limits, process::Process, state::State};
+use crate::{
+    ImageError, Program, limits,
+    process::Process,
+    state::{CANNOT_CLOSE, State},
+};
 
 const VERSION: u8 = 4;
 
@@ -52,7 +56,7 @@ impl Header {
                 bytes = append(&stdin.parts, bytes);
             }
         }
-        bytes.extend(Some(closed).filter(|&&it| it != 0));
+        bytes.extend(Some(closed & !CANNOT_CLOSE).filter(|&it| it != 0));
         xxh3_64(&bytes)
     }
 

@@ -286,9 +286,16 @@ fn is_service_address(address: &str) -> bool {
 fn is_service_url(address: &str) -> bool {
     let is_allowed = |violation| violation == SyntaxViolation::NonUrlCodePoint;
     has_valid_origin(address)
+        && has_plain_host(address)
         && !origin(address).ends_with(':')
         && !address.contains(['<', '>', '`'])
         && is_url(address, is_allowed)
+}
+
+/// A URL's host may have characters that no name server knows, as a variable that was never filled in does.
+fn has_plain_host(address: &str) -> bool {
+    let is_plain = |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
+    Url::parse(address).is_ok_and(|url| url.domain().is_none_or(is_plain))
 }
 
 /// Whether calls reach the host and port that the address names. The HTTP client is lax: it takes a port that it cannot
@@ -329,8 +336,16 @@ mod tests {
     fn a_service_must_be_a_valid_url_unless_it_is_already_stored() {
         let text = |rest| format!("name = 'a'\nmodule = 'a'\n[capabilities]\nservice = 'http://{rest}'");
         let ports = ["h:80800", "h:8080x", "h:", "h:0", "h:-1", "h:+80", "h:80:80", "h:/a"];
-        for bad in ports.into_iter().chain([":80", "[::1", "[::1]80", "::1", "10.0.0.256", "h/<a>", "h/%zz"])
-        {
+        let variables = ["${HOST}/x", "$HOST", "{{host}}:80", "$(host)", "*.example"];
+        for bad in ports.into_iter().chain(variables).chain([
+            ":80",
+            "[::1",
+            "[::1]80",
+            "::1",
+            "10.0.0.256",
+            "h/<a>",
+            "h/%zz",
+        ]) {
             assert!(Manifest::parse(&text(bad)).expect_err(bad).to_string().contains("capabilities.service"));
             assert!(Manifest::parse_stored(&text(bad)).is_ok(), "{bad}");
         }

@@ -116,6 +116,15 @@ impl Membrane {
         if self.lacks_memory { Err(Failure::HostMemory((bytes as u64).div_ceil(1 << 20))) } else { Ok(()) }
     }
 
+    pub fn borrow_memory(&mut self, bytes: usize) -> Result<(), Failure> {
+        self.lacks_memory = !self.bindings.borrow_memory(bytes as u64, self.tape.is_replaying());
+        if self.lacks_memory { Err(Failure::HostMemory((bytes as u64).div_ceil(1 << 20))) } else { Ok(()) }
+    }
+
+    pub fn return_memory(&mut self) {
+        self.bindings.return_memory();
+    }
+
     /// The bundle with this hash, from the host.
     pub fn find_bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
         self.bindings.bundle(hash)
@@ -212,6 +221,10 @@ impl Membrane {
         if self.turn.input_from != Some(client) {
             return Ok(Err(Declined::Invalid));
         }
+        let is_open = self.tickets.as_ref().is_some_and(|tickets| tickets.contains(&(client, ticket)));
+        if self.tape.is_true_of(Kind::OpenTicket, ticket, is_open)? {
+            return Ok(Err(Declined::Invalid));
+        }
         let has_room = match self.state.unfinished.inputs.cmp(&limits::UNFINISHED_INPUTS) {
             Ordering::Less => true,
             // Otherwise no input could wake the others, and so make room.
@@ -238,7 +251,7 @@ impl Membrane {
     ) -> Result<(), Failure> {
         let fewer = self.state.unfinished.inputs.checked_sub(1);
         // The ticket may be an earlier version's, or have been ended already. But the known tickets only set a floor:
-        // the ledger has none for inputs that came before a restore, or from a client that has expired.
+        // earlier releases dropped those from before a restore, and an expired client's.
         let correction = self.tickets.as_mut().and_then(|tickets| {
             let (was_open, left) = (tickets.remove(&(client, ticket)), tickets.len() as u32);
             fewer.map_or(was_open, |fewer| fewer < left).then_some(left)
@@ -253,15 +266,20 @@ impl Membrane {
         Ok(())
     }
 
-    pub fn export(&mut self, part: &[u8]) -> Result<(), Declined> {
-        let (data, limit) = self.turn.exported.as_mut().ok_or(Declined::Invalid)?;
+    pub fn export(&mut self, part: &[u8]) -> Result<Result<(), Declined>, Failure> {
+        let Some((data, limit)) = &mut self.turn.exported else { return Ok(Err(Declined::Invalid)) };
         if data.len() + part.len() > *limit {
             // An app that ignored the error would hand over only some of its data.
             *limit = 0;
-            return Err(Declined::TooLarge);
+            return Ok(Err(Declined::TooLarge));
         }
-        data.extend_from_slice(part);
-        Ok(())
+        // In whole MiB, since an app may export a few bytes at a time.
+        let [before, after] = [0, part.len()].map(|more| (data.len() + more).next_multiple_of(1 << 20));
+        if after > before {
+            self.borrow_memory(after - before)?;
+        }
+        self.turn.exported.iter_mut().for_each(|(data, _)| data.extend_from_slice(part));
+        Ok(Ok(()))
     }
 
     fn charge_emission(&mut self, bytes: &[u8]) -> Result<(), Declined> {

@@ -12,6 +12,10 @@ use crate::{
     unfinished::Unfinished,
 };
 
+/// This bit of `State::closed` says that the app began under stored version 3 or earlier. It could not close the
+/// descriptors that are open from the start, and may rely on that. It is in no digest, and only recording depends on it.
+pub const CANNOT_CLOSE: u8 = 1 << 7;
+
 /// The capability table's changing part. Its grants are in the bundle, and its bindings stay on the host.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -34,7 +38,11 @@ pub(crate) struct State {
 
 impl State {
     pub fn has_closed(&self, fd: u32) -> bool {
-        self.closed.checked_shr(fd).is_some_and(|bits| bits & 1 == 1)
+        (self.closed & !CANNOT_CLOSE).checked_shr(fd).is_some_and(|bits| bits & 1 == 1)
+    }
+
+    pub fn holds_all_inputs(&self) -> bool {
+        self.holds_inputs && self.unfinished.inputs == 0
     }
 
     /// A turn has failed. If all that it did was to read a line from an earlier input, that line is to blame.

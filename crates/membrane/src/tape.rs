@@ -17,6 +17,8 @@ pub(crate) enum Kind {
     Gone = 16,
     /// So many inputs are unfinished after the app has ended one. There is no item if that is one fewer than before.
     Unfinished = 15,
+    /// This ticket was declined, because it is open already. Other tickets have no item.
+    OpenTicket = 40,
 }
 
 /// A change in what an app sees, made since logs were first kept. A turn that depends on one has it as an item of one
@@ -50,14 +52,24 @@ pub(crate) enum Revision {
     PolledLines = 23,
     /// Setting or cancelling a timer withdraws its event, if that was kept after its turn failed.
     WithdrawnTimers = 24,
+    /// The state says whether the steps that are left are an import's.
+    UnfinishedImport = 25,
+    /// A migration ends the start's tape with this if [a close must fail](crate::state::CANNOT_CLOSE) in new turns too.
+    CannotClose = 26,
+    /// It has replaced `KeptEvent`. The event is kept if its failure suspends the session, however often it has failed.
+    KeptIfSuspended = 27,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.
 pub const FIRST_REVISION: u8 = Revision::First as u8;
 
+/// The byte that a migration puts after the tape of a start of stored version 3 or earlier.
+pub const EARLY_START: u8 = Revision::CannotClose as u8;
+
 /// `tape` is that of a failed turn.
-pub(crate) fn keeps_event(tape: &[u8]) -> bool {
-    tape.first() == Some(&(Revision::KeptEvent as u8))
+pub(crate) fn keeps_event(tape: &[u8], suspends: bool) -> bool {
+    tape.starts_with(&[Revision::KeptEvent as u8])
+        || (suspends && tape.starts_with(&[Revision::KeptIfSuspended as u8]))
 }
 
 /// One item of a tape, for those who rebuild a tape from other evidence.
@@ -90,7 +102,7 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
         while let [tag, rest @ ..] = tape
             && (Revision::Inodes as u8..=u8::MAX).contains(tag)
         {
-            let has_number = [Kind::Gone as u8, Kind::Unfinished as u8].contains(tag);
+            let has_number = [Kind::Gone as u8, Kind::Unfinished as u8, Kind::OpenTicket as u8].contains(tag);
             tape = if has_number { rest.get(size_of::<u64>()..)? } else { rest };
         }
         let [tag] = take(&mut tape)?;
@@ -98,7 +110,7 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
             Kind::Clock => Reading::Clock,
             Kind::WallClock => Reading::WallClock,
             Kind::Probe => Reading::Probe,
-            Kind::Gone | Kind::Unfinished => return None,
+            Kind::Gone | Kind::Unfinished | Kind::OpenTicket => return None,
             Kind::Random => {
                 let length = u32::from_le_bytes(take(&mut tape)?) as usize;
                 return tape.split_off(..length).map(Reading::Random);
@@ -139,7 +151,7 @@ impl Tape {
         self.bytes.clear();
         self.bytes.extend_from_slice(recorded);
         self.revisions.clear();
-        self.played = Some(usize::from(self.is_of_first_revision() || keeps_event(recorded)));
+        self.played = Some(usize::from(self.is_of_first_revision() || keeps_event(recorded, true)));
     }
 
     pub fn is_of_first_revision(&self) -> bool {
@@ -189,12 +201,16 @@ impl Tape {
 
     /// `is_gone` counts only while recording. It is the same for a client throughout a turn.
     pub fn is_gone(&mut self, client: ClientId, is_gone: bool) -> Result<bool, Failure> {
-        let number = u64::from(client.0);
-        let is_gone = self.is_next(Kind::Gone, &number.to_le_bytes()).unwrap_or(is_gone);
-        if is_gone {
-            self.number(Kind::Gone, || number)?;
+        self.is_true_of(Kind::Gone, client.0.into(), is_gone)
+    }
+
+    /// `is_true` counts only while recording.
+    pub fn is_true_of(&mut self, kind: Kind, number: u64, is_true: bool) -> Result<bool, Failure> {
+        let is_true = self.is_next(kind, &number.to_le_bytes()).unwrap_or(is_true);
+        if is_true {
+            self.number(kind, || number)?;
         }
-        Ok(is_gone)
+        Ok(is_true)
     }
 
     /// `value` counts only while recording. An item is told from one of a later call by `call`.

@@ -11,14 +11,15 @@
 use std::{collections::VecDeque, mem};
 
 use serde::{Deserialize, Serialize};
-use statite_protocol::Event;
+use statite_protocol::{BundleHash, Event};
 
 use crate::clock::PULSE;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Unfinished {
     pub inputs: u32,
-    /// Events to be retried. Each has suspended the session, so they are few.
+    /// Events to be retried. Each has suspended the session, so they are few. An upgrade comes first
+    /// while its import has steps left, and is not retried.
     events: VecDeque<Event>,
     /// The app has taken an event again, and has steps left.
     has_steps: bool,
@@ -29,7 +30,7 @@ pub(crate) struct Unfinished {
 /// The next turn of a retry.
 pub(crate) enum Retry {
     Begin(Event),
-    /// The app failed even to take the event.
+    /// The event is dropped, and the app is not told.
     GiveUp,
     Step {
         failures: u32,
@@ -63,6 +64,24 @@ impl Unfinished {
         self.events.push_back(event.clone());
     }
 
+    /// This version is not given it again.
+    pub fn keep_for_next_version(&mut self, event: &Event) {
+        self.keep(event);
+        self.failures = 1;
+    }
+
+    /// The kept event that the app is given in the turn of `event`, if any.
+    pub fn taken_again_by(&self, event: &Event) -> Option<&Event> {
+        self.events.front().filter(|_| self.is_retry(event) && !self.has_steps && self.failures == 0)
+    }
+
+    /// While there are steps, it was one of those that failed.
+    pub fn drop_next_event(&mut self) {
+        if !self.has_steps {
+            self.end_turn(false);
+        }
+    }
+
     /// The timer's place among the kept events.
     pub fn find_timer(&self, id: u64) -> Option<usize> {
         self.events.iter().position(|event| *event == Event::Timer { id })
@@ -74,7 +93,11 @@ impl Unfinished {
 
     /// What the app's next version takes over: the events that this one has not taken, each with a fresh attempt.
     pub fn for_next_version(mut self, has_timers: bool) -> Self {
-        self.events.retain(|event| has_timers || !matches!(event, Event::Timer { .. }));
+        self.events.retain(|event| match event {
+            Event::Timer { .. } => has_timers,
+            Event::Upgrade { .. } => false,
+            _ => true,
+        });
         Self { events: self.events, ..Self::default() }
     }
 
@@ -83,11 +106,20 @@ impl Unfinished {
             self.failures = self.failures.saturating_sub(1);
         } else {
             self.events.pop_back_if(|last| last == event);
+            self.failures = 0;
         }
     }
 
     pub fn continue_in_steps(&mut self) {
         self.has_steps = true;
+    }
+
+    pub fn note_import(&mut self, bundle: BundleHash) {
+        self.events.push_front(Event::Upgrade { bundle });
+    }
+
+    pub fn is_importing(&self) -> bool {
+        matches!(self.events.front(), Some(Event::Upgrade { .. }))
     }
 
     pub fn next_turn(&self) -> Retry {
@@ -99,7 +131,7 @@ impl Unfinished {
     }
 
     pub fn end_turn(&mut self, has_steps: bool) {
-        if !mem::replace(&mut self.has_steps, has_steps) {
+        if !mem::replace(&mut self.has_steps, has_steps) || (!has_steps && self.is_importing()) {
             self.events.pop_front();
         }
         self.failures = 0;

@@ -170,3 +170,21 @@ fn lines_give_what_replay_gives_across_upgrades_failed_turns_and_rebuilt_donors(
         steps.into_iter().chain([Step::Copy, Step::Finish]).for_each(|step| session.take(step));
     });
 }
+
+#[test]
+fn a_cut_ends_although_the_memory_grows_during_every_round() {
+    let mut app = born(&version(1), Engine::default());
+    record(&mut app, &start()).unwrap();
+    let mut cut = app.begin_cut();
+    for round in 0..40_u64 {
+        cut.copy().unwrap();
+        let payload = (4 * round + 1).to_le_bytes().to_vec().into();
+        record(&mut app, &Event::Input { client: statite_protocol::ClientId(1), payload }).unwrap();
+        match app.finish_cut(cut) {
+            Finish::Done(image, _) => return assert_eq!(image.hash(), state_hash(&app)),
+            Finish::Again(again) => cut = again,
+            Finish::Foreign | Finish::Failed => panic!("the cut was begun here, and no turn failed"),
+        }
+    }
+    panic!("the cut has not ended");
+}

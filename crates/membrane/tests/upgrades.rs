@@ -164,7 +164,7 @@ fn an_event_whose_turn_failed_reaches_the_next_version_unless_the_log_has_it_as_
 
     for (tape, handled) in [(&tape[..], vec![5]), (&tape[1..], vec![])] {
         let (mut follower, _) = running(&old, &new, Engine::Winch);
-        follower.on_failure(&timer, tape);
+        follower.on_failure(&timer, tape, true);
         record(&mut follower, &upgrade).unwrap();
         let mut moved = restored(&new, Engine::Cranelift, &follower.image().unwrap());
         let next = Event::Timer { id: moved.next_timer().unwrap().0 };
@@ -173,7 +173,7 @@ fn an_event_whose_turn_failed_reaches_the_next_version_unless_the_log_has_it_as_
     }
 
     let [mut source, mut follower] = [(); 2].map(|()| running(&old, &new, Engine::Winch).0);
-    [&mut source, &mut follower].into_iter().for_each(|copy| copy.on_failure(&timer, &tape));
+    [&mut source, &mut follower].into_iter().for_each(|copy| copy.on_failure(&timer, &tape, true));
     let mut earlier = Vec::new();
     statite_membrane::readings(&record(&mut source, &upgrade).unwrap().tape)
         .for_each(|it| it.append_to(&mut earlier));
@@ -198,12 +198,38 @@ fn a_kept_timer_that_is_set_again_does_not_fire_early_unless_the_log_says_that_i
             [(); 3].map(|()| running(&old, &new, Engine::Winch));
         [&mut source, &mut follower, &mut earlier]
             .into_iter()
-            .for_each(|copy| copy.on_failure(&timer, &tape));
+            .for_each(|copy| copy.on_failure(&timer, &tape, true));
 
         let tape = record(&mut source, &upgrade).unwrap().tape;
         replay(&mut follower, &upgrade, &tape).unwrap();
         // The revision is the tape's last byte.
         replay(&mut earlier, &upgrade, &tape[..tape.len() - usize::from(!is_kept)]).unwrap();
         assert_eq!([source, follower, earlier].map(|copy| copy.holds_inputs()), [is_kept, is_kept, true]);
+    }
+}
+
+#[test]
+fn a_kept_timer_does_not_fire_if_either_version_cancels_it() {
+    let cancelling = |handlers: &str| {
+        let fields = format!(
+            r#"(import "statite_v1" "timer_cancel" (func $cancel (param i64))) (memory (export "memory") 1) {handlers}"#
+        );
+        app(
+            "",
+            &fields,
+            "(call $say (i64.const 40)) (call $say (i64.const 1)) (drop (call $timer_set (i64.const 5) (i64.const 0)))",
+        )
+    };
+    let (cancel, timer) = ("(call $cancel (i64.const 5))", Event::Timer { id: 5 });
+    for (export, import, fired) in [(cancel, "", false), ("", cancel, false), ("", "", true)] {
+        let old = cancelling(&format!(
+            r#"(func (export "statite_timer") (param i64) unreachable) (func (export "statite_export") {export})"#
+        ));
+        let (new, mut tape) = (cancelling(&importing(import)), Vec::new());
+        running(&old, &new, Engine::Winch).0.record(&timer, &mut tape, &mut Vec::new()).unwrap_err();
+        let (mut wasm, upgrade) = running(&old, &new, Engine::Winch);
+        wasm.on_failure(&timer, &tape, true);
+        record(&mut wasm, &upgrade).unwrap();
+        assert_eq!(wasm.holds_inputs(), fired);
     }
 }

@@ -25,7 +25,10 @@ pub fn base_metadata(old: &[u8]) -> io::Result<Bytes> {
 pub fn entry(position: Position, kind: u32, old: &[u8]) -> io::Result<Entry> {
     let (kind, data) = match kind {
         0 if old.is_empty() => (EntryKind::Turns, Bytes::new()),
-        0 => (EntryKind::Turns, encode::<Recording>(decode::<v1::Recording, v3::Recording>(old)?)?),
+        0 => (
+            EntryKind::Turns,
+            encode::<Recording>(decode::<v1::Recording, v3::Recording>(old)?.with_marked_start())?,
+        ),
         1 => (EntryKind::Crew, encode::<Crew>(decode::<v1::Crew, v3::Crew>(old)?)?),
         _ => return Err(invalid(format!("entry {position} is of an unknown kind"))),
     };
@@ -34,11 +37,12 @@ pub fn entry(position: Position, kind: u32, old: &[u8]) -> io::Result<Entry> {
 
 /// The membrane's part of a base.
 pub fn header(old: &[u8]) -> io::Result<Bytes> {
-    let header = match old {
+    let mut header = match old {
         [1, body @ ..] => v1::header(body)?,
         [2, body @ ..] => v3::Header::decode(body)?,
         _ => return Err(invalid("the membrane's header is of an unknown version")),
     };
+    header.state.closed = statite_membrane::CANNOT_CLOSE;
     Ok(by_name::<statite_membrane::Header>(header)?.encode().into())
 }
 

@@ -14,25 +14,42 @@ use crate::{MigrationError, at, base, convert, invalid, swap};
 /// The caller must have locked the directories, and have no store open on them. The log goes first, because an earlier
 /// release refuses a new log, and would take a new base for a damaged one.
 pub fn migrate(disk: &dyn Disk, host: HostId, log: &Path, bases: &Path) -> Result<(), MigrationError> {
-    let making_room = |step: &dyn Fn() -> Result<(), MigrationError>| match step() {
-        Err(error) if error.is_lack_of_room() => [log, bases]
+    making_room(disk, [log, bases], || {
+        swap::migrate_logs(disk, log, &mut Records { host }).map_err(at(log))
+    })?;
+    for path in disk.list(bases).map_err(at(bases))? {
+        if parse_base_name(&path).is_some() {
+            making_room(disk, [log, bases], || migrate_base(disk, &path))?;
+        }
+    }
+    Ok(())
+}
+
+/// The last step, after which the earlier release refuses the directories. It comes once the caller has accepted the log's
+/// records, and before it opens the store.
+pub fn migrate_marks(disk: &dyn Disk, log: &Path, bases: &Path) -> Result<(), MigrationError> {
+    [log, bases]
+        .into_iter()
+        .try_for_each(|it| making_room(disk, [log, bases], || migrate_names(disk, it).map_err(at(it))))
+}
+
+fn making_room(
+    disk: &dyn Disk,
+    directories: [&Path; 2],
+    step: impl Fn() -> Result<(), MigrationError>,
+) -> Result<(), MigrationError> {
+    match step() {
+        Err(error) if error.is_lack_of_room() => directories
             .into_iter()
             // The shared pool may not exist, or be another user's.
             .inspect(|it| _ = delete_unwanted(disk, &FilePool::shared_by(it)))
             .try_for_each(|it| delete_unwanted(disk, it).map_err(at(it)))
             .and_then(|()| step()),
         outcome => outcome,
-    };
-    making_room(&|| swap::migrate_logs(disk, log, &mut Records { host }).map_err(at(log)))?;
-    for path in disk.list(bases).map_err(at(bases))? {
-        if parse_base_name(&path).is_some() {
-            making_room(&|| migrate_base(disk, &path))?;
-        }
     }
-    [log, bases].into_iter().try_for_each(|it| making_room(&|| migrate_names(disk, it).map_err(at(it))))
 }
 
-/// The name that [`migrate`] gives the mark of a directory's owner. Before version 4 it ended in the time of its first use.
+/// The name that [`migrate_marks`] gives the mark of a directory's owner. Before version 4 it ended in the time of its first use.
 pub fn current_mark_name(name: &str) -> Option<String> {
     let (start, end) = name.strip_suffix(".owner")?.rsplit_once('-')?;
     let is_mark = matches!(Vec::from_iter(start.split('-'))[..], ["log" | "bases", _, _, _, _]);

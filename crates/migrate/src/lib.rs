@@ -16,7 +16,7 @@ mod swap;
 mod v1;
 mod v3;
 
-pub use directories::{current_mark_name, migrate};
+pub use directories::{current_mark_name, migrate, migrate_marks};
 pub use error::MigrationError;
 use error::{at, invalid};
 pub use save::OldSave;

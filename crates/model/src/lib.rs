@@ -6,6 +6,7 @@
 //! [`ground`] has stations and former crews. It asks which recovered logs may be served, and what may be deleted.
 //! [`marks`] has the elections and leases that it leaves out, and [`endings`] the forced closes, owners and saves.
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
+//! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
@@ -16,6 +17,7 @@ pub mod ground;
 pub mod lease;
 pub mod marks;
 pub mod objections;
+pub mod replicas;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;

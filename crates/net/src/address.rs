@@ -1,7 +1,7 @@
 //! Where hosts are dialled.
 
-use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use statite_sky::{CellId, HostId, ProcessId, StationId};
@@ -76,6 +76,34 @@ impl AddressBook {
         Some(match plane {
             Plane::Live => entry.live,
             Plane::Bulk => entry.bulk,
+        })
+    }
+
+    /// An unspecified local address from which every host can be dialled.
+    pub fn caller_address(&self) -> SocketAddr {
+        if self.hosts.iter().any(|host| host.live.is_ipv6()) {
+            (Ipv6Addr::UNSPECIFIED, 0).into()
+        } else {
+            (Ipv4Addr::UNSPECIFIED, 0).into()
+        }
+    }
+
+    /// Describes the first process that is listed twice, or address that is used twice. The addresses of `revoked` hosts are
+    /// free for their replacements.
+    pub fn duplicate(&self, revoked: &BTreeSet<HostId>) -> Option<String> {
+        let (mut listed, mut users) = (BTreeSet::new(), BTreeMap::new());
+        if let Some(again) = self.hosts.iter().find(|it| !listed.insert(it.process())) {
+            return Some(format!("host {} is listed twice", again.process().number()));
+        }
+        let mut ports = self.processes().into_iter().flat_map(|it| [(it, Plane::Live), (it, Plane::Bulk)]);
+        ports.find_map(|(process, plane)| {
+            let address = self.address(process, plane).filter(|_| !revoked.contains(&process.host))?;
+            let first = users.insert((address.ip().to_canonical(), address.port()), process)?;
+            Some(format!(
+                "host {} uses {address}, which host {} has already; each needs two ports of its own",
+                process.number(),
+                first.number()
+            ))
         })
     }
 

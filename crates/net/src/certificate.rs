@@ -15,6 +15,9 @@ use crate::serde_text::serde_as_text;
 /// The year 3000. A certificate that lasts beyond it never expires.
 const NEVER: Duration = Duration::from_secs(32_503_680_000);
 
+/// Whoever issued a token may have known of this many more revocations of its client's tokens than whoever checks it.
+const MOST_MISSED_REVOCATIONS: usize = 256;
+
 /// After the holder's identity, a certificate's DNS names are fingerprints that end in these.
 pub(crate) const FIRST_KEY_SUFFIX: &str = ".first-key.statite";
 pub(crate) const ISSUER_SUFFIX: &str = ".issuer.statite";
@@ -82,13 +85,23 @@ impl Fingerprint {
     /// What a client's tokens share until it is revoked. A token is renewed without sight of the old one, so this follows
     /// from the client alone, and from how often its tokens have been revoked.
     pub fn of_tokens(grant: Grant, revoked: &BTreeSet<Self>) -> Self {
-        let numbered = |number: u64| {
+        Self::series(grant).find(|it| !revoked.contains(it)).expect("fewer than that are revoked")
+    }
+
+    /// Whether this token's fingerprint is its own, as in earlier releases, and its client's tokens have been revoked. Every
+    /// replacement is of the series, so such a token is from before that.
+    pub(crate) fn predates_revocation(self, grant: Grant, revoked: &BTreeSet<Self>) -> bool {
+        let mut series = Self::series(grant);
+        series.next().is_some_and(|first| revoked.contains(&first))
+            && series.filter(|it| !revoked.contains(it)).take(MOST_MISSED_REVOCATIONS).all(|it| it != self)
+    }
+
+    fn series(Grant { session, client, .. }: Grant) -> impl Iterator<Item = Self> {
+        (0..u64::MAX).map(move |number| {
             Self::of(
-                &[&b"statite tokens"[..], &grant.session, &grant.client.to_be_bytes(), &number.to_be_bytes()]
-                    .concat(),
+                &[&b"statite tokens"[..], &session, &client.to_be_bytes(), &number.to_be_bytes()].concat(),
             )
-        };
-        (0..u64::MAX).map(numbered).find(|it| !revoked.contains(it)).expect("fewer than that are revoked")
+        })
     }
 }
 

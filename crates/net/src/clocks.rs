@@ -1,14 +1,17 @@
 //! The time against which credentials' expiry is checked.
 //!
 //! Any one wall clock may be wrong, by any amount and in either direction. So a time is trusted only when two
-//! clocks agree on it. Each reading is carried forward on the monotonic clock.
+//! clocks agree on it. Each reading is carried forward on the monotonic clock, and across suspensions.
 //!
 //! Clocks with a common source can also be wrong together, for a while. When they come to agree on another time,
 //! nothing says which of the two is true. So the new one is taken once it has stood for as long as the old one had.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
+use nix::time::{ClockId, clock_gettime};
 use statite_sky::HostId;
 
 use crate::certificate::Certificate;
@@ -69,9 +72,21 @@ pub(crate) struct Clocks {
     disputed_at: Option<Instant>,
     /// A time that was agreed before this process started.
     floor: Option<Reading>,
+    /// The [`time_suspended`] that the readings allow for.
+    suspended: Duration,
 }
 
 impl Clocks {
+    /// Call it before any other method, with [`time_suspended`].
+    pub fn allowing_for(&mut self, suspended: Duration) -> &mut Self {
+        let more = suspended.saturating_sub(self.suspended);
+        let reported = self.reports.iter_mut().flat_map(|it| it.agreed.iter_mut().chain([&mut it.clock]));
+        let standing = self.agreed.iter_mut().chain(&mut self.rival).map(|it| &mut it.reading);
+        reported.chain(standing).chain(&mut self.floor).for_each(|it| it.time += more);
+        self.suspended += more;
+        self
+    }
+
     pub fn agreed(&self, now: Instant) -> Option<SystemTime> {
         self.agreed.map(|it| it.reading.at(now))
     }
@@ -150,6 +165,16 @@ fn consensus(clocks: impl DoubleEndedIterator<Item = SystemTime> + Clone) -> Opt
     clocks.clone().rev().max_by_key(|&time| support(time)).filter(|&time| support(time) >= 2)
 }
 
+/// For how long this machine has been suspended since it started. An `Instant` does not count that.
+pub fn time_suspended() -> Duration {
+    static MILLISECONDS: AtomicU64 = AtomicU64::new(0);
+    // A pause between the two readings makes the difference too small, so the largest one is kept.
+    let [boot, monotonic] = [ClockId::CLOCK_BOOTTIME, ClockId::CLOCK_MONOTONIC]
+        .map(|it| Duration::from(clock_gettime(it).expect("Linux has both clocks")));
+    let difference = boot.saturating_sub(monotonic).as_millis() as u64;
+    Duration::from_millis(MILLISECONDS.fetch_max(difference, Relaxed).max(difference))
+}
+
 /// Whether two clocks are close enough to count as the same.
 pub fn agree(a: SystemTime, b: SystemTime) -> bool {
     a.duration_since(b).unwrap_or_else(|behind| behind.duration()) <= TOLERANCE
@@ -181,6 +206,14 @@ mod tests {
             );
         }
         (clocks.agreed(at), clocks.estimate(reading(own)))
+    }
+
+    #[test]
+    fn the_agreed_time_counts_a_suspension_once() {
+        let (at, hour) = (Instant::now(), Duration::from_secs(3600));
+        let agreed = Some(Standing { reading: Reading { time: time(TRUE), at }, since: at });
+        let mut clocks = Clocks { agreed, ..Clocks::default() };
+        assert_eq!(clocks.allowing_for(hour).allowing_for(hour).agreed(at), Some(time(TRUE) + hour));
     }
 
     #[test]

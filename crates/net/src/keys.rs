@@ -105,6 +105,7 @@ impl ClusterKey {
         self.issue(Identity::Operator, None)
     }
 
+    /// For a client that has never had a token revoked. Otherwise use [`next_token`](Self::next_token).
     pub fn token(&self, grant: Grant) -> Credential {
         self.issue(Identity::Client(grant), None)
     }

@@ -51,7 +51,7 @@ mod verifier;
 mod version;
 mod waker;
 
-pub use crate::clocks::agree as clocks_agree;
+pub use crate::clocks::{agree as clocks_agree, time_suspended};
 pub use address::{AddressBook, AddressRule, HostAddress, Plane};
 pub use certificate::{Certificate, Fingerprint};
 pub use config::Config;

@@ -43,6 +43,8 @@ pub struct PathStats {
     pub sent_bytes: u64,
     pub lost_packets: u64,
     pub lost_bytes: u64,
+    /// The parts of messages that have been sent or received. Each fits a packet.
+    pub stream_frames: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -377,6 +379,7 @@ impl Link {
             sent_bytes: stats.udp_tx.bytes,
             lost_packets: stats.path.lost_packets,
             lost_bytes: stats.path.lost_bytes,
+            stream_frames: stats.frame_tx.stream + stats.frame_rx.stream,
         }
     }
 }

@@ -46,6 +46,12 @@ impl Default for Shared {
     }
 }
 
+impl State {
+    fn clocks(&mut self) -> &mut Clocks {
+        self.clocks.allowing_for(clocks::time_suspended())
+    }
+}
+
 impl Shared {
     pub fn with_wall_clock(read: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
         Self(Arc::new(Inner { wall_clock: Box::new(read), changes: 0.into(), state: Mutex::default() }))
@@ -75,28 +81,28 @@ impl Shared {
 
     /// The time, if two machines' clocks have been found to agree on it.
     pub fn agreed_time(&self) -> Option<SystemTime> {
-        self.0.state.lock().clocks.agreed(Instant::now())
+        self.0.state.lock().clocks().agreed(Instant::now())
     }
 
     /// Whether some clock no longer shows the agreed time. Endpoints then ask the hosts that are connected again.
     pub fn doubts_time(&self) -> bool {
         let own = self.own_clock();
-        self.0.state.lock().clocks.is_in_doubt(own)
+        self.0.state.lock().clocks().is_in_doubt(own)
     }
 
     pub(crate) fn on_time_question(&self, time: SystemTime) {
-        self.0.state.lock().clocks.on_question(Reading { time, at: Instant::now() });
+        self.0.state.lock().clocks().on_question(Reading { time, at: Instant::now() });
     }
 
     /// The time by which credentials are judged.
     pub fn time(&self) -> SystemTime {
         let own = self.own_clock();
-        self.0.state.lock().clocks.estimate(own)
+        self.0.state.lock().clocks().estimate(own)
     }
 
     /// Until two clocks agree, the time is assumed to be no earlier than `time`.
     pub fn recall_time(&self, time: SystemTime) {
-        self.0.state.lock().clocks.set_floor(Reading { time, at: Instant::now() });
+        self.0.state.lock().clocks().set_floor(Reading { time, at: Instant::now() });
     }
 
     pub(crate) fn own_clock(&self) -> Reading {
@@ -106,9 +112,9 @@ impl Shared {
     pub(crate) fn on_time_report(&self, report: Report) {
         let (own, mut state) = (self.own_clock(), self.0.state.lock());
         let view = |clocks: &Clocks| (clocks.agreed(own.at).is_some(), clocks.estimate(own));
-        let before = view(&state.clocks);
+        let before = view(state.clocks());
         state.clocks.on_report(own, report);
-        let after = view(&state.clocks);
+        let after = view(state.clocks());
         drop(state);
         if before.0 != after.0 || !clocks::agree(before.1, after.1) {
             self.announce();

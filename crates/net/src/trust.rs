@@ -74,7 +74,11 @@ impl Trust {
 
     pub fn has_revoked(&self, certificate: &Certificate) -> bool {
         self.revoked_keys.contains(&certificate.fingerprint)
-            || matches!(certificate.identity, Identity::Host(it) if self.revoked_hosts.contains(&it.host))
-            || matches!(certificate.identity, Identity::Station(it) if self.revoked_stations.contains(&it))
+            || match certificate.identity {
+                Identity::Host(it) => self.revoked_hosts.contains(&it.host),
+                Identity::Station(it) => self.revoked_stations.contains(&it),
+                Identity::Client(it) => certificate.fingerprint.predates_revocation(it, &self.revoked_keys),
+                _ => false,
+            }
     }
 }

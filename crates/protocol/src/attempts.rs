@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::verdict::{Overlap, Verdict, judge};
+use crate::ledger::REJECTED_FROM;
 use crate::wire::{CallState, SlowRequests, StuckCall};
 use crate::{Call, HostId, RequestId, Seq, ServiceAnswer, Term, Time};
 
@@ -104,7 +105,7 @@ impl Attempts {
         if let Some((_, effect, _)) = self.other.take() {
             self.lose_track(effect, Ago(Duration::ZERO, now));
         }
-        let effect = if let Call::Effect { number, .. } = *call { number } else { Seq(0) };
+        let effect = call.effect_number().unwrap_or_default();
         if effect != self.effect || self.began.is_none() {
             (self.effect, self.began) = (effect, Some(Ago(Duration::ZERO, now)));
             (self.failures, self.status, self.heard) = Default::default();
@@ -167,7 +168,7 @@ impl Attempts {
             Verdict::Repeat => {}
         }
         if let Some(answer) = self.heard.answer.take_if(|_| is_last || verdict == Verdict::Final) {
-            self.began = None;
+            (self.began, self.not_before) = (None, Time::ZERO);
             return Some(if let ServiceAnswer::Conflict { answer, .. } = answer { *answer } else { answer });
         }
         match meanwhile {
@@ -183,11 +184,7 @@ impl Attempts {
     /// Returns the answer to judge.
     fn learn_from(&mut self, now: Time, request: Request, answer: ServiceAnswer) -> ServiceAnswer {
         let (may_be_running, retry_after) = match answer {
-            ServiceAnswer::Broken(start) => {
-                self.heard.broken_answers = self.heard.broken_answers.saturating_add(1);
-                let is_lost = self.heard.broken_answers < MOST_BROKEN_ANSWERS;
-                return self.learn_from(now, request, if is_lost { ServiceAnswer::Failed } else { *start });
-            }
+            ServiceAnswer::Broken(start) => return self.learn_from_broken(now, request, *start),
             ServiceAnswer::Failed | ServiceAnswer::Cut { .. } => (true, None),
             // A gateway gives these when it stops waiting for the service, or loses its connection to it.
             ServiceAnswer::Postponed { status, retry_after } => {
@@ -195,8 +192,9 @@ impl Attempts {
             }
             ServiceAnswer::Conflict { status, says_running: true, retry_after, .. } => {
                 self.heard.running = Some(status);
-                let is_news =
-                    request.overlap < Overlap::Open && self.heard.unexplained.replace(status) != Some(status);
+                // A request that was accepted may itself be the one that runs.
+                let is_unexplained = request.overlap < Overlap::Open || status < REJECTED_FROM;
+                let is_news = is_unexplained && self.heard.unexplained.replace(status) != Some(status);
                 (is_news, retry_after)
             }
             _ => (false, None),
@@ -206,6 +204,28 @@ impl Attempts {
         }
         retry_after.into_iter().for_each(|wait| self.wait(now, wait));
         answer
+    }
+
+    /// What is missing of a conflict's body may have said that the key is running.
+    fn learn_from_broken(&mut self, now: Time, request: Request, start: ServiceAnswer) -> ServiceAnswer {
+        let (answer, status, has_said_so, retry_after) = match start {
+            ServiceAnswer::Conflict { answer, status, says_running, retry_after } => {
+                (answer, status, says_running, retry_after)
+            }
+            ServiceAnswer::Cut { status, .. } if self.heard.running == Some(status) => {
+                (start.into(), status, true, None)
+            }
+            _ => {
+                self.heard.broken_answers = self.heard.broken_answers.saturating_add(1);
+                let is_lost = self.heard.broken_answers < MOST_BROKEN_ANSWERS;
+                return self.learn_from(now, request, if is_lost { ServiceAnswer::Failed } else { start });
+            }
+        };
+        let running = if has_said_so { Some(status) } else { self.heard.running };
+        let conflict = ServiceAnswer::Conflict { answer, status, says_running: true, retry_after };
+        let conflict = self.learn_from(now, request, conflict);
+        self.heard.running = running;
+        conflict
     }
 
     fn is_unanswered(&self, (effect, term): (Seq, Term)) -> bool {
@@ -284,7 +304,7 @@ impl Attempts {
         }
         if self.own.is_none() {
             (self.effect, self.began) = (state.effect, state.age.map(|age| Ago(age, now)));
-            (self.failures, self.status) = (state.failures, state.status);
+            (self.failures, self.status, self.not_before) = (state.failures, state.status, Time::ZERO);
         }
         let unexplained = state.status.filter(|_| state.effect == self.effect);
         self.heard = Heard { unexplained, ..Heard::default() };
@@ -314,6 +334,10 @@ impl Attempts {
         for told in state.slow.iter().filter(|told| told.effect >= self.effect) {
             let open = told.open.map(|age| Ago(age, now));
             let known = self.slow.entry((told.effect, told.term)).or_insert(open);
+            // That host's request has had the call's answer, so the service has it ready.
+            if known.is_some() && open.is_none() && state.age.is_none() && state.effect == self.effect {
+                self.not_before = Time::ZERO;
+            }
             *known = known.zip(open).map(|(known, told)| Ago(known.age(now).min(told.0), now));
         }
     }

@@ -130,6 +130,19 @@ impl Crew {
         most(&self.voters) && (!self.is_joint() || most(&self.outgoing))
     }
 
+    /// Whether Raft can go from this crew to `next` in one change. Voters change only by way of a joint crew.
+    pub(crate) fn can_become(&self, next: &Self) -> bool {
+        let are_same = |these: &[MemberId], those: &[MemberId]| {
+            these.len() == those.len() && these.iter().all(|it| those.contains(it))
+        };
+        match (self.is_joint(), next.is_joint()) {
+            (true, true) => false,
+            (true, false) => are_same(&self.voters, &next.voters) && are_same(&self.learners, &next.learners),
+            (false, true) => are_same(&self.voters, &next.outgoing),
+            (false, false) => are_same(&self.voters, &next.voters),
+        }
+    }
+
     /// Whether Raft would accept this crew. One from the network or a disk is checked before use.
     pub(crate) fn is_well_formed(&self) -> bool {
         let distinct = |half: &[MemberId]| (0..half.len()).all(|i| !half[..i].contains(&half[i]));

@@ -50,6 +50,8 @@ pub enum End {
     Open,
     /// No crew may run another turn. One that comes back from old disks keeps its data, to be saved.
     Closed,
+    /// Earlier releases stored this for a forced close, even one that failed. A crew is shut out, and keeps its data.
+    Forced,
     /// An operator has closed it by force. A crew that is still serving is shut out, and deletes it.
     Discarded,
 }
@@ -92,9 +94,11 @@ impl Facts {
         self.last_rejected = self.last_rejected.max(other.last_rejected);
     }
 
-    /// A station that has forgotten may have had a later rejection than the others, and must go on showing that.
+    /// A station that has forgotten may have had a later rejection than the others, and must go on showing that. But a
+    /// copy that has never owned its state has called no effect.
     pub fn for_another_station(&self) -> Self {
-        Self { last_rejected: None, ..self.clone() }
+        let has_never_owned = self.origin.is_some() && self.owner.is_none();
+        Self { last_rejected: self.last_rejected.filter(|_| has_never_owned), ..self.clone() }
     }
 
     /// Whether merging `other` would change nothing.
@@ -111,7 +115,7 @@ impl Facts {
 
     /// Whether nothing more that `session` has committed may be seen.
     pub(crate) fn shut_out(&self, session: SessionId) -> bool {
-        self.end == End::Discarded || self.is_taken_from(session)
+        self.end >= End::Forced || self.is_taken_from(session)
     }
 
     /// Whether another session has taken the state without this one's agreement. Its log may then have turns from after
@@ -125,5 +129,20 @@ impl LastCrew {
     pub fn of(crew: &Crew) -> Self {
         let voters = crew.electors().map(MemberId::host).collect();
         Self { generation: crew.reformed, since: crew.since, voters }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_rejection_is_copied_only_for_a_copy_that_has_never_owned_its_state() {
+        let session = SessionId::default();
+        let original = Facts { last_rejected: Some(Seq(0)), ..Facts::default() };
+        let copy = Facts { origin: Some(session), ..original.clone() };
+        let owner = Facts { owner: Some(Owner { epoch: 1, session }), ..copy.clone() };
+        let copied = [original, copy, owner].map(|it| it.for_another_station().last_rejected);
+        assert_eq!(copied, [None, Some(Seq(0)), None]);
     }
 }

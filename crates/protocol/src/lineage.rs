@@ -86,9 +86,23 @@ impl Crew {
     /// Whether a position may be of a history that this crew's recoveries left out, as that of a base is when logs
     /// were put back and bases were not. `term` is one that the crew has reached.
     pub(crate) fn may_lack(&self, it: Position, term: Term) -> bool {
+        self.is_beyond_any(self.unaccepted_gaps(), it, term)
+    }
+
+    /// The same, whether or not an operator has accepted the loss.
+    pub(crate) fn may_have_left_out(&self, it: Position, term: Term) -> bool {
+        self.is_beyond_any(self.recoveries(), it, term)
+    }
+
+    fn is_beyond_any(
+        &self,
+        mut gaps: impl Iterator<Item = (Position, Term)>,
+        it: Position,
+        term: Term,
+    ) -> bool {
         let is_close = self.is_close_to(it.term, term);
         let follows = |recovery| is_close && (recovery..=term).contains(&it.term);
-        self.unaccepted_gaps().any(|(end, recovery)| end < it && !follows(recovery))
+        gaps.any(|(end, recovery)| end < it && !follows(recovery))
     }
 
     /// Whether a confirmed recovery has left out this mark, and no operator has accepted that. Its rank does not show it.
@@ -97,6 +111,13 @@ impl Crew {
             && mark.end.term >= self.exact_from
             && self.omits(mark.generation, mark.end)
             && !self.accepts_omitting(mark.generation, mark.generation)
+    }
+
+    /// Whether the log is known to descend from this mark of an earlier generation.
+    pub(crate) fn holds_earlier_mark(&self, mark: Rank) -> bool {
+        mark.generation < self.confirmed
+            && mark.end.term >= self.exact_from
+            && !self.omits(mark.generation, mark.end)
     }
 
     /// Whether a host with this evidence shows that the session went on beyond this crew's recovered log, or that

@@ -209,7 +209,7 @@ impl World {
         if operator == Operator::Absent || !(is_hasty || self.rng.percent(30)) {
             return None;
         }
-        let accept_loss = |bar| Resume { accept_loss: true, bar, without_service: false };
+        let accept_loss = |bar| Resume { accept_loss: true, bar, without_service: false, up_to: None };
         match state {
             State::Suspended { .. } => Some(Resume::default()),
             State::Disputed(dispute) => Some(accept_loss(dispute.clients.keys().copied().collect())),

@@ -1,5 +1,6 @@
 //! The site's two stations: what reaches them, and what the oracle is told of their disks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use statite_protocol::{HostId, Input, SessionId, StationAction, StationId, StationInput, Time};
@@ -49,11 +50,12 @@ impl World {
     }
 
     pub(crate) fn configure_station(&mut self, number: usize) {
-        let listed = self.stations.iter().map(|it| it.number).collect();
+        let listed = BTreeSet::from_iter(self.stations.iter().map(|it| it.number));
+        let revoked = (1..listed.last().copied().unwrap_or(0)).filter(|it| !listed.contains(it)).collect();
         let station = &mut self.stations[number];
         station
             .process
-            .handle(Time::at(self.agenda.now()), StationInput::Site { own: station.number, listed });
+            .handle(Time::at(self.agenda.now()), StationInput::Site { own: station.number, listed, revoked });
     }
 
     pub(crate) fn announce(&mut self, session: SessionId) {
@@ -84,11 +86,8 @@ impl World {
             StationEvent::Message { from, message, .. } => {
                 station.process.handle(Time::at(now), StationInput::Host { from, message: *message })
             }
+            StationEvent::Pass { .. } if !station.process.is_up() => return Ok(()),
             StationEvent::Pass { terminal, from, message } => {
-                let session = self.sessions[self.terminals[terminal].session].id;
-                let passed = station.process.pass(Time::at(now), session, *message).map(Box::new);
-                self.poll_station(number)?;
-                let Some(message) = passed else { return Ok(()) };
                 return self.on_terminal_event(terminal, TerminalEvent::Message { from, message });
             }
         }

@@ -14,7 +14,6 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_meets_every_kind_of_fault() {
     assert_eq!(met("station faults: "), 9, "\n{}", sweep.tally);
     for what in [
         "emissions after a note",
-        "emissions noted in passing",
         "rollbacks that only stations could see",
         "reopenings that were timed",
         "handovers by fence",

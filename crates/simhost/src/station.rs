@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use statite_protocol::wire::{HostMessage, StationRequest};
+use statite_protocol::wire::{StartId, StationRequest};
 use statite_protocol::{SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time};
 
 pub type StationDisk = BTreeMap<SessionId, StationRecord>;
@@ -18,6 +18,7 @@ struct Unsynced {
 /// Call [`poll`](Self::poll) after every input, and at [`next_sync`](Self::next_sync).
 pub struct SimulatedStation<P> {
     process: Option<Station<P>>,
+    start: StartId,
     /// What has been synced. Replace it while the station is down to give that an old or an empty disk.
     pub disk: StationDisk,
     /// How long a sync takes, for the writes that are made from now on.
@@ -31,7 +32,8 @@ impl<P: Clone> SimulatedStation<P> {
     /// One that is running on an empty disk.
     pub fn new(sync_time: Duration) -> Self {
         Self {
-            process: Some(Station::new([])),
+            process: Some(Station::new(StartId(0), [])),
+            start: StartId(0),
             disk: StationDisk::new(),
             sync_time,
             is_disk_stalled: false,
@@ -41,7 +43,8 @@ impl<P: Clone> SimulatedStation<P> {
 
     pub fn start(&mut self) {
         self.kill();
-        self.process = Some(Station::new(self.disk.clone()));
+        self.start.0 += 1;
+        self.process = Some(Station::new(self.start, self.disk.clone()));
     }
 
     /// Ends the process. The operating system still stores all that it wrote.
@@ -74,11 +77,6 @@ impl<P: Clone> SimulatedStation<P> {
         }
     }
 
-    /// See [`Station::pass`]. A station that is down passes nothing.
-    pub fn pass(&mut self, now: Time, session: SessionId, message: HostMessage) -> Option<HostMessage> {
-        self.process.as_mut()?.pass(now, session, message)
-    }
-
     /// Ends the syncs that are due, carries out the station's writes, and returns its other actions.
     pub fn poll(&mut self, now: Time) -> Vec<StationAction<P>> {
         if !self.is_disk_stalled
@@ -91,9 +89,9 @@ impl<P: Clone> SimulatedStation<P> {
         let Some(station) = &mut self.process else { return actions };
         station.poll(now, &mut actions);
         actions.retain_mut(|action| {
-            let StationAction::Write { ticket, records, marks, longest_delay } = action else { return true };
+            let StationAction::Write { ticket, records, marks } = action else { return true };
             records.extend(marks.iter().map(|(session, _)| (*session, station.records()[session].clone())));
-            let due = now + *longest_delay + self.sync_time;
+            let due = now + self.sync_time;
             self.unsynced.push_back(Unsynced { ticket: *ticket, records: std::mem::take(records), due });
             false
         });

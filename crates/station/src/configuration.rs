@@ -1,6 +1,7 @@
 //! Stores the configuration that hosts have sent. With only an old cluster file, a station that restarts might look for
 //! them by orbits or addresses that no longer hold.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
@@ -22,6 +23,11 @@ pub(crate) fn recall(directory: &Directory, cluster: &Cluster) -> Cluster {
         tracing::warn!(%problem, "ignored the stored configuration");
     }
     cluster.newest()
+}
+
+/// The numbers of a site's revoked stations.
+pub(crate) fn revoked_at(cluster: &Cluster, site: SiteName) -> BTreeSet<u32> {
+    cluster.file.revoked.stations.iter().filter(|it| it.site == site).map(|it| it.number).collect()
 }
 
 /// A credential is replaced whenever the key is, and a cluster file is not. So if the configuration lacks the credential's
@@ -60,11 +66,18 @@ pub(crate) fn learn_issuer(
 }
 
 /// Runs until the station stops. It has a thread to itself, because a large file would delay the records' syncs. That
-/// thread also notices when an operator has deleted the damaged files.
+/// thread also notices when an operator has deleted the damaged files, and records that the directory is initialised.
 pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) {
     let mut has_warned = false;
     while witness.is_running_after(LOOK_EVERY) {
         witness.set_kept_damage(directory.has_kept_damage());
+        let initialization = witness.initialization_to_store();
+        if *witness.stored_initialization.lock() != initialization {
+            match directory.set_initialization(initialization) {
+                Ok(()) => *witness.stored_initialization.lock() = initialization,
+                Err(failure) => witness.stop(Some(failure)),
+            }
+        }
         let newest = cluster.newest().configuration;
         if *witness.stored_configuration.lock() == newest.stamp {
             continue;

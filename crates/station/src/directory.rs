@@ -1,16 +1,21 @@
 //! Locks a station's directory, and ties it permanently to that station and its cluster.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER;
 use statite_cluster::ClusterFile;
 use statite_net::{Fingerprint, StationId};
+use statite_protocol::Initialization;
 use statite_store::{Disk, RealDisk};
 
 use crate::error::{StationError, at};
 
 const OWNER: &str = "owner";
+/// This empty file is there from a start on an empty directory until that is initialised.
+const UNINITIALIZED: &str = "uninitialized";
+/// This one is there from the initialisation of a new site until its first record.
+const NEW_SITE: &str = "new-site";
 /// The extension of a file of records in which damage was found. It stays until an operator deletes it.
 pub(crate) const DAMAGED: &str = "damaged";
 
@@ -54,7 +59,30 @@ impl Directory {
     /// Call it once a file of records is durable, so that a directory with an owner and no records has lost them.
     pub fn mark(&self) -> Result<(), StationError> {
         if !self.was_used {
+            self.set_initialization(Initialization::None)?;
             RealDisk.create(&self.owner).map_err(at(&self.owner))?;
+        }
+        self.sync()
+    }
+
+    pub fn initialization(&self) -> Result<Initialization, StationError> {
+        let has = |name| self.path.join(name).try_exists().map_err(at(&self.path));
+        Ok(match () {
+            () if has(UNINITIALIZED)? => Initialization::None,
+            () if has(NEW_SITE)? => Initialization::OfNewSite,
+            () => Initialization::Done,
+        })
+    }
+
+    pub fn set_initialization(&self, wanted: Initialization) -> Result<(), StationError> {
+        for (name, meaning) in [(NEW_SITE, Initialization::OfNewSite), (UNINITIALIZED, Initialization::None)]
+        {
+            let path = self.path.join(name);
+            if meaning == wanted {
+                File::create(&path).map_err(at(&path))?;
+            } else if path.try_exists().map_err(at(&path))? {
+                fs::remove_file(&path).map_err(at(&path))?;
+            }
         }
         self.sync()
     }

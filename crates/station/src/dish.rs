@@ -7,11 +7,14 @@ use std::time::{Duration, Instant};
 use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
 use statite_client::LocalStation;
 use statite_cluster::Cluster;
-use statite_net::{CellId, Credential, Event, Invalid, Lane, Peer, Rejection, StationId, Waker, wait_any};
-use statite_protocol::{StationAction, StationInput, wire};
+use statite_net::{
+    CellId, Credential, Event, Invalid, Lane, Peer, ProcessId, Rejection, StationId, Waker, wait_any,
+};
+use statite_protocol::{Initialization, StationAction, StationInput, wire};
 use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
+use crate::configuration::revoked_at;
 use crate::error::StationError;
 use crate::retirement::RetirementNotices;
 use crate::witness::{Sender, Witness};
@@ -76,7 +79,11 @@ impl Dish {
 
     fn site(&self) -> StationInput<Sender> {
         let listed = self.cluster.file.stations_at(self.id.site);
-        StationInput::Site { own: self.id.number, listed: listed.map(|it| it.number).collect() }
+        StationInput::Site {
+            own: self.id.number,
+            listed: listed.map(|it| it.number).collect(),
+            revoked: revoked_at(&self.cluster, self.id.site),
+        }
     }
 
     fn reach_if_due(&mut self) -> Option<StationInput<Sender>> {
@@ -108,15 +115,19 @@ impl Dish {
                     StationCall::Request(request) => Some(StationInput::Operator { from, request }),
                     StationCall::SpreadConfiguration => {
                         self.uplinks.iter_mut().for_each(Uplink::spread_configuration);
-                        self.reply(from, StationReply::Info(self.info(witness)));
+                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
                         None
                     }
                     StationCall::HasCopied(other) => {
                         self.reply(from, StationReply::HasCopied(witness.has_copied(other)));
                         None
                     }
+                    StationCall::Init => {
+                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
+                        Some(StationInput::Initialization(Initialization::Done))
+                    }
                     StationCall::Info => {
-                        self.reply(from, StationReply::Info(self.info(witness)));
+                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
                         None
                     }
                 }
@@ -157,12 +168,15 @@ impl Dish {
         }
     }
 
-    fn info(&self, witness: &Witness) -> StationInfo {
+    fn info(&self, witness: &Witness, relay: ProcessId) -> StationInfo {
         StationInfo {
             stamp: *witness.stored_configuration.lock(),
+            is_spreading: self.uplinks[usize::from(relay.cell.0)].is_spreading_to(relay.host),
             certificate: self.credential.certificate().bytes().to_vec(),
             sessions: witness.sessions() as u64,
             is_disk_stalled: witness.is_disk_stalled(),
+            is_initialized: *witness.stored_initialization.lock() != Initialization::None,
+            readiness: witness.readiness(),
             is_duplicated: false,
             has_kept_damage: witness.has_kept_damage(),
         }

@@ -1,13 +1,13 @@
 //! The ground station: sockets, threads and a disk around [`statite_protocol::Station`], which makes every decision.
 //!
-//! One thread talks to the hosts in range (`dish`), and another syncs the disk (`syncer`). Clients that run in the
-//! station note their own messages, on their own threads. All of them meet in the [`Witness`].
+//! One thread talks to the hosts in range (`dish`), and another syncs the disk (`syncer`). They meet in the [`Witness`].
 
 mod configuration;
 mod directory;
 mod dish;
 mod error;
 mod records;
+mod renewal;
 mod retirement;
 mod syncer;
 #[cfg(test)]
@@ -15,12 +15,13 @@ mod tests;
 mod witness;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use statite_cluster::Cluster;
 use statite_net::{Credential, Identity, StationId};
+use statite_protocol::Initialization;
 
 use crate::directory::Directory;
 use crate::dish::Dish;
@@ -40,26 +41,52 @@ pub struct Settings {
 pub struct Station {
     id: StationId,
     witness: Arc<Witness>,
+    renewals: mpsc::Sender<Option<Credential>>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl Station {
+    /// Takes an operator's word that the station has no other disk to return to, so that it may be refilled on this one.
+    /// `is_site_new` adds that its site has had no session. A directory that has been used takes no such word.
+    pub fn init(
+        cluster: &Cluster,
+        credential: &Credential,
+        directory: &Path,
+        is_site_new: bool,
+    ) -> Result<(), StationError> {
+        let directory = Directory::claim(directory, id_of(credential)?, &cluster.file)?;
+        if !directory.was_used {
+            records::open(&directory, &<_>::default())?;
+            directory.mark()?;
+        }
+        let is_site_new = is_site_new && !directory.was_used;
+        directory.set_initialization(if is_site_new {
+            Initialization::OfNewSite
+        } else {
+            Initialization::Done
+        })
+    }
+
     /// `cluster` and its clones are brought up to date with what the directory holds, and later with what hosts have.
     pub fn open(cluster: Cluster, credential: Credential, settings: Settings) -> Result<Self, StationError> {
-        let Identity::Station(id) = credential.identity() else {
-            return Err(StationError::NotAStation(credential.identity()));
-        };
+        let id = id_of(&credential)?;
         let directory = Arc::new(Directory::claim(&settings.directory, id, &cluster.file)?);
         let cluster = configuration::recall(&directory, &cluster);
         let cluster = configuration::learn_issuer(&directory, cluster, &credential, id.site, settings.bind);
         cluster.file.trust().check(&credential)?;
-        let (records, file) = records::open(&directory)?;
+        let (records, file) = records::open(&directory, &configuration::revoked_at(&cluster, id.site))?;
         directory.mark()?;
 
         let dish = Dish::bind(id, &cluster, &credential, settings.bind)?;
         let witness = Arc::new(Witness::new(credential, cluster.clone(), records, file, dish.waker()));
-        let mut station = Self { id, witness, threads: Vec::new() };
+        let (renewals, offered) = mpsc::channel();
+        let mut station = Self { id, witness, renewals, threads: Vec::new() };
+        let (known, bind) =
+            (cluster.clone(), settings.bind.or(cluster.file.site_binds.get(&id.site).copied()));
+        let bind = bind.or(cluster.file.bind).map(|it| SocketAddr::new(it.ip(), 0));
+        station.spawn("station-renewal", move |witness| renewal::run(witness, &offered, &known, bind))?;
         station.witness.set_kept_damage(directory.has_kept_damage());
+        station.witness.begin_with(directory.initialization()?);
         let for_syncer = directory.clone();
         station.spawn("station-sync", move |witness| syncer::run(witness, &for_syncer))?;
         station.spawn("station-dish", move |witness| dish.run(witness))?;
@@ -74,6 +101,22 @@ impl Station {
     /// For [`statite_client::Driver::open_at_station`] and [`statite_terminal::Terminal::at_station`].
     pub fn witness(&self) -> Arc<Witness> {
         self.witness.clone()
+    }
+
+    /// Returns a function that switches to another credential of this station. If the configuration lacks its issuer, that
+    /// happens later, once a host has sent one that has it.
+    pub fn renewer(&self) -> impl Fn(Credential) -> Result<(), StationError> + use<> {
+        let (witness, renewals) = (self.witness.clone(), self.renewals.clone());
+        move |credential| {
+            let _ = renewals.send(None);
+            match witness.renew(credential.clone()) {
+                Err(problem) if renewal::lacks_issuer(&problem) => {
+                    tracing::warn!(%problem, "the previous credential stays in use until a host has sent the new one's key");
+                    renewals.send(Some(credential)).map_err(|_| problem)
+                }
+                outcome => outcome,
+            }
+        }
     }
 
     /// Blocks until a write or a sync fails. The station answers nothing from then on.
@@ -95,6 +138,13 @@ impl Station {
         let thread = thread::Builder::new().name(name.into()).spawn(move || work(&witness));
         self.threads.push(thread.map_err(StationError::Thread)?);
         Ok(())
+    }
+}
+
+fn id_of(credential: &Credential) -> Result<StationId, StationError> {
+    match credential.identity() {
+        Identity::Station(id) => Ok(id),
+        other => Err(StationError::NotAStation(other)),
     }
 }
 

@@ -18,7 +18,7 @@ fn keep_syncing(witness: &Witness, directory: &Directory) -> Result<(), StationE
     while witness.wait_until_sync_is_due() {
         let file = sync(witness)?;
         if file.length > 2 * live_bytes + SLACK_BYTES {
-            live_bytes = compact(witness, directory, file.number + 1)?;
+            live_bytes = compact(witness, directory, file.number)?;
         }
     }
     Ok(())
@@ -32,8 +32,8 @@ fn sync(witness: &Witness) -> Result<RecordFile, StationError> {
 }
 
 /// Moves to a new file while notes go on. Returns its length.
-fn compact(witness: &Witness, directory: &Directory, number: u64) -> Result<u64, StationError> {
-    witness.replace_file(RecordFile::create(directory, number)?).sync()?;
+fn compact(witness: &Witness, directory: &Directory, last_number: u64) -> Result<u64, StationError> {
+    witness.replace_file(RecordFile::create(directory, last_number)?).sync()?;
     let mut copied = None;
     loop {
         copied = witness.copy_records_after(copied)?;

@@ -36,7 +36,7 @@ fn the_directory_stays_small_and_keeps_every_sessions_last_grant() {
         };
         let busy = || (0..SESSIONS).filter(|&session| round <= last_round(session)).map(grant);
         // A station whose sync is late ignores requests, so they are repeated as a host would.
-        let is_of_this_round = |action: &StationAction<Sender>| matches!(action, StationAction::Send { message: FromStation::Record { record, .. }, .. } if record.generation == Term::FIRST_GENERATION + round);
+        let is_of_this_round = |action: &StationAction<Sender>| matches!(action, StationAction::Send { message: FromStation::Record { report, .. }, .. } if report.record.generation == Term::FIRST_GENERATION + round);
         while !station.witness.exchange(busy()).unwrap().iter().any(is_of_this_round) {
             assert!(Instant::now() < give_up, "round {round} was never synced");
             thread::sleep(Duration::from_millis(5));
@@ -45,8 +45,9 @@ fn the_directory_stays_small_and_keeps_every_sessions_last_grant() {
     drop(station);
 
     let bytes: u64 = fs::read_dir(root.path()).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum();
-    let (records, next) = records::open(&Directory::claim(root.path(), id, &file).unwrap()).unwrap();
-    assert!(bytes < 6 << 20 && next.number > 3, "{bytes} bytes are left before file {}", next.number);
+    let (records, next) =
+        records::open(&Directory::claim(root.path(), id, &file).unwrap(), &[].into()).unwrap();
+    assert!(bytes < 6 << 20 && next.number >> 32 > 3, "{bytes} bytes are left before file {}", next.number);
     let granted = records.values().map(|record| record.generation);
     assert!(granted.eq((0..SESSIONS).map(|session| Term::FIRST_GENERATION + last_round(session))));
 }

@@ -1,7 +1,4 @@
 //! The station's state machine and its file, behind one lock.
-//!
-//! Whichever thread changes a record also writes it, before it lets go of the lock. So no thread can see a mark that is
-//! not with the operating system yet, and a client's message never has to wait for another thread.
 
 use std::ops::Bound;
 use std::sync::atomic::AtomicBool;
@@ -12,8 +9,10 @@ use std::time::{Duration, Instant};
 use statite_client::LocalStation;
 use statite_cluster::{Cluster, Stamp};
 use statite_net::{Credential, ProcessId, Waker};
-use statite_protocol::wire::HostMessage;
-use statite_protocol::{SessionId, Station, StationAction, StationInput, Ticket, Time};
+use statite_protocol::wire::StartId;
+use statite_protocol::{
+    Initialization, SessionId, Station, StationAction, StationInput, StationReadiness, Ticket, Time,
+};
 
 use crate::error::StationError;
 use crate::records::{RecordFile, Records};
@@ -33,7 +32,7 @@ pub(crate) struct Sender {
 
 /// The part of a station that its threads and its clients share.
 pub struct Witness {
-    /// Not `parking_lot`'s, which can hand the lock to a sleeping thread. Every client then waits until that has a core.
+    /// Not `parking_lot`'s, which can hand the lock to a sleeping thread. Every note then waits until that has a core.
     state: Mutex<State>,
     sync_wanted: Condvar,
     stopped: Condvar,
@@ -43,6 +42,8 @@ pub struct Witness {
     origin: Instant,
     /// A host has rejected the station's credential, and none is connected.
     pub(crate) is_rejected: AtomicBool,
+    /// As a restart would find the directory.
+    pub(crate) stored_initialization: parking_lot::Mutex<Initialization>,
     /// The version that a restart would keep. Operators are told of no later one, since they count it as a copy.
     pub(crate) stored_configuration: parking_lot::Mutex<Stamp>,
 }
@@ -51,7 +52,7 @@ struct State {
     station: Station<Sender>,
     file: RecordFile,
     written: Ticket,
-    sync_at: Option<Instant>,
+    needs_sync: bool,
     /// For the thread that talks to hosts.
     to_send: Vec<StationAction<Sender>>,
     is_running: bool,
@@ -68,10 +69,10 @@ impl Witness {
         dish: Waker,
     ) -> Self {
         let state = State {
-            station: Station::new(records),
+            station: Station::new(StartId(rand::random()), records),
             file,
             written: Ticket(0),
-            sync_at: None,
+            needs_sync: false,
             to_send: Vec::new(),
             is_running: true,
             failure: None,
@@ -87,6 +88,7 @@ impl Witness {
             cluster,
             origin: Instant::now(),
             is_rejected: false.into(),
+            stored_initialization: Initialization::Done.into(),
         }
     }
 
@@ -118,10 +120,13 @@ impl Witness {
         for action in actions {
             match action {
                 _ if !state.is_running => {}
-                StationAction::Write { ticket, records, marks, longest_delay } => {
+                StationAction::Write { ticket, records, marks } => {
                     match state.file.append(records.iter().map(|(session, record)| (session, record)), marks)
                     {
-                        Ok(()) => self.sync_within(state, ticket, longest_delay),
+                        Ok(()) => {
+                            (state.written, state.needs_sync) = (ticket, true);
+                            self.sync_wanted.notify_one();
+                        }
                         Err(failure) => self.end(state, Some(failure)),
                     }
                 }
@@ -131,26 +136,10 @@ impl Witness {
         state.is_running
     }
 
-    /// Half of the time is left for the sync itself.
-    fn sync_within(&self, state: &mut State, ticket: Ticket, time: Duration) {
-        state.written = ticket;
-        let at = Instant::now() + time / 2;
-        if state.sync_at.is_none_or(|planned| at < planned) {
-            state.sync_at = Some(at);
-            self.sync_wanted.notify_one();
-        }
-    }
-
-    /// Returns false once the station has stopped.
+    /// Waits for a write that no sync has begun to cover. Returns false once the station has stopped.
     pub(crate) fn wait_until_sync_is_due(&self) -> bool {
-        let mut state = self.lock();
-        while state.is_running && state.sync_at.take_if(|at| *at <= Instant::now()).is_none() {
-            state = match state.sync_at {
-                Some(at) => self.sync_wanted.wait_timeout(state, at - Instant::now()).expect(POISONED).0,
-                None => self.sync_wanted.wait(state).expect(POISONED),
-            };
-        }
-        state.is_running
+        let is_idle = |state: &mut State| state.is_running && !std::mem::take(&mut state.needs_sync);
+        self.sync_wanted.wait_while(self.lock(), is_idle).expect(POISONED).is_running
     }
 
     /// The file as it is now, and the last write that it has.
@@ -186,6 +175,24 @@ impl Witness {
 
     pub(crate) fn sessions(&self) -> usize {
         self.lock().station.records().len()
+    }
+
+    pub(crate) fn begin_with(&self, stored: Initialization) {
+        *self.stored_initialization.lock() = stored;
+        self.lock().station.handle(self.now(), StationInput::Initialization(stored));
+    }
+
+    /// What a restart is to find. It cannot tell that it has all its records, once there have been any.
+    pub(crate) fn initialization_to_store(&self) -> Initialization {
+        let station = &self.lock().station;
+        match station.initialization() {
+            Initialization::OfNewSite if !station.records().is_empty() => Initialization::Done,
+            other => other,
+        }
+    }
+
+    pub(crate) fn readiness(&self) -> StationReadiness {
+        self.lock().station.readiness(self.now())
     }
 
     pub(crate) fn has_copied(&self, other: u32) -> bool {
@@ -242,7 +249,7 @@ impl Witness {
     }
 
     fn now(&self) -> Time {
-        Time::at(self.origin.elapsed())
+        Time::at(self.origin.elapsed() + statite_net::time_suspended())
     }
 }
 
@@ -251,17 +258,7 @@ impl LocalStation for Witness {
         self.credential.lock().clone()
     }
 
-    fn pass(&self, messages: &mut [(SessionId, Option<HostMessage>)]) {
-        let (mut state, now) = (self.lock(), self.now());
-        for (session, message) in &mut *messages {
-            *message = message.take().and_then(|it| state.station.pass(now, *session, it));
-        }
-        if !self.act(&mut state) {
-            messages.iter_mut().for_each(|(_, message)| *message = None);
-        }
-    }
-
-    fn can_note(&self) -> bool {
-        !self.is_disk_stalled() && !self.is_rejected.load(Relaxed)
+    fn is_rejected(&self) -> bool {
+        self.is_rejected.load(Relaxed)
     }
 }

@@ -66,12 +66,19 @@ impl Bundles {
         };
         let mut contents = Vec::new();
         FileReader::new(file).take(8 + MAX_BUNDLE_BYTES as u64).read_to_end(&mut contents)?;
-        let contents = Bytes::from(contents);
-        let bundle = contents
-            .split_first_chunk()
-            .and_then(|(len, padded)| padded.get(..usize::try_from(u64::from_le_bytes(*len)).ok()?));
-        let verified = bundle.filter(|bundle| blake3::hash(bundle) == *hash);
-        Ok(verified.map(|bundle| contents.slice_ref(bundle)))
+        Ok(Self::unpack(&contents.into(), hash))
+    }
+
+    /// Gives a bundle's file a second name on the same file system, without reading it.
+    pub fn link(&self, hash: &[u8; 32], to: &Path) -> io::Result<()> {
+        self.disk.link(&self.path(hash), to)
+    }
+
+    /// The bundle in one of these files, unless it is damaged.
+    pub fn unpack(contents: &Bytes, hash: &[u8; 32]) -> Option<Bytes> {
+        let (len, padded) = contents.split_first_chunk()?;
+        let bundle = padded.get(..usize::try_from(u64::from_le_bytes(*len)).ok()?)?;
+        (blake3::hash(bundle) == *hash).then(|| contents.slice_ref(bundle))
     }
 
     /// The hashes of the bundles on disk, damaged or not.

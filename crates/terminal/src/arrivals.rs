@@ -1,7 +1,8 @@
 //! Which outputs have reached the headset itself. A close waits for that.
 //!
 //! A confirmation proves it, but a headset need not confirm. A pong shows that the outputs before its ping have reached
-//! whoever answered, which may be a proxy. So pongs count only once the headset has stopped confirming.
+//! whoever answered, which may be a proxy. So pongs count only once the headset has stopped confirming, and then only let it be
+//! told of the close. That still waits for the WebSocket's closing handshake.
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,8 @@ use statite_client::Seq;
 const TAG: &[u8] = b"statite";
 /// It is well under the time for which a close waits by default.
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
+/// A headset repeats its confirmation while a large output is arriving. The largest takes this long at 16 kbit/s.
+const LONGEST_OUTPUT: Duration = Duration::from_secs(33);
 
 pub(crate) struct Arrivals {
     /// The last output that has been written to the socket.
@@ -20,11 +23,13 @@ pub(crate) struct Arrivals {
     confirmed: Seq,
     /// Since when the headset has had outputs to confirm, and has confirmed none.
     awaited_since: Instant,
+    /// When it last sent a confirmation, new or not.
+    confirmed_at: Instant,
 }
 
 impl Arrivals {
     pub fn after(output: Seq, now: Instant) -> Self {
-        Self { written: output, answered: output, confirmed: output, awaited_since: now }
+        Self { written: output, answered: output, confirmed: output, awaited_since: now, confirmed_at: now }
     }
 
     pub fn on_written(&mut self, output: Seq, now: Instant) {
@@ -35,6 +40,7 @@ impl Arrivals {
 
     pub fn on_confirmed(&mut self, through: Seq, now: Instant) {
         let through = through.min(self.written);
+        self.confirmed_at = now;
         if through > self.confirmed {
             (self.confirmed, self.awaited_since) = (through, now);
         }
@@ -53,7 +59,8 @@ impl Arrivals {
     }
 
     pub fn through(&self, now: Instant) -> Seq {
-        let has_stopped = now >= self.awaited_since + STOPPED_AFTER;
+        let reading_at = self.confirmed_at.clamp(self.awaited_since, self.awaited_since + LONGEST_OUTPUT);
+        let has_stopped = now >= reading_at + STOPPED_AFTER;
         if has_stopped { self.answered.max(self.confirmed) } else { self.confirmed }
     }
 }
@@ -76,6 +83,19 @@ mod tests {
             assert_eq!(arrivals.on_pong(payload), None);
         }
         assert_eq!(arrivals.through(now + STOPPED_AFTER), Seq(0));
+    }
+
+    #[test]
+    fn a_repeated_confirmation_counts_for_as_long_as_one_output_can_take() {
+        let now = Instant::now();
+        let mut arrivals = with_ten_written(now);
+        arrivals.on_pong(&arrivals.ping(b""));
+        let through = [0, 20, 40].map(|seconds| {
+            let now = now + Duration::from_secs(seconds);
+            arrivals.on_confirmed(Seq(3), now);
+            arrivals.through(now)
+        });
+        assert_eq!(through, [3, 3, 10].map(Seq));
     }
 
     #[test]

@@ -33,6 +33,11 @@ const _: () = assert!(ALIVE_INTERVAL.as_micros() < AWAY_AFTER.as_micros());
 /// A ping waits behind the outputs before it. With one after each this many bytes, a headset on a slow link is heard
 /// while it works through them.
 const PING_AFTER_BYTES: usize = 32 << 10;
+/// The payload of the ping between a final refusal and the Close frame.
+const LAST_PING: &[u8] = b"the last";
+/// A proxy that has answered that ping gets the time to pass on the unconfirmed outputs at 16 kbit/s, up to a limit.
+const PROXY_TIME_PER_BYTE: Duration = Duration::from_micros(500);
+const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
 /// A headset with a backlog must not keep the others of its loop waiting.
 const MESSAGES_PER_TICK: usize = 256;
 /// How often to look whether a renewed token has been checked.
@@ -44,7 +49,7 @@ pub(crate) struct Bridge {
     pub is_ready: bool,
     shared: Arc<Shared>,
     driver: Driver,
-    /// The station that notes this client's messages in passing.
+    /// The station whose connections this client shares.
     station: Option<Arc<dyn LocalStation>>,
     registration: Registration,
     /// A token that another thread is checking. Nothing more is read until it has.
@@ -53,15 +58,18 @@ pub(crate) struct Bridge {
     arrivals: Arrivals,
     bytes_since_ping: usize,
     digest: Digest,
+    output_parts: bool,
     warned: bool,
     heard_at: Instant,
     alive_at: Instant,
+    /// Once the Close frame has been sent: until when its answer is awaited.
+    closes_by: Option<Instant>,
 }
 
 impl Bridge {
     /// Turns the headset away if it fails.
     pub fn open(mut headset: Headset, opening: Opening, hub: &mut Hub, shared: Arc<Shared>) -> Option<Self> {
-        let Opening { token, grant, resume, registration } = opening;
+        let Opening { token, grant, resume, output_parts, registration } = opening;
         let (start, acknowledged, digest) = match resume {
             Some(Resume { acknowledged, outputs, digest, .. }) => {
                 (Start::At { acknowledged, outputs, digest: Some(digest) }, acknowledged, digest)
@@ -76,8 +84,8 @@ impl Bridge {
             ..<_>::default()
         };
         let options = Options { start, settings, bind: shared.settings.bind };
-        // While this station cannot note, its headsets are served as a plain terminal's are, on the other's notes.
-        let station = shared.station.clone().filter(|station| station.can_note());
+        // While hosts reject this station, its headsets are served as a plain terminal's are.
+        let station = shared.station.clone().filter(|station| !station.is_rejected());
         let mut driver = match hub.open(token, options, station.clone()) {
             Ok(driver) => driver,
             Err(error) => {
@@ -109,9 +117,11 @@ impl Bridge {
             arrivals: Arrivals::after(last_output, now),
             bytes_since_ping: 0,
             digest,
+            output_parts,
             warned: false,
             heard_at: now,
             alive_at: now,
+            closes_by: None,
         })
     }
 
@@ -122,7 +132,9 @@ impl Bridge {
         } else {
             self.is_ready.then_some(now)
         };
-        socket.into_iter().fold(self.alive_at.min(self.driver.deadline()), Instant::min)
+        socket
+            .into_iter()
+            .fold(self.closes_by.unwrap_or(self.alive_at).min(self.driver.deadline()), Instant::min)
     }
 
     /// Gives the client what the hub has read for it.
@@ -140,7 +152,11 @@ impl Bridge {
             self.driver.renew(checked?).map_err(|it| Code::BadToken.because(it))?;
         }
         self.read_headset(now)?;
-        self.driver.set_forwarded(self.arrivals.through(now));
+        if let Some(closes_by) = self.closes_by {
+            self.driver.flush();
+            return if now < closes_by { Ok(()) } else { Err(End::Over) };
+        }
+        self.driver.set_seems_forwarded(self.arrivals.through(now));
         self.driver.set_recipient_silent(now > self.heard_at + AWAY_AFTER);
         self.driver.flush();
         self.keep_alive(now)
@@ -178,11 +194,8 @@ impl Bridge {
                 break;
             };
             messages += 1;
-            if let Message::Pong(echo) = &message
-                && let Some(answer) = self.arrivals.on_pong(echo)
-                && *answer == self.ping_payload()
-            {
-                self.driver.displace();
+            if let Message::Pong(echo) = &message {
+                self.on_pong(echo, now);
             }
             match FromHeadset::parse(message)? {
                 Some(FromHeadset::Input { number, payload }) => self.offer(number, &payload)?,
@@ -201,6 +214,17 @@ impl Bridge {
             self.heard_at = now;
         }
         Ok(())
+    }
+
+    fn on_pong(&mut self, echo: &[u8], now: Instant) {
+        match self.arrivals.on_pong(echo) {
+            Some(LAST_PING) => {
+                let needed = AWAY_AFTER + PROXY_TIME_PER_BYTE.mul_f64(self.driver.unconfirmed_bytes() as f64);
+                self.closes_by = self.closes_by.and(Some(now + needed.min(PROXY_DRAINS_WITHIN)));
+            }
+            Some(answer) if *answer == self.ping_payload() => self.driver.displace(),
+            _ => {}
+        }
     }
 
     fn offer(&mut self, number: Seq, payload: &[u8]) -> Result<(), Fault> {
@@ -223,9 +247,18 @@ impl Bridge {
         let is_last = matches!(&event, ClientEvent::Refused(refusal) if !refusal.can_reopen());
         let message = match event {
             ClientEvent::Output { number, payload } => {
-                self.arrivals.on_written(number, Instant::now());
                 self.digest = self.digest.chain(&payload);
-                messages::output(number, self.digest, &payload)
+                for (place, frame) in
+                    messages::output(number, self.digest, &payload, self.output_parts).enumerate()
+                {
+                    // A headset that is taking parts has nothing new to confirm, and must not seem silent.
+                    if place > 0 {
+                        self.ping()?;
+                    }
+                    self.write(frame)?;
+                }
+                self.arrivals.on_written(number, Instant::now());
+                return self.ping_if_due();
             }
             ClientEvent::Moved { term, host } => {
                 self.registration.mark_served();
@@ -243,13 +276,29 @@ impl Bridge {
             ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),
             ClientEvent::Reopened => ToHeadset::Reopened.into(),
         };
-        self.bytes_since_ping += message.len();
-        blocked(self.headset.socket.write(message))?;
+        self.write(message)?;
         match () {
+            () if is_last && self.driver.holds_up_close() => self.begin_closing(),
             () if is_last => Err(End::Over),
-            () if self.bytes_since_ping >= PING_AFTER_BYTES => self.ping(),
-            () => Ok(()),
+            () => self.ping_if_due(),
         }
+    }
+
+    fn write(&mut self, message: Message) -> Result<(), End> {
+        self.bytes_since_ping += message.len();
+        blocked(self.headset.socket.write(message)).map(drop)
+    }
+
+    fn ping_if_due(&mut self) -> Result<(), End> {
+        if self.bytes_since_ping >= PING_AFTER_BYTES { self.ping() } else { Ok(()) }
+    }
+
+    /// A proxy that has answered the pings may still hold outputs. The Close frame comes after those, so the session keeps
+    /// them until it is answered. A headset that stops reading at its final refusal is silent, and is waited for as such.
+    fn begin_closing(&mut self) -> Result<(), End> {
+        self.closes_by = Some(Instant::now() + AWAY_AFTER);
+        blocked(self.headset.socket.write(Message::Ping(self.arrivals.ping(LAST_PING).into())))?;
+        blocked(self.headset.socket.close(None)).map(drop)
     }
 
     /// Each side must learn that the other has gone. A browser answers pings, but hides them from the page.
@@ -258,10 +307,8 @@ impl Bridge {
             return Err(End::Over);
         }
         if now >= self.alive_at {
-            if self.station.as_ref().is_some_and(|station| !station.can_note()) {
-                return Err(Code::Unavailable
-                    .because("the station's disk is stuck, or hosts reject it; connect again")
-                    .into());
+            if self.station.as_ref().is_some_and(|station| station.is_rejected()) {
+                return Err(Code::Unavailable.because("hosts reject the station; connect again").into());
             }
             self.alive_at = now + ALIVE_INTERVAL;
             let unanswered_ms = self.driver.unanswered_for().as_millis() as u64;

@@ -87,7 +87,7 @@ impl Terminal {
         })
     }
 
-    /// Its headsets' messages are then noted in passing.
+    /// Its headsets then share the station's connections.
     pub fn at_station(mut self, station: Arc<dyn LocalStation>) -> Self {
         self.shared.station = Some(station);
         self

@@ -6,12 +6,17 @@ use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Digest, Ending, HostId, Removal, Seal, Seq, Term};
 use tungstenite::Message;
 
+/// A headset that takes outputs in parts hears something every 0.7 s on a link of 24 kbit/s.
+const PART_BYTES: usize = 2 << 10;
+
 #[derive(Debug, PartialEq, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(crate) enum FromHeadset {
     Open {
         token: String,
         resume: Option<Resume>,
+        #[serde(default)]
+        output_parts: bool,
     },
     Confirm {
         through: Seq,
@@ -148,7 +153,15 @@ impl From<Refusal> for ToHeadset {
     }
 }
 
-/// `digest` covers every output up to and including this one.
-pub(crate) fn output(number: Seq, digest: Digest, payload: &[u8]) -> Message {
-    Message::binary([&number.0.to_be_bytes(), &digest.0.to_be_bytes(), payload].concat())
+/// The messages that carry one output. `digest` covers every output up to and including this one.
+pub(crate) fn output(
+    number: Seq,
+    digest: Digest,
+    payload: &[u8],
+    in_parts: bool,
+) -> impl Iterator<Item = Message> {
+    let parts = if in_parts { payload.len().saturating_sub(1) / PART_BYTES } else { 0 };
+    let (parts, rest) = payload.split_at(parts * PART_BYTES);
+    let parts = parts.chunks(PART_BYTES).map(|part| [&[0xff; 8], part].concat());
+    parts.chain([[&number.0.to_be_bytes(), &digest.0.to_be_bytes(), rest].concat()]).map(Message::binary)
 }

@@ -131,6 +131,14 @@ impl Uplink {
         self.spread_version(stamp);
     }
 
+    /// Whether `host` may lack a version that it is to be given.
+    pub fn is_spreading_to(&self, host: HostId) -> bool {
+        self.reported.get(&host).is_none_or(|theirs| {
+            *theirs != self.cluster.configuration.stamp
+                && (self.missed.contains_key(&host) || self.spread.is_some_and(|it| theirs.may_lack(&it)))
+        })
+    }
+
     fn spread_version(&mut self, stamp: Stamp) {
         if self.spread.replace(stamp) != Some(stamp) {
             Vec::from_iter(self.endpoint.peers()).into_iter().for_each(|host| self.report_version(host));

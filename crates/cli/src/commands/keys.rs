@@ -156,6 +156,7 @@ fn new(
 ) -> Result<()> {
     let key_path = directory.join(KEY_FILE);
     ensure!(!key_path.exists(), "{} exists, and a new key would lock everybody out", key_path.display());
+    ensure_no_cluster_in(directory)?;
     ensure!(hosts.len() >= 3, "a session needs three hosts, and --hosts names {}", hosts.len());
     let book = address_book(hosts, cells)?;
     let (mut sky, chooses_far_handovers) =
@@ -205,6 +206,18 @@ fn new(
     Ok(())
 }
 
+/// Its key may be kept elsewhere.
+fn ensure_no_cluster_in(directory: &Path) -> Result<()> {
+    for path in fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()) {
+        ensure!(
+            !path.ends_with(CLUSTER_FILE) && path.extension().is_none_or(|it| it != "credential"),
+            "{} exists, and may belong to another cluster; name a new directory",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 fn choose_epoch(sky: &mut SkyConfig) -> Result<SystemTime> {
     let now = SystemTime::now();
     let real = sky.align_with_real_time(now).into_diagnostic()?;
@@ -222,22 +235,18 @@ fn address_book(hosts: &[HostAddresses], cells: Option<u16>) -> Result<AddressBo
         let port = address.port().checked_add(1).ok_or_else(|| miette!("{address} has no next port"));
         port.map(|port| SocketAddr::new(address.ip(), port))
     };
-    let (mut entries, mut taken) = (Vec::<HostAddress>::new(), BTreeSet::new());
+    let mut entries = Vec::<HostAddress>::new();
     for (host, HostAddresses(given)) in (0..).map(HostId).zip(hosts) {
         for cell in CellId::all(cells) {
             let live = match given.get(usize::from(cell.0)) {
                 Some(&live) => live,
                 None => next_port(entries[entries.len() - 1].bulk)?,
             };
-            let (bulk, number) = (next_port(live)?, host.in_cell(cell).number());
-            ensure!(
-                taken.insert(live) && taken.insert(bulk),
-                "host {number} uses {live} and {bulk}, and another host has one of them"
-            );
-            entries.push(HostAddress { host, cell, live, bulk });
+            entries.push(HostAddress { host, cell, live, bulk: next_port(live)? });
         }
     }
-    Ok(AddressBook::listing(entries))
+    let book = AddressBook::listing(entries);
+    book.duplicate(&BTreeSet::new()).map_or(Ok(book), |mistake| Err(miette!(mistake)))
 }
 
 /// Two hosts are always in range, so that a source has a standby.

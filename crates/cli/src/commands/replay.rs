@@ -7,7 +7,6 @@ use miette::{IntoDiagnostic, Result};
 use serde_json::{Value, json};
 use statite_host::archive::{Archive, FailedTurn, Replayed};
 use statite_membrane::{Engine, Reading, readings};
-use statite_protocol::Event;
 
 use crate::output::{list, print, printable};
 
@@ -64,7 +63,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn failure_text(engine: Engine, turn: &FailedTurn) -> String {
     let FailedTurn { entry, failure, here, .. } = turn;
     let mut text = format!("Entry {entry}: the app failed on {}\n", failure.event);
-    if let Some(payload) = payload(&failure.event) {
+    if let Some(payload) = failure.event.payload() {
         let shown = &payload[..payload.len().min(BYTES_SHOWN)];
         text += &format!("  payload: \"{}\"{}\n", shown.escape_ascii(), ellipsis(payload, BYTES_SHOWN));
     }
@@ -86,20 +85,10 @@ fn failure_text(engine: Engine, turn: &FailedTurn) -> String {
 fn failure_json(turn: &FailedTurn) -> Value {
     let FailedTurn { entry, failure, discarded, suspends, here } = turn;
     json!({
-        "entry": entry, "event": failure.event.to_string(), "payload_hex": payload(&failure.event).map(hex),
+        "entry": entry, "event": failure.event.to_string(), "payload_hex": failure.event.payload().map(|it| hex(it)),
         "host_calls": host_calls(turn, usize::MAX), "why": failure.why, "here": here,
         "discarded": discarded, "suspended": suspends,
     })
-}
-
-fn payload(event: &Event) -> Option<&[u8]> {
-    match event {
-        Event::Start { args: bytes }
-        | Event::Input { payload: bytes, .. }
-        | Event::Answer { body: bytes, .. }
-        | Event::CutAnswer { body: bytes, .. } => Some(bytes),
-        Event::Joined { .. } | Event::Timer { .. } | Event::Upgrade { .. } => None,
-    }
 }
 
 /// What each call returned, in order.

@@ -27,21 +27,37 @@ pub struct Args {
     /// Where it keeps its records [default: the credential's path, ending in .data]
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
+    // Without it, an empty directory is never refilled, since it may be a mount point without its disk. There is no gain
+    // to measure. Give it once after replacing a disk. See journal/a-first-start.md.
+    /// Prepare the directory and exit. Run this once for a new disk or machine. It is your word that the station will
+    /// never return to its earlier disk
+    #[arg(long)]
+    init: bool,
+    // It lets sessions be created while some hosts have never run. It is off because a wrong word can give a silent
+    // session's name away. See journal/a-first-start.md.
+    /// With --init: the site has never had a session, so sessions can be created and listed before every host has run
+    #[arg(long, requires = "init")]
+    new_site: bool,
     #[command(flatten)]
     ground: GroundArgs,
 }
 
-pub fn run(Args { credential: path, directory, ground }: Args) -> Result<ExitCode> {
+pub fn run(Args { credential: path, directory, init, new_site, ground }: Args) -> Result<ExitCode> {
     let sighup = catch_sighup()?;
     ground.check_listen()?;
     let (cluster, credential) = (load_cluster(&ground.cluster)?, read_secret(&path).into_diagnostic()?);
     let settings =
         Settings { directory: directory.unwrap_or_else(|| path.with_extension("data")), bind: ground.bind() };
+    if init {
+        Station::init(&cluster, &credential, &settings.directory, new_site).into_diagnostic()?;
+        println!("{} is ready. Start the station without --init", settings.directory.display());
+        return Ok(ExitCode::SUCCESS);
+    }
     server::run_with_default_log(|| {
         let station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
-        let witness = station.witness();
+        let renew = station.renewer();
         ground.reload_on_sighup(sighup, cluster.clone(), move || {
-            witness.renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
+            renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
         })?;
         let terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());
         announce(&terminal);

@@ -95,6 +95,7 @@ fn hosts_sites_and_cells_come_and_go_while_a_session_is_served() {
     eventually("the new host is up", || fleet.output("status").1.contains("5 of 5"));
     fleet.json("session move job --to 4");
     load.await_progress();
+    fleet.add_stations("north");
     fleet.json("session create late --app probe --site north --cluster installed.toml");
     assert_eq!(fleet.client_that_was_away("late").ask("..").count, 2);
 
@@ -102,7 +103,7 @@ fn hosts_sites_and_cells_come_and_go_while_a_session_is_served() {
     fleet.edit_cluster("cluster.toml", |file| file.book.hosts.retain(|it| it.host.0 != leaving));
     assert!(fleet.failure(2, "cluster apply").contains(&format!("session job: h{leaving} is in its crew")));
     fleet.json(&format!("host drain {leaving} --cluster installed-4.toml"));
-    assert_eq!(fleet.json("cluster apply")["version"], 3);
+    assert_eq!(fleet.json("cluster apply")["version"], 4);
     fleet.kill(leaving);
 
     let second_cell: Vec<_> =

@@ -73,7 +73,7 @@ fn a_failed_timer_is_replayed_from_a_later_base_and_only_one_copy_of_the_session
     assert_eq!(restored["after_the_save"]["clients"], json!({ "0": [2, 3] }));
     assert!(fleet.failure(2, "session resume job").contains("another session with this state"));
     fleet.json("session close copy");
-    fleet.json("session resume job");
+    fleet.json("session resume job --drop-event");
     assert_eq!(client.ask("?").count, 3);
 }
 

@@ -55,20 +55,15 @@ impl Fleet {
 
     /// As [`start`](Self::start), for a test that allows no refusal.
     pub fn undisturbed() -> Self {
-        Self::among(Company::Quiet, &still_sky(), 1, "", "")
+        Self::among(Company::Quiet, &still_sky(), 1, "")
     }
 
     /// `sky` is the body of a `[sky]` table.
     pub fn under(sky: &str, cells: u16, keys: &str) -> Self {
-        Self::among(Company::Any, sky, cells, keys, "")
+        Self::among(Company::Any, sky, cells, keys)
     }
 
-    pub fn without_stations() -> Self {
-        Self::among(Company::Any, &still_sky(), 1, "", "--stations 0 ")
-    }
-
-    /// `flags` are for `keys new`.
-    fn among(company: Company, sky: &str, cells: u16, keys: &str, flags: &str) -> Self {
+    fn among(company: Company, sky: &str, cells: u16, keys: &str) -> Self {
         let mut fleet = Self {
             _place: company.join(),
             hosts: Vec::new(),
@@ -85,7 +80,7 @@ impl Fleet {
         let of_host =
             |host| Vec::from_iter((host..count).step_by(HOSTS as usize).map(|it| ip(it) + ":7400")).join("+");
         let addresses: Vec<_> = (0..HOSTS).map(of_host).collect();
-        fleet.text(&format!("keys new . {flags}--sky sky.toml --hosts {}", addresses.join(",")));
+        fleet.text(&format!("keys new . --sky sky.toml --hosts {}", addresses.join(",")));
         // As on machines of their own, hosts do not see what the operator does to the original.
         fs::copy(fleet.path("cluster.toml"), fleet.path("installed.toml")).unwrap();
 
@@ -107,9 +102,7 @@ impl Fleet {
         let all = format!("{count} of {count} {} answer", if cells == 1 { "hosts" } else { "processes" });
         eventually("every host is up", || fleet.output("status").1.contains(&all));
         let all = format!("{0} of {0} stations answer", fleet.stations.len());
-        eventually("every station is up", || {
-            fleet.stations.is_empty() || fleet.output("status").1.contains(&all)
-        });
+        eventually("every station is up", || fleet.output("status").1.contains(&all));
         fleet
     }
 

@@ -26,7 +26,9 @@ fn names_in_state(fleet: &Fleet, state: &str) -> Vec<String> {
 #[test]
 fn of_restores_that_race_one_serves_and_the_next_round_takes_over_from_it() {
     let (fleet, service) = (Fleet::start(), Service::start());
-    fleet.client(&fleet.create_probe("job", &service), 0).ask(".A");
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.ask(".");
+    client.suspend();
     fleet.await_state("job", "suspended");
     fleet.json("session save job --out saved");
     // The first round is decided by a log, and the others by tombstones.
@@ -44,7 +46,7 @@ fn of_restores_that_race_one_serves_and_the_next_round_takes_over_from_it() {
 
 #[test]
 fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
-    let (mut fleet, service) = (Fleet::without_stations(), Service::start());
+    let (mut fleet, service) = (Fleet::start(), Service::start());
     let id = fleet.create_probe("job", &service).parse().unwrap();
     let crew = fleet.crew("job");
     fleet.json("session close job --save saved");
@@ -55,6 +57,7 @@ fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
         fleet.restart(host);
         eventually("the tombstone is replaced", || has_tombstone(&fleet, host));
     }
+    fleet.cut_power_and_empty_stations(2);
     let refusal = fleet.failure(2, "session restore job --from saved");
     assert!(refusal.contains("is closed, but"), "{refusal}");
     fleet.json("session restore job --from saved --original-will-never-run");
@@ -64,7 +67,8 @@ fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
 fn finishing_a_restore_says_that_the_original_has_run_on() {
     let (fleet, service) = (Fleet::start(), Service::start());
     let client = fleet.client(&fleet.create_probe("job", &service), 0);
-    client.ask(".A");
+    client.ask(".");
+    client.suspend();
     fleet.await_state("job", "suspended");
     fleet.json("session save job --out saved");
     let state = Archive::at(&fleet.path("saved")).final_state("cranelift".parse().unwrap()).unwrap();
@@ -74,7 +78,7 @@ fn finishing_a_restore_says_that_the_original_has_run_on() {
     client.ask("...");
     fleet.json("session close job --discard-unsaved");
     let said = fleet.text("session resume copy");
-    assert!(said.contains("has acknowledged 5 inputs in all"), "{said}");
+    assert!(said.contains("has acknowledged 7 inputs in all"), "{said}");
 }
 
 /// With two cells, the copy's crew can be out of reach while all of the original's answers.
@@ -82,7 +86,9 @@ fn finishing_a_restore_says_that_the_original_has_run_on() {
 fn a_copy_that_is_out_of_reach_stops_a_resumption_and_another_restore() {
     let (mut fleet, service) = (Fleet::with_cells(2), Service::start());
     fleet.json("host drain 0.1");
-    fleet.client(&fleet.create_probe("job", &service), 0).ask(".A");
+    let client = fleet.client(&fleet.create_probe("job", &service), 0);
+    client.ask(".");
+    client.suspend();
     fleet.await_state("job", "suspended");
     fleet.json("session save job --out saved");
     let crew = fleet.crew("job");
@@ -253,7 +259,7 @@ fn a_close_that_stalls_is_waited_for_by_a_restore_and_cannot_begin_after_it() {
     service.fail_with(Some(503));
     let client = fleet.client(&fleet.create_probe("job", &service), 0);
     client.ask("EE");
-    client.ask("A");
+    client.suspend();
     fleet.await_state("job", "suspended");
     fleet.json("session save job --out saved");
     let mut operator = fleet.operator();

@@ -59,4 +59,9 @@ impl Client {
         let word = |at: usize| u64::from_le_bytes(last[at..at + 8].try_into().unwrap());
         State { count: word(0), last_answer: word(8), sum: word(16) }
     }
+
+    /// Failed inputs leave no event to be tried again, so the session serves once it is resumed or restored.
+    pub fn suspend(&self) {
+        (0..3).for_each(|_| _ = self.0.send("T").unwrap());
+    }
 }

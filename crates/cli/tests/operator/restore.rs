@@ -72,7 +72,7 @@ fn a_restored_session_keeps_its_state_and_its_effects_keys_through_moves_wipes_a
     service.apply_unlogged(&id);
     fleet.cut_power();
     assert!(fleet.await_state("job", "disputed").contains("the outside service has applied"));
-    assert!(fleet.failure(2, "session resume job --accept-loss").contains("would reuse keys"));
+    assert!(fleet.failure(2, "session resume job --accept-loss").contains("would reuse numbers"));
 }
 
 #[test]

@@ -182,7 +182,7 @@ fn a_restored_session_does_not_shut_its_original_out_of_the_service() {
     assert!(service.term(&original) <= fleet.show("job")["term"].as_u64().unwrap());
 
     fleet.json("session close copy");
-    fleet.json("session resume job");
+    fleet.json("session resume job --drop-event");
     client.ask("E");
     eventually("the original's effects are applied", || service.applied(&original) == [1, 2, 4]);
 }

@@ -114,13 +114,13 @@ impl State {
             return (409, String::new());
         }
         let key = header("Idempotency-Key").unwrap().to_owned();
-        let is_generation = |rest: &str| rest.strip_prefix('/').is_some_and(|it| it.parse::<u64>().is_ok());
+        let is_suffix = |rest: &str| rest.strip_prefix('/').is_some_and(|it| it.parse::<u64>().is_ok());
         let rest = key.strip_prefix(&format!("{session}/{number}"));
         if number == account.bodies.len() + 1 {
             account.bodies.push(body.clone());
             account.keys.push(key.clone());
         }
-        if !rest.is_some_and(|rest| rest.is_empty() || is_generation(rest))
+        if !rest.is_some_and(|rest| rest.is_empty() || is_suffix(rest))
             || account.keys.get(number.wrapping_sub(1)) != Some(&key)
             || account.bodies.get(number.wrapping_sub(1)) != Some(&body)
         {

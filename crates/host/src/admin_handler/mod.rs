@@ -132,13 +132,17 @@ impl AdminWorker {
 
     /// This is asked after the version has been taken. So a retirement either finds it here, or has been announced.
     fn confirm(&self, offer: &[Signed], taken: Result<(), HostError>) -> Result<Reply, String> {
-        taken.map_err(|error| error.to_string())?;
+        let reply = match taken {
+            Ok(()) => Reply::Done,
+            Err(HostError::File(error)) => Reply::NotStored(error.to_string()),
+            Err(error) => return Err(error.to_string()),
+        };
         if offer.first().is_some_and(|newest| self.configurator.is_signer_being_retired(newest)) {
             return Err(
                 "this key is being retired, which may drop the change; make it again with the new key".into(),
             );
         }
-        Ok(Reply::Done)
+        Ok(reply)
     }
 
     fn execute(&self, call: Call) -> Result<Reply, String> {

@@ -9,7 +9,7 @@ use statite_protocol::{Index, Input, LeftOut, Position, SessionSpec};
 use statite_store::{Bases, Log};
 use statite_sys::Worker;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, upgrade_file};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, upgrade_file};
 use crate::dependencies::Dependencies;
 
 /// Within the base directory.
@@ -65,20 +65,33 @@ fn report(directory: &Path, host: &Dependencies) {
 
 impl Archive {
     /// Keeps whatever there is, even if a missing or damaged part means that it cannot be replayed.
+    ///
+    /// A file that cannot be copied is linked, since a read error may pass. The summary has no hash of such a file, which has
+    /// a checksum of its own.
     fn copy_from_disk(&self, it: &LeftOut, log: &Log, host: &Dependencies) -> Result<Saved, ArchiveError> {
         let mut files = vec![LOG.to_owned()];
         self.copy_own_log(it, log)?;
         if it.has_base {
-            self.copy_own_base(it, &host.bases)?;
-            files.push(BASE.into());
+            match self.copy_own_base(it, &host.bases) {
+                Ok(()) => files.push(BASE.into()),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot copy a base into a save, so its file is linked there");
+                    fs::remove_file(self.directory.join(BASE)).map_err(|_| error)?;
+                    self.link(BASE, |to| host.bases.link(it.spec.id(), it.start, to))?;
+                }
+            }
         }
         let first = self.base_bundle(&it.spec, it.start).ok();
         let upgrades = it.bundles.iter().filter(|&&hash| it.bundles.len() > 1 || Some(hash) != first);
         let bundles = upgrades.map(|&hash| (upgrade_file(hash), hash));
         for (name, hash) in bundles.chain(first.map(|hash| (BUNDLE.into(), hash))) {
-            if let Some(bundle) = host.bundles.get(&hash).map_err(self.failed(&name))? {
-                self.write(&name, &bundle)?;
-                files.push(name);
+            match host.bundles.get(&hash) {
+                Ok(Some(bundle)) => {
+                    self.write(&name, &bundle)?;
+                    files.push(name);
+                }
+                Ok(None) => {}
+                Err(_) => self.link(&linked_file(hash), |to| host.bundles.link(&hash, to))?,
             }
         }
         let saved = Saved {
@@ -93,6 +106,15 @@ impl Archive {
             short_of: None,
         };
         self.finish(&saved, &Vec::from_iter(files.iter().map(String::as_str))).map(|()| saved)
+    }
+
+    /// The name is made durable before the summary, which does not list it.
+    fn link(&self, name: &str, link: impl FnOnce(&Path) -> io::Result<()>) -> Result<(), ArchiveError> {
+        let path = self.directory.join(name);
+        if !path.exists() {
+            link(&path).map_err(self.failed(name))?;
+        }
+        self.sync(name).and_then(|()| self.sync("."))
     }
 
     fn copy_own_log(&self, it: &LeftOut, log: &Log) -> Result<(), ArchiveError> {

@@ -39,6 +39,11 @@ fn upgrade_file(bundle: BundleHash) -> String {
     format!("{}.bundle", blake3::Hash::from(bundle))
 }
 
+/// A second name for a host's own file of a bundle, which it could not read when it made the save.
+fn linked_file(bundle: BundleHash) -> String {
+    format!("{}.linked.bundle", blake3::Hash::from(bundle))
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
     #[error("cannot use {}: {cause}", path.display())]

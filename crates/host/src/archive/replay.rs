@@ -8,10 +8,10 @@ use statite_protocol::{
     BaseMetadata, BundleHash, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position, Seq,
     SessionSpec, Suspension, wire,
 };
-use statite_store::BaseReader;
+use statite_store::{BaseReader, Bundles};
 use statite_transfer::Base;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, upgrade_file};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, upgrade_file};
 use crate::copy::{bundle_of, restore};
 
 const UPGRADED: &str =
@@ -143,8 +143,15 @@ impl Archive {
     }
 
     fn bundle(&self, name: &str, hash: BundleHash) -> Result<Bundle, ArchiveError> {
-        let bundle =
-            Bundle::decode(self.read(name)?.into()).map_err(|problem| self.damaged(name, problem))?;
+        // A host that could not read its base did not know which bundle was that base's.
+        let bytes = match self.read(name).or_else(|error| self.read(&upgrade_file(hash)).map_err(|_| error)) {
+            Ok(bytes) => bytes.into(),
+            Err(error) => {
+                let linked = self.read(&linked_file(hash)).ok();
+                linked.and_then(|it| Bundles::unpack(&it.into(), &hash)).ok_or(error)?
+            }
+        };
+        let bundle = Bundle::decode(bytes).map_err(|problem| self.damaged(name, problem))?;
         match bundle.hash() == hash {
             true => Ok(bundle),
             false => Err(self.damaged(name, "it is not the app that the session ran")),

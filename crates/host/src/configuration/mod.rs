@@ -8,6 +8,7 @@ mod admission;
 mod catch_up;
 mod challenges;
 mod contact;
+mod directory;
 mod gossip;
 mod notices;
 mod stored;

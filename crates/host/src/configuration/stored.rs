@@ -1,18 +1,20 @@
 //! The configuration, the reserved layout, operators' notices, peers' keys and the agreed time, as stored on a host's
 //! disk. Other hosts have them too, so an unreadable file is passed over.
 
+use std::io;
 use std::path::PathBuf;
 use std::time::SystemTime;
-use std::{fs, io};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use statite_cluster::gossip::Message;
-use statite_cluster::{Configuration, FileError, LayoutOrigin, Signed, replace_file};
+use statite_cluster::{Configuration, FileError, LayoutOrigin, Signed};
 use statite_net::Fingerprint;
+use statite_store::PendingCalls;
 
 use super::catch_up::DiskIds;
 use super::contact::KnownPeers;
+use super::directory::Directory;
 use super::notices::Notices;
 
 const CONFIGURATION: &str = "configuration";
@@ -23,21 +25,33 @@ const DISK_IDS: &str = "disk-ids";
 const TIME: &str = "agreed-time";
 
 pub(crate) struct Stored {
-    /// The log's and the bases'. Each has the configuration, since a host runs without a base disk that is not mounted.
-    directories: [PathBuf; 2],
+    /// The log's and the bases', which may be one. Each has the configuration, since a host runs without a base disk that
+    /// is not mounted.
+    directories: Vec<Directory>,
     /// What was last written, so that it is not written twice.
     saved: Vec<Signed>,
 }
 
 impl Stored {
     pub fn new(directories: [PathBuf; 2]) -> Self {
-        Self { directories, saved: Vec::new() }
+        let mut paths = Vec::from(directories);
+        paths.dedup();
+        Self { directories: paths.into_iter().map(Directory::new).collect(), saved: Vec::new() }
+    }
+
+    /// From now on, calls to the log's directory and to the bases' count among these.
+    pub fn count_calls_in(&mut self, calls: [&PendingCalls; 2]) {
+        for (directory, calls) in self.directories.iter_mut().rev().zip(calls.into_iter().rev()) {
+            directory.calls = calls.clone();
+        }
     }
 
     /// The cluster file, brought up to date with what was learnt before the restart.
     pub fn recall(&self, file: Configuration) -> Configuration {
-        let recalled =
-            self.paths(CONFIGURATION).iter().fold(file.clone(), |known, path| known.recall_from(path));
+        let recalled = self
+            .directories
+            .iter()
+            .fold(file.clone(), |known, it| known.recall_from(&it.path.join(CONFIGURATION)));
         if recalled.stamp.version > file.stamp.version {
             tracing::info!(
                 version = recalled.stamp.version,
@@ -51,8 +65,9 @@ impl Stored {
     pub fn save(&mut self, configuration: &Configuration) -> Result<(), FileError> {
         let offer = configuration.offer();
         if offer != self.saved {
-            let (bytes, paths) = (Message::Offer(offer.clone()).encode(), self.paths(CONFIGURATION));
-            let outcomes: Vec<_> = paths.iter().map(|path| replace_file(path, &bytes, 0o600)).collect();
+            let bytes = Message::Offer(offer.clone()).encode();
+            let outcomes: Vec<_> =
+                self.directories.iter().map(|it| it.replace(CONFIGURATION, bytes.clone())).collect();
             outcomes.into_iter().collect::<Result<(), _>>()?;
             self.saved = offer;
         }
@@ -62,8 +77,8 @@ impl Stored {
     /// Otherwise a directory that lacks what the other has would get it only with the next change. A file that cannot
     /// be read now may be the newer one, so nothing is written then.
     pub fn save_if_copies_differ(&mut self, configuration: &Configuration) -> Result<(), FileError> {
-        let read = |path: &PathBuf| fs::read(path).map_err(|error| error.kind());
-        let copies: Vec<_> = self.paths(CONFIGURATION).iter().map(read).collect();
+        let read = |it: &Directory| it.read(CONFIGURATION).map_err(|error| error.kind());
+        let copies: Vec<_> = self.directories.iter().map(read).collect();
         let are_readable = copies.iter().all(|it| matches!(it, Ok(_) | Err(io::ErrorKind::NotFound)));
         if are_readable && copies.first() != copies.last() { self.save(configuration) } else { Ok(()) }
     }
@@ -104,30 +119,24 @@ impl Stored {
 
     fn save_json(&self, name: &str, value: &impl Serialize) -> Result<(), FileError> {
         let bytes = serde_json::to_vec(value).expect("its maps have numbers as keys");
-        self.paths(name).iter().try_for_each(|path| replace_file(path, &bytes, 0o600))
+        self.directories.iter().try_for_each(|it| it.replace(name, bytes.clone()))
     }
 
     fn json_copies<T: DeserializeOwned>(&self, name: &str) -> impl Iterator<Item = T> {
-        self.paths(name).into_iter().filter_map(|path| serde_json::from_slice(&fs::read(path).ok()?).ok())
+        self.directories.iter().filter_map(|it| serde_json::from_slice(&it.read(name).ok()?).ok())
     }
 
-    fn paths(&self, name: &str) -> Vec<PathBuf> {
-        let mut paths = Vec::from_iter(self.directories.iter().map(|it| it.join(name)));
-        paths.dedup();
-        paths
-    }
-
-    fn time_path(&self) -> PathBuf {
-        self.directories[1].join(TIME)
+    fn base_directory(&self) -> &Directory {
+        self.directories.last().expect("there are one or two")
     }
 
     pub fn time(&self) -> Option<SystemTime> {
-        let text = fs::read_to_string(self.time_path()).ok()?;
+        let text = String::from_utf8(self.base_directory().read(TIME).ok()?).ok()?;
         humantime_serde::re::humantime::parse_rfc3339(&text).ok()
     }
 
     pub fn save_time(&self, time: SystemTime) -> Result<(), FileError> {
         let text = humantime_serde::re::humantime::format_rfc3339_seconds(time).to_string();
-        replace_file(&self.time_path(), text.as_bytes(), 0o600)
+        self.base_directory().replace(TIME, text.into_bytes())
     }
 }

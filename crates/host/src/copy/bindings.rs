@@ -55,6 +55,14 @@ impl Bindings for HostBindings {
         self.dependencies.memory.reserve(&self.status, bytes, is_replaying)
     }
 
+    fn borrow_memory(&mut self, bytes: u64, is_replaying: bool) -> bool {
+        self.dependencies.memory.lend(&self.status, bytes, is_replaying)
+    }
+
+    fn return_memory(&mut self) {
+        self.status.borrowed_bytes.store(0, Ordering::Relaxed);
+    }
+
     /// This host may only have been slower than it allowed for, so each divergence doubles the allowance.
     fn replay_time_factor(&self) -> Option<u32> {
         let factor =

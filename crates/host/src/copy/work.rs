@@ -69,6 +69,8 @@ pub(super) struct CopyStatus {
     pub state_bytes: AtomicU64,
     /// What it counts for in the host's [`MemoryBudget`](super::MemoryBudget).
     pub charged_bytes: AtomicU64,
+    /// What it holds besides, during an upgrade.
+    pub borrowed_bytes: AtomicU64,
     /// The most that it has been refused for state that is committed, or zero.
     pub refused_bytes: AtomicU64,
     /// The base that it was to be built from has failed its checks.

@@ -49,22 +49,33 @@ pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io
     decoded.take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
 }
 
-pub(super) fn to_effect(
-    number: Seq,
-    response: &Response<Body>,
-    body: Vec<u8>,
-    is_broken: bool,
-) -> ServiceAnswer {
+pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> ServiceAnswer {
+    let mut body = Vec::new();
+    let error = read_body(response, &mut body).err();
     let (status, retry_after) = (response.status().as_u16(), retry_after(response));
-    let says_running = status >= 400 && (retry_after.is_some() || has_words_for_running(&body));
-    let answer = match is_broken || body.len() > MAX_PAYLOAD {
+    let is_unfinished = error.as_ref().is_some_and(|error| is_unfinished_success(response, error));
+    let says_running =
+        is_unfinished || (status >= 400 && (retry_after.is_some() || has_words_for_running(&body)));
+    let answer = match error.is_some() || body.len() > MAX_PAYLOAD {
         true => ServiceAnswer::Cut { number, status, body: body.into() },
         false => ServiceAnswer::Effect { number, status, body: body.into() },
     };
-    match says_running || CONFLICTS.contains(&status) {
+    let answer = match says_running || CONFLICTS.contains(&status) {
         true => ServiceAnswer::Conflict { answer: answer.into(), status, says_running, retry_after },
         false => answer,
-    }
+    };
+    if error.is_some() { ServiceAnswer::Broken(answer.into()) } else { answer }
+}
+
+/// A service that sends chunks may do so while it works, so only the last one shows that it has finished.
+fn is_unfinished_success(response: &Response<Body>, error: &io::Error) -> bool {
+    use io::ErrorKind::{ConnectionAborted, ConnectionReset, UnexpectedEof};
+
+    // The gate wraps a connection's errors.
+    let error = error.get_ref().and_then(|cause| cause.downcast_ref()).unwrap_or(error);
+    response.status().is_success()
+        && response.headers().contains_key("transfer-encoding")
+        && matches!(error.kind(), UnexpectedEof | ConnectionReset | ConnectionAborted)
 }
 
 fn has_words_for_running(body: &[u8]) -> bool {

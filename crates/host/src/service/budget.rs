@@ -1,43 +1,62 @@
 //! Bounds the requests that a process has open. Each takes a socket and a thread, for minutes if its service is silent.
 
-use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use statite_protocol::SessionId;
+use statite_protocol::{Seq, SessionId};
+
+use super::gate::HangUp;
 
 const MOST_REQUESTS: u64 = 1024;
+/// To each call: its first request, which may only be slow, and a repeat, in case that one's connection is dead.
+const ALWAYS_ALLOWED: usize = 2;
+
+/// A session and one of its effects. A request for the position has none.
+type CallId = (SessionId, Option<Seq>);
 
 pub(super) struct RequestBudget {
-    limit: u64,
-    open: Mutex<HashMap<SessionId, u64>>,
+    limit: usize,
+    /// Oldest first.
+    open: Mutex<Vec<(CallId, HangUp)>>,
 }
 
 /// Counts as an open request until it is dropped.
-pub(super) struct Permit(Arc<RequestBudget>, SessionId);
+pub(super) struct Permit(Arc<RequestBudget>, HangUp);
 
 impl RequestBudget {
     pub fn new(open_file_limit: u64) -> Arc<Self> {
-        Arc::new(Self { limit: MOST_REQUESTS.min(open_file_limit / 4), open: Mutex::default() })
+        Arc::new(Self { limit: MOST_REQUESTS.min(open_file_limit / 4) as usize, open: Mutex::default() })
     }
 
-    /// A session may always have one, so that other sessions' silent services do not stop its calls.
-    pub fn permit(self: &Arc<Self>, session: SessionId) -> Option<Permit> {
+    /// At the limit, the session's earlier calls hang up. So does this call's latest repeat, if it is refused, so that
+    /// its next attempt is not.
+    pub fn permit(self: &Arc<Self>, call: CallId) -> Option<Permit> {
         let mut open = self.open.lock();
-        if open.contains_key(&session) && open.values().sum::<u64>() >= self.limit {
-            return None;
+        if open.len() >= self.limit {
+            let of_session = open.iter().filter(|(other, _)| other.0 == call.0);
+            let (own, stale): (Vec<_>, Vec<_>) = of_session.partition(|(other, _)| *other == call);
+            let latest_repeat = own.last().copied().filter(|_| own.len() >= ALWAYS_ALLOWED);
+            stale.into_iter().chain(latest_repeat).for_each(|(_, hang_up)| hang_up.store(true, Relaxed));
+            if latest_repeat.is_some() {
+                return None;
+            }
         }
-        *open.entry(session).or_default() += 1;
-        Some(Permit(self.clone(), session))
+        let hang_up = HangUp::default();
+        open.push((call, hang_up.clone()));
+        Some(Permit(self.clone(), hang_up))
+    }
+}
+
+impl Permit {
+    pub fn hang_up(&self) -> HangUp {
+        self.1.clone()
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut open = self.0.open.lock();
-        if let Some(count @ 2..) = open.remove(&self.1) {
-            open.insert(self.1, count - 1);
-        }
+        self.0.open.lock().retain(|(_, other)| !Arc::ptr_eq(other, &self.1));
     }
 }
 
@@ -47,11 +66,25 @@ mod tests {
 
     #[test]
     fn repeats_take_a_quarter_of_the_files_at_most_and_never_stop_a_first_request() {
-        let (budget, silent, other) = (RequestBudget::new(40), SessionId([1; 16]), SessionId([2; 16]));
+        let budget = RequestBudget::new(40);
+        let [silent, next, other] =
+            [(1, 1), (1, 2), (2, 1)].map(|(session, effect)| (SessionId([session; 16]), Some(Seq(effect))));
         let mut open = Vec::from_iter((0..40).filter_map(|_| budget.permit(silent)));
         assert_eq!(open.len(), 10);
         assert!((0..3).all(|_| budget.permit(other).is_some()));
+        assert!(budget.permit(next).is_some());
         open.pop();
         assert!(budget.permit(silent).is_some());
+    }
+
+    #[test]
+    fn at_the_limit_a_call_trades_its_latest_repeat_for_a_new_one_and_keeps_its_first_request() {
+        let (budget, call) = (RequestBudget::new(4), |effect| (SessionId([1; 16]), Some(Seq(effect))));
+        let [first, repeat] = [(); 2].map(|()| budget.permit(call(1)).unwrap());
+        assert!(budget.permit(call(1)).is_none());
+        assert_eq!([&first, &repeat].map(|it| it.1.load(Relaxed)), [false, true]);
+        drop(repeat);
+        assert!(budget.permit(call(1)).is_some());
+        assert!(budget.permit(call(2)).is_some() && first.1.load(Relaxed));
     }
 }

@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -40,7 +41,13 @@ impl LeaseEnd {
     }
 }
 
+/// Once this is set, a request waits no longer for its answer.
+pub(super) type HangUp = Arc<AtomicBool>;
+
+const HANG_UP_WITHIN: Duration = Duration::from_millis(500);
+
 thread_local! {
+    static HANG_UP: RefCell<HangUp> = RefCell::default();
     /// That of the request which this thread is making. One that was left behind must not leave under a later lease.
     static LEASE: RefCell<Option<LeaseEnd>> = const { RefCell::new(None) };
     static AWAITS_ANSWER: Cell<bool> = const { Cell::new(false) };
@@ -57,6 +64,10 @@ pub(super) fn note_answer() {
 
 pub(super) fn open_until(end: LeaseEnd) {
     LEASE.set(Some(end));
+}
+
+pub(super) fn hang_up_on(signal: HangUp) {
+    HANG_UP.set(signal);
 }
 
 /// For an agent that calls one service only.
@@ -104,6 +115,21 @@ struct Gated {
     inner: Trimmed,
 }
 
+impl Gated {
+    fn await_input_or_hang_up(&mut self, mut timeout: NextTimeout) -> Result<bool, Error> {
+        while *timeout.after > HANG_UP_WITHIN {
+            match self.inner.await_input(NextTimeout { after: HANG_UP_WITHIN.into(), ..timeout }) {
+                Err(Error::Timeout(_)) if HANG_UP.with_borrow(|it| it.load(Ordering::Relaxed)) => {
+                    return Err(io::Error::other("this host has too many unanswered requests open").into());
+                }
+                Err(Error::Timeout(_)) => timeout.after = (*timeout.after - HANG_UP_WITHIN).into(),
+                outcome => return outcome,
+            }
+        }
+        self.inner.await_input(timeout)
+    }
+}
+
 impl Transport for Gated {
     fn buffers(&mut self) -> &mut dyn Buffers {
         self.inner.buffers()
@@ -117,7 +143,7 @@ impl Transport for Gated {
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
         // The HTTP client takes some kinds of error for the end of an answer that states no length.
-        self.inner.await_input(timeout).map_err(|error| match error {
+        self.await_input_or_hang_up(timeout).map_err(|error| match error {
             Error::Io(broken) => io::Error::other(broken).into(),
             other => other,
         })

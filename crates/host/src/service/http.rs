@@ -1,6 +1,7 @@
 //! The HTTP side of an effect. `docs/outside-service.md` describes it from the service's end.
 
 use std::collections::HashMap;
+use std::num::NonZeroU64;
 use std::sync::Once;
 use std::time::Duration;
 
@@ -94,8 +95,11 @@ impl ServiceClient {
     ) -> Result<ServiceAnswer, Unanswered> {
         gate::open_until(not_after.into());
         let outcome = match call {
-            Call::Effect { number, generation, effect } => self.post(term, *number, *generation, effect),
-            Call::Position => self.position(self.session, term),
+            Call::Effect { number, suffix, effect } => self.post(term, *number, *suffix, effect),
+            Call::Position => self.position(self.session, term, ""),
+            Call::UncachedPosition => {
+                self.position(self.session, term, &format!("?{:016x}", rand::random::<u64>()))
+            }
         };
         // The service's authority may have been unreadable, or not yet installed.
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
@@ -128,7 +132,7 @@ impl ServiceClient {
         &self,
         term: Term,
         number: Seq,
-        generation: Term,
+        suffix: Option<NonZeroU64>,
         effect: &Effect,
     ) -> Result<ServiceAnswer, Unanswered> {
         // An effect that can never succeed is answered with an error. Otherwise it would block every later effect.
@@ -146,7 +150,7 @@ impl ServiceClient {
         let EffectKey { session, number: key } = EffectKey::of(number, self.session, &self.ancestors);
         let term = self.inherited_terms.lock().get(&session).copied().unwrap_or(term);
         let request = self.with_timeouts(self.agent.lock().post(target));
-        let suffix = if generation == Term(0) { String::new() } else { format!("/{}", generation.0) };
+        let suffix = suffix.map(|suffix| format!("/{suffix}")).unwrap_or_default();
         let mut response = request
             .header("Idempotency-Key", format!("{session}/{key}{suffix}"))
             .header("Statite-Session", session.to_string())
@@ -165,10 +169,7 @@ impl ServiceClient {
         if let Some(postponed) = answer::postponement(&response) {
             return Ok(postponed);
         }
-        let mut body = Vec::new();
-        let is_broken = answer::read_body(&mut response, &mut body).is_err();
-        let answer = answer::to_effect(number, &response, body, is_broken);
-        Ok(if is_broken { ServiceAnswer::Broken(answer.into()) } else { answer })
+        Ok(answer::read_effect(number, &mut response))
     }
 
     /// An ancestor's term has risen past `rejected`. The next attempt must not go beyond the term that the service has
@@ -177,7 +178,7 @@ impl ServiceClient {
         let stated = rejection.headers().get("Statite-Stale-Term");
         let stated = stated.and_then(|value| value.to_str().ok()?.parse().ok()).map(Term);
         let is_later = |seen: &Term| *seen > rejected;
-        let asked = || match self.position(ancestor, rejected) {
+        let asked = || match self.position(ancestor, rejected, "") {
             Ok(ServiceAnswer::Position(Some(position))) => Some(position.term).filter(is_later),
             _ => None,
         };
@@ -190,12 +191,12 @@ impl ServiceClient {
         self.inherited_terms.lock().entry(ancestor).and_modify(|known| *known = term.max(*known));
     }
 
-    fn position(&self, session: SessionId, term: Term) -> Result<ServiceAnswer, Unanswered> {
+    fn position(&self, session: SessionId, term: Term, query: &str) -> Result<ServiceAnswer, Unanswered> {
         if !has_valid_origin(&self.address) {
             return Ok(ServiceAnswer::Position(None));
         }
         let request =
-            self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position", self.address)));
+            self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position{query}", self.address)));
         // A cache's answer may be old or another session's, and would not raise the term.
         let request = request.header("Cache-Control", "no-cache, no-store").header("Pragma", "no-cache");
         let mut response =

@@ -119,7 +119,9 @@ impl ServiceCallers {
             caller.telemetry.metrics.calls.inc();
             let outcome = match (caller.service(&bundle), &call) {
                 (Ok(Some(service)), _) => caller.attempt(service, id, term, call, not_after, report.clone()),
-                (Ok(None), Call::Position) => return report(ServiceAnswer::Position(None)),
+                (Ok(None), Call::Position | Call::UncachedPosition) => {
+                    return report(ServiceAnswer::Position(None));
+                }
                 (Ok(None), Call::Effect { .. }) => Err("the manifest grants no service".into()),
                 (Err(why), _) => Err(why),
             };
@@ -142,8 +144,10 @@ impl SessionCaller {
         not_after: LeaseEnd,
         report: impl Fn(ServiceAnswer) + Send + Sync + 'static,
     ) -> Result<(), String> {
-        let permit =
-            self.budget.permit(self.spec.id()).ok_or("this host has too many unanswered requests open")?;
+        let permit = self
+            .budget
+            .permit((self.spec.id(), call.effect_number()))
+            .ok_or("this host has too many unanswered requests open")?;
         let mut latest = self.requests.lock();
         latest.take_if(|requests| !requests.are_for(term, &call));
         let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone(), report));
@@ -151,7 +155,7 @@ impl SessionCaller {
         let patience = (requests.open_for() / 2).clamp(service.connect_time() + FIRST_WAIT, LONGEST_REQUEST);
         let (caller, service) = (self.clone(), service.clone());
         let request = move || {
-            let _permit = permit;
+            gate::hang_up_on(permit.hang_up());
             caller.request(&service, term, &call, not_after)
         };
         if !requests.attempt(id, patience, request).map_err(|error| error.to_string())? {

@@ -169,7 +169,9 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
         by_state.get_or_create(&[("state", name)]).set(count as i64);
     }
     let followed = sessions.iter().filter(|session| matches!(session.role, Role::Follower(_)));
-    let sourceless = followed.filter(|session| !session.hears_source && !session.is_closed());
+    let sourceless = followed.filter(|it| {
+        !it.hears_source && !it.is_closed() && it.crew.hosts().contains(&live_stats.status.host)
+    });
     by_state.get_or_create(&[("state", "sourceless")]).set(sourceless.count() as i64);
     registry.register("session_states", "Sessions that this host leads, or holds with no source", by_state);
     let effects: u64 = own().map(|session| session.unanswered_effects).sum();

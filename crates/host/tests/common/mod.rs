@@ -120,7 +120,9 @@ impl Fleet {
         let station = |&id: &StationId| {
             let settings =
                 statite_station::Settings { directory: directory.path().join(id.to_string()), bind: None };
-            Station::open(Cluster::load(&cluster_path).unwrap(), key.station(id), settings).unwrap()
+            let cluster = Cluster::load(&cluster_path).unwrap();
+            Station::init(&cluster, &key.station(id), &settings.directory, true).unwrap();
+            Station::open(cluster, key.station(id), settings).unwrap()
         };
         let mut fleet = Self {
             _stations: book.stations.iter().map(station).collect(),

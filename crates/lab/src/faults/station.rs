@@ -4,12 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use nix::sys::signal::Signal;
 use rand::Rng;
+use statite_station::Station;
 
 use super::FaultRunner;
 use super::apply::{Outcome, damage};
 use crate::cluster::StationProcess;
 use crate::resolved_fault::Victim;
-use crate::scenario::{Kind, Role};
+use crate::scenario::{DiskAfterKill, Kind, Role};
 
 impl FaultRunner<'_> {
     /// The stations that have this role for the session with this number.
@@ -34,7 +35,15 @@ impl FaultRunner<'_> {
 
     pub(super) fn harm_stations_disks(&self, kind: Kind, victim: &Victim, random: &mut impl Rng) -> Outcome {
         match kind {
-            Kind::Kill { disk } => damage(self.stations(victim).map(|it| &it.disk), disk, random),
+            Kind::Kill { disk } => {
+                damage(self.stations(victim).map(|it| &it.disk), disk, random)?;
+                // As the operator does who has replaced a disk.
+                self.stations(victim).filter(|_| disk == DiskAfterKill::Emptied).try_for_each(|station| {
+                    let (testbed, id) = (&self.world.testbed, station.place.id);
+                    Station::init(&testbed.cluster, &testbed.key.station(id), &station.disk.log, false)
+                        .map_err(|error| format!("the disk of {id}: {error}"))
+                })
+            }
             Kind::PowerLoss {} => self.stations(victim).try_for_each(|station| {
                 station.drop_unsynced().map_err(|error| format!("the disk of {}: {error}", station.place.id))
             }),

@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Kind, Role, Scenario, Target};
 
-/// Every site's stations. Sessions that are in neither share run in a station's process, which notes their emissions
-/// in passing.
+/// Every site's stations. Sessions that are in neither share run in a station's process.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Stations {
@@ -17,7 +16,7 @@ pub struct Stations {
     // scenario that lists none. See journal/stations-in-the-lab.md.
     /// Each is a process of its own. They also are if any session uses WebSockets, or any fault is aimed at a station.
     pub separate: bool,
-    /// The share of sessions with plain clients, whose emissions the source holds until a station has noted them.
+    /// The share of sessions with plain clients, which have connections of their own.
     pub plain_share: f64,
     /// The share of sessions whose clients are headsets on WebSockets, with the addresses of all of the site's separate
     /// stations.

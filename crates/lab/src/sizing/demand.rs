@@ -50,7 +50,8 @@ fn admission(scenario: &Scenario, sky: &Sky, plans: &[SessionPlan]) -> Admission
     let speeds: BTreeMap<_, _> = sky.hosts().map(|host| (host, sky.traits(host).speed)).collect();
     Arc::new(move |host, sessions| {
         let loads = || sessions.iter().map(|&session| &loads[session]);
-        let states: Vec<_> = loads().map(|load| load.state_bytes()).collect();
+        // Hosts count the whole memory, which also has the app's stack and data.
+        let states: Vec<_> = loads().map(|load| load.state_bytes() + (1 << 20)).collect();
         let cores = loads().map(costs::app_cores).sum::<f64>() / speeds[&host];
         let least_turn_s = hosts.least_turn_time(host).as_secs_f64();
         let capped_cores = || loads().map(|load| load.input_rate() * least_turn_s);

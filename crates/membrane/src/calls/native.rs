@@ -136,7 +136,7 @@ fn effect(mut caller: Caller, path: u32, path_len: u32, body: u32, body_len: u32
 
 fn export_data(mut caller: Caller, at: u32, len: u32) -> Result<i32> {
     let (guest, membrane) = reading(&mut caller);
-    Ok(status(membrane.export(guest.read(at, len)?)))
+    Ok(status(membrane.export(guest.read(at, len)?)?))
 }
 
 fn hold_inputs(mut caller: Caller, holds: u32) {

@@ -7,7 +7,7 @@ use statite_protocol::{BundleHash, Emission, Event, Trap};
 
 use super::Wasm;
 use crate::{
-    Capability, ImageError, Program, SystemBindings, abi,
+    Capability, Program, SystemBindings, abi,
     failure::{Failure, explain},
     membrane::{Membrane, Turn},
     tape::Revision,
@@ -24,35 +24,56 @@ impl Wasm {
         if self.broken {
             return Err(explain(&Failure::Broken.into(), None));
         }
-        let hosts_fault = |why: String| Trap { why, depends_on_host: true };
+        if self.membrane().state.unfinished.is_importing() && !may_fail_inputs {
+            return Err(Trap::new(
+                "the app has not finished importing the last upgrade's data; resume the session if it is suspended \
+                 and try again, or give --fail-unfinished to lose what it has not imported",
+            ));
+        }
         let found = self.membrane().find_bundle(bundle).map_err(hosts_fault)?;
-        let program =
-            Program::load(&found, self.program.engine()).map_err(|it| hosts_fault(it.to_string()))?;
+        let program = Program::load(&found, self.program.engine()).map_err(hosts_fault)?;
         self.check_successor(&program).map_err(Trap::new)?;
 
-        let (unbound, no_memory) =
-            (|| Box::new(SystemBindings::default()), |error: ImageError| hosts_fault(error.to_string()));
-        let mut new = Self::new(&program, unbound()).map_err(no_memory)?;
-        self.membrane().reserve_memory(new.memory_len()).map_err(|it| hosts_fault(it.to_string()))?;
-        let mut own_emissions = Vec::new();
+        let mut new = Self::new(&program, Box::new(SystemBindings::default())).map_err(hosts_fault)?;
+        self.membrane().reserve_memory(new.memory_len()).map_err(hosts_fault)?;
         if !self.membrane().state.started {
             // Its start has failed, so there is no data, and the new version will be given the start.
             trade_bindings_and_tape(self, &mut new);
-        } else if self.membrane().tape.is_replaying() {
-            // From here on a failure is a divergence, as in any other turn that is replayed.
-            self.hand_over(&mut new, bundle, may_fail_inputs, &mut own_emissions)
-                .map_err(|trap| Trap::new(trap.why))?;
-        } else {
-            // Projections never run an upgrade that fails, so not even the export may change this instance.
-            let image = self.image().map_err(no_memory)?;
-            let mut old = Self::restore(&self.program, image, unbound()).map_err(no_memory)?;
-            trade_bindings_and_tape(self, &mut old);
-            let outcome = old.hand_over(&mut new, bundle, may_fail_inputs, &mut own_emissions);
-            outcome.inspect_err(|_| trade_bindings_and_tape(self, &mut old))?;
+            *self = new;
+            return Ok(());
         }
-        emitted.append(&mut own_emissions);
+        let outcome = match self.membrane().tape.is_replaying() {
+            true => self.replay_upgrade(new),
+            false => self.record_upgrade(new, may_fail_inputs),
+        };
+        self.membrane().return_memory();
+        outcome.map(|own| emitted.extend(own))
+    }
+
+    /// A failure is a divergence, as in any other turn that is replayed, so the old memory need not outlast the export.
+    fn replay_upgrade(&mut self, mut new: Self) -> Result<Vec<Emission>, Trap> {
+        let outcome = self.export_to(&mut new, true).and_then(|turn| {
+            *self = new;
+            self.import(turn).inspect_err(|_| self.broken = true)
+        });
+        outcome.map_err(|trap| Trap::new(trap.why))
+    }
+
+    /// Projections never run an upgrade that fails, so not even the export may change this instance.
+    fn record_upgrade(&mut self, mut new: Self, may_fail_inputs: bool) -> Result<Vec<Emission>, Trap> {
+        let bytes = self.memory_len();
+        self.membrane().borrow_memory(bytes).map_err(hosts_fault)?;
+        let image = self.image().map_err(hosts_fault)?;
+        let mut old =
+            Self::restore(&self.program, image, Box::new(SystemBindings::default())).map_err(hosts_fault)?;
+        trade_bindings_and_tape(self, &mut old);
+        let turn = old
+            .export_to(&mut new, may_fail_inputs)
+            .inspect_err(|_| trade_bindings_and_tape(self, &mut old))?;
+        drop(old);
+        let emitted = new.import(turn).inspect_err(|_| trade_bindings_and_tape(self, &mut new))?;
         *self = new;
-        Ok(())
+        Ok(emitted)
     }
 
     fn check_successor(&mut self, new: &Arc<Program>) -> Result<(), String> {
@@ -74,16 +95,10 @@ impl Wasm {
     }
 
     /// The bindings and the tape end up with `new` if this succeeds, and stay here if not.
-    fn hand_over(
-        &mut self,
-        new: &mut Self,
-        bundle: BundleHash,
-        may_fail_inputs: bool,
-        emitted: &mut Vec<Emission>,
-    ) -> Result<(), Trap> {
+    fn export_to(&mut self, new: &mut Self, may_fail_inputs: bool) -> Result<Turn, Trap> {
         let room = new.program.outline.summary.max_memory as usize;
         let turn = Turn { exported: Some((Vec::new(), room)), ..Turn::default() };
-        let mut turn = self.run_half(bundle, turn).map_err(during("exporting"))?;
+        let mut turn = self.run_half(new.program.bundle().hash(), turn).map_err(during("exporting"))?;
         let Some((data, _)) = turn.exported.take().filter(|&(_, limit)| limit == room) else {
             return Err(Trap::new(format!("the data is more than the new version's {room} bytes of memory")));
         };
@@ -124,21 +139,26 @@ impl Wasm {
         new.membrane().state = state;
         new.membrane().tickets = Some(Default::default());
         trade_bindings_and_tape(self, new);
-        let imported = new.run_half(bundle, Turn { payload: data.into(), ..turn }).and_then(|turn| {
-            new.end_import(&turn).map(|()| turn).map_err(|failure| explain(&failure.into(), None))
-        });
-        *emitted = imported
-            .inspect_err(|_| trade_bindings_and_tape(self, new))
-            .map_err(during("importing"))?
-            .emitted;
-        Ok(())
+        Ok(Turn { payload: data.into(), ..turn })
     }
 
-    fn end_import(&mut self, turn: &Turn) -> Result<(), Failure> {
+    /// `turn` is as the export left it. Returns what both versions emitted.
+    fn import(&mut self, turn: Turn) -> Result<Vec<Emission>, Trap> {
+        let bundle = self.program.bundle().hash();
+        let turn = self.run_half(bundle, turn).map_err(during("importing"))?;
+        self.end_import(bundle, &turn)
+            .map_err(|failure| during("importing")(explain(&failure.into(), None)))?;
+        Ok(turn.emitted)
+    }
+
+    fn end_import(&mut self, bundle: BundleHash, turn: &Turn) -> Result<(), Failure> {
         let has_steps = turn.continues && self.instances[self.running as usize].can_retry();
         let membrane = self.membrane();
         if has_steps && membrane.tape.has(Revision::StepsAfterImport)? {
             membrane.state.unfinished.continue_in_steps();
+            if membrane.tape.has(Revision::UnfinishedImport)? {
+                membrane.state.unfinished.note_import(bundle);
+            }
         }
         membrane.tape.finish()
     }
@@ -169,6 +189,10 @@ fn trade_bindings_and_tape(a: &mut Wasm, b: &mut Wasm) {
     let (a, b) = (a.membrane(), b.membrane());
     a.trade_host_side(b);
     mem::swap(&mut a.tape, &mut b.tape);
+}
+
+fn hosts_fault(why: impl ToString) -> Trap {
+    Trap { why: why.to_string(), depends_on_host: true }
 }
 
 fn during(half: &str) -> impl FnOnce(Trap) -> Trap {

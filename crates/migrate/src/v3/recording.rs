@@ -18,6 +18,19 @@ pub struct Recording {
     pub weight: [u8; 4],
 }
 
+impl Recording {
+    /// A copy that is built without a base learns from this which release began its app.
+    pub fn with_marked_start(mut self) -> Self {
+        if let Some(start) = self.turns.iter().position(|(event, _)| matches!(event, Event::Start { .. })) {
+            let end: usize = self.turns[..=start].iter().map(|&(_, length)| length as usize).sum();
+            let (before, after) = self.tape.split_at(end.min(self.tape.len()));
+            self.tape = [before, &[statite_membrane::EARLY_START], after].concat().into();
+            self.turns[start].1 = self.turns[start].1.saturating_add(1);
+        }
+        self
+    }
+}
+
 fn without_disks<S: Serializer>(notes: &[Note], to: S) -> Result<S::Ok, S::Error> {
     Vec::from_iter(notes.iter().filter(|note| !matches!(note, Note::Disks(_)))).serialize(to)
 }

@@ -77,7 +77,8 @@ fn files_on(disk: &MemoryDisk) -> Files {
 }
 
 fn migrate(disk: &MemoryDisk, host: u32) -> Result<(), MigrationError> {
-    statite_migrate::migrate(disk, HostId(host), Path::new("log"), Path::new("bases"))
+    statite_migrate::migrate(disk, HostId(host), Path::new("log"), Path::new("bases"))?;
+    statite_migrate::migrate_marks(disk, Path::new("log"), Path::new("bases"))
 }
 
 fn settings() -> Settings {

@@ -3,6 +3,7 @@
 //! TLS shows only that an authority issued the peer's certificate. The rest is checked here: when the handshake
 //! ends, when the certificate expires, and whenever the time, the trust or a credential changes.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -16,6 +17,7 @@ use crate::certificate::Certificate;
 use crate::config::Config;
 use crate::link::{Link, PeerInfo, Stage};
 use crate::rejection::Rejection;
+use crate::socket::Socket;
 use crate::tls;
 use crate::trust::Invalid;
 
@@ -146,6 +148,7 @@ impl Endpoint {
             return tracing::error!(%error, "cannot use the new credential or authorities, so the old ones stay");
         }
         let old = std::mem::replace(&mut self.config, new);
+        self.follow_address_family(now);
         if is_renewed {
             self.links
                 .handles()
@@ -159,6 +162,24 @@ impl Endpoint {
                 let peer_info = endpoint.links.get(handle).peer_info.as_ref()?;
                 trust.check_issuer(&peer_info.certificate).err().map(invalid)
             });
+        }
+    }
+
+    /// An IPv4 socket cannot dial an IPv6 address. A caller that chose no address of its own moves to a socket that can dial
+    /// both, and makes its connections again.
+    fn follow_address_family(&mut self, now: Instant) {
+        let (old, new) = (self.config.bind, self.config.book.caller_address());
+        if self.acceptor.is_some() || old != (Ipv4Addr::UNSPECIFIED, 0).into() || old == new {
+            return;
+        }
+        match Socket::bind(new) {
+            Ok(socket) => {
+                self.end_links_if(now, |_, _| Some(CloseReason::Lost));
+                (self.socket, self.config.bind) = (socket, new);
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot open an IPv6 socket, so hosts with such addresses are out of reach")
+            }
         }
     }
 

@@ -54,6 +54,8 @@ struct World {
     retry_after: Option<Duration>,
     /// The share of requests that meet a fault.
     faults: f64,
+    /// The share of conflicts whose body breaks off before its words.
+    broken_conflicts: f64,
 }
 
 fn told(number: Seq, status: u16, says_running: bool, retry_after: Option<Duration>) -> ServiceAnswer {
@@ -80,6 +82,7 @@ impl World {
             says_running: seed % 3 < 2,
             retry_after: (seed % 3 == 1).then_some(Duration::from_secs(1)),
             faults: [0.0, 0.05, 0.3, 0.6][seed as usize % 4],
+            broken_conflicts: 0.0,
         };
         world.hosts[0].attempts.begin_term(Time::ZERO, Term(1), || Seq(0));
         world
@@ -106,11 +109,8 @@ impl World {
         let (now, number) = (self.now(), self.answered.next());
         self.requests += 1;
         let sent = Sent { id: RequestId(self.requests), host: self.source, term: self.term, effect: number };
-        let call = Call::Effect {
-            number,
-            generation: Term(0),
-            effect: Effect { path: "/".into(), body: Bytes::new() },
-        };
+        let call =
+            Call::Effect { number, suffix: None, effect: Effect { path: "/".into(), body: Bytes::new() } };
         self.hosts[self.source].attempts.on_call(now, self.term, &call);
         self.hosts[self.source].current = Some(sent);
         let arrival = self.ms + self.delay();
@@ -148,6 +148,20 @@ impl World {
                 (self.ms, ServiceAnswer::Broken(ServiceAnswer::Cut { number, status, body }.into()))
             }
             _ => (self.pick(&[self.ms, done]), ServiceAnswer::Failed),
+        }
+    }
+
+    fn break_conflict(&mut self, whole: ServiceAnswer, number: Seq) -> ServiceAnswer {
+        match whole {
+            ServiceAnswer::Conflict { status, retry_after, .. }
+                if self.broken_conflicts > 0.0 && self.random.random_bool(self.broken_conflicts) =>
+            {
+                let answer = ServiceAnswer::Cut { number, status, body: Bytes::new() }.into();
+                ServiceAnswer::Broken(
+                    ServiceAnswer::Conflict { answer, status, says_running: false, retry_after }.into(),
+                )
+            }
+            _ => whole,
         }
     }
 
@@ -195,6 +209,7 @@ impl World {
             match step {
                 Step::Arrives(sent) => {
                     let (leaves, answer) = self.pass_gateway(sent.effect);
+                    let answer = self.break_conflict(answer, sent.effect);
                     let arrival = leaves + self.delay();
                     self.plan(arrival, Step::Ends(sent, answer));
                 }
@@ -229,8 +244,17 @@ impl World {
 
 #[test]
 fn the_app_gets_each_real_answer_in_order() {
+    run_schedules(0.0);
+}
+
+#[test]
+fn the_app_gets_each_real_answer_although_conflicts_break_off() {
+    run_schedules(0.5);
+}
+
+fn run_schedules(broken_conflicts: f64) {
     for seed in 0..3_000 {
-        let mut world = World::new(seed);
+        let mut world = World { broken_conflicts, ..World::new(seed) };
         let moves = world.pick(&[0.0, 0.001, 0.005, 0.02]);
         while world.answered < Seq(EFFECTS) {
             world.tick(if world.ms < FAULTS_END_MS { moves } else { 0.0 });

@@ -30,7 +30,7 @@ fn elected(effects: u64) -> Attempts {
 impl Attempts {
     fn call(&mut self, now: u64, number: u64) {
         let effect = Effect { path: "/".into(), body: Bytes::new() };
-        self.on_call(at(now), self.term, &Call::Effect { number: Seq(number), generation: Term(0), effect });
+        self.on_call(at(now), self.term, &Call::Effect { number: Seq(number), suffix: None, effect });
     }
 
     fn believes_conflict(&mut self, now: u64, number: u64, says_running: bool) -> bool {
@@ -113,6 +113,26 @@ fn a_wait_that_the_service_asks_for_holds_whichever_side_of_a_fence_it_arrives()
     assert_eq!([first.next_at(), early.next_at(), late.next_at()], [at(61); 3]);
     let stuck = late.stuck(at(30)).unwrap();
     assert_eq!((stuck.age.as_secs(), stuck.status, stuck.retry_in.as_secs()), (30, Some(429), 31));
+}
+
+#[test]
+fn a_wait_ends_with_its_calls_answer_on_either_side_of_a_fence() {
+    let postponed = ServiceAnswer::Postponed { status: 429, retry_after: Some(Duration::from_secs(60)) };
+    let mut first = elected(0);
+    first.call(0, 1);
+    first.on_answer(at(5), Term(1), ServiceAnswer::Awaited(SLOW));
+    first.call(6, 1);
+    first.on_answer(at(6), Term(1), postponed.clone());
+    let mut second = first.hand_over(7, A, B);
+    first.on_answer(at(8), Term(1), late(answer(201)));
+    let report = first.state(at(8), A).unwrap();
+    second.on_report(at(8), A, &report);
+    assert!(first.next_at() <= at(8) && second.next_at() <= at(8));
+
+    second.call(9, 1);
+    second.on_answer(at(9), Term(2), postponed);
+    second.on_report(at(10), A, &report);
+    assert_eq!(second.next_at(), at(69));
 }
 
 #[test]

@@ -50,6 +50,8 @@ impl Client {
         }
 
         self.report_failures(take(&mut emit.also_failed), take(&mut emit.failed), self.acknowledged + saved);
+        let sizes = self.unacknowledged.iter().take(saved as usize).map(Bytes::len);
+        let sending = self.large_inputs.on_crossed(now, sizes, !self.waiting);
         if saved > 0 {
             self.acknowledge(saved);
         }
@@ -64,10 +66,16 @@ impl Client {
         self.inbound.on_probe(now, emit.probe);
         self.has_advanced |= saved > 0 || self.inbound.through() >= next;
 
+        let sizes = self.unconfirmed.iter().rev().take(self.inbound.through().next().beyond(next) as usize);
+        let receiving = self.large_outputs.on_crossed(now, sizes.copied(), emit.produced < next);
+        sending.into_iter().chain(receiving).for_each(|span| self.outage.excuse_silence(span));
         self.outage.on_emit(&emit, self.inbound.through());
         self.behind &= now.since(self.outage.inputs.caught_up_at()) >= SEARCH_AFTER;
         if let Some(ago) = emit.lost_member.filter(|_| self.refusal.is_none()) {
             self.outage.on_lost_member(Time::at(now.since(Time::ZERO).saturating_sub(ago)));
+        }
+        if is_held_by_app {
+            self.outage.excuse_faults();
         }
         let is_steady = progress.is_some() && !self.inbound.has_holes() && self.outage.progress_suffices(now);
         if expects_no_service || is_steady {

@@ -5,6 +5,7 @@
 //! refusal, so the client looks for the two signs of one: no source answers its hellos, or the source has lost a member.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::served::ServedInputs;
@@ -17,6 +18,8 @@ use crate::{Seq, Time};
 struct Deadline {
     offered_after: Time,
     due: Time,
+    /// When a silence set it, unless the fault is known for certain.
+    silent_at: Option<Time>,
 }
 
 pub(super) struct OutageDetector {
@@ -37,7 +40,11 @@ pub(super) struct OutageDetector {
 impl OutageDetector {
     /// An earlier process had already gone without service for `unserved`.
     pub fn new(now: Time, unserved: Duration) -> Self {
-        let inherited = Deadline { offered_after: now, due: now + REFUSE_AFTER.saturating_sub(unserved) };
+        let inherited = Deadline {
+            offered_after: now,
+            due: now + REFUSE_AFTER.saturating_sub(unserved),
+            silent_at: None,
+        };
         Self {
             inputs: ServedInputs::new(now),
             served_at: now,
@@ -76,15 +83,16 @@ impl OutageDetector {
         let live_at = self.live_at();
         let backdating = live_at.since(self.inputs.caught_up_at() + USUAL_LATENCY).min(LONGEST_BACKDATING);
         let due = live_at + (REFUSE_AFTER - backdating);
+        let silent_at = Some(now);
         if is_waiting && self.unserved_for(now) >= SEARCH_AFTER {
-            self.gap.get_or_insert(Deadline { offered_after: self.served_at + SEARCH_AFTER, due });
+            self.gap.get_or_insert(Deadline { offered_after: self.served_at + SEARCH_AFTER, due, silent_at });
         }
         let unanswered_since = self.inputs.answered_at() + HELLO_INTERVAL;
         if now.since(unanswered_since) >= SEARCH_AFTER {
-            self.note_fault(Deadline { offered_after: unanswered_since + HELLO_INTERVAL, due });
+            self.note_fault(Deadline { offered_after: unanswered_since + HELLO_INTERVAL, due, silent_at });
             // The silence would hide a further fault.
             let due = now + (REFUSE_AFTER - HELLO_INTERVAL);
-            self.note_fault(Deadline { offered_after: now + HELLO_INTERVAL, due });
+            self.note_fault(Deadline { offered_after: now + HELLO_INTERVAL, due, silent_at });
         }
     }
 
@@ -94,6 +102,7 @@ impl OutageDetector {
             self.note_fault(Deadline {
                 offered_after: heard_at + SEARCH_AFTER,
                 due: heard_at + REFUSE_AFTER,
+                silent_at: None,
             });
         }
     }
@@ -116,6 +125,19 @@ impl OutageDetector {
 
     pub fn awaits_new_input(&self) -> bool {
         !self.faults.is_empty()
+    }
+
+    /// The session is running, and its app takes no input. Its answer to a hello then stands in for a served input.
+    pub fn excuse_faults(&mut self) {
+        self.faults.retain(|it| self.inputs.answered_at() <= it.offered_after);
+    }
+
+    /// Throughout `span`, the link was busy with this client's own payloads.
+    pub fn excuse_silence(&mut self, span: Range<Time>) {
+        let is_within =
+            |deadline: &Deadline| deadline.silent_at.is_some_and(|at| span.start < at && at <= span.end);
+        self.gap.take_if(|it| is_within(it));
+        self.faults.retain(|it| !is_within(it));
     }
 
     /// The gap in service had an ordinary cause.

@@ -261,3 +261,36 @@ fn no_more_inputs_are_under_way_than_the_ledger_remembers() {
         assert!(client.deadline() > now, "it would spin");
     }
 }
+
+#[test]
+fn a_backlog_of_payloads_that_take_half_a_second_each_is_refused_only_after_a_fault() {
+    let is_ever_refused = |is_upwards: bool, fault_ms: u64| {
+        let at = |ms| Time::at(Duration::from_millis(ms));
+        let payload = Bytes::from(vec![0; MAX_PAYLOAD]);
+        let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
+        client.handle(at(0), HostId(0), HostMessage::Emit(emit(1, 0, 0)));
+        (0..20)
+            .for_each(|_| _ = client.offer(if is_upwards { payload.clone() } else { Bytes::new() }).unwrap());
+        let arrival = |number: u64| 500 * number + if number >= 5 { fault_ms } else { 0 };
+        (0..8000).step_by(10).any(|ms| {
+            if let Some(number) = (1..20).find(|&it| arrival(it) == ms) {
+                let output = Emit { first: Seq(number), outputs: vec![payload.clone()], ..emit(1, 20, 20) };
+                let emit = if is_upwards { emit(1, number, 0) } else { output };
+                client.handle(
+                    at(ms),
+                    HostId(0),
+                    HostMessage::Emit(Emit { echo: at(arrival(number - 1)), ..emit }),
+                );
+            }
+            client.poll(at(ms), &mut Vec::new());
+            client.refusal().is_some()
+        })
+    };
+    for is_upwards in [true, false] {
+        assert_eq!(
+            [0, 400].map(|fault_ms| is_ever_refused(is_upwards, fault_ms)),
+            [false, true],
+            "{is_upwards}"
+        );
+    }
+}

@@ -33,6 +33,9 @@ pub(crate) struct Bases {
     /// Whether the fetch that last failed had asked for a stored base.
     failed_for_stored: bool,
     retry_at: Time,
+    /// When the first and the last fetch failed, since one last got further than any before it.
+    failing: Option<(Time, Time)>,
+    least_left: Option<u64>,
     /// How much had been appended to the log when the newest base was stored.
     log_bytes_then: u64,
     /// How much of the growth since then came under earlier identities. A restart forgets it.
@@ -149,11 +152,22 @@ impl Bases {
     ) {
         self.ask(ctx, Fetch { session: ctx.session, donor, base, urgency });
         self.bytes_left = None;
+        // It has been told to wait since, so those failures say nothing of now.
+        self.failing.take_if(|(_, last)| ctx.now.since(*last) > 10 * RETRY_AFTER);
         ctx.notice(Notice::Seeding { donor, within: urgency.within });
     }
 
     pub fn on_progress(&mut self, bytes_left: u64) {
         self.bytes_left = Some(bytes_left);
+        if self.least_left.is_none_or(|least| bytes_left < least) {
+            (self.failing, self.least_left) = (None, Some(bytes_left));
+        }
+    }
+
+    /// For how long its fetches have kept failing. It is zero while one is bringing bytes.
+    pub fn failing_for(&self) -> Duration {
+        let is_arriving = self.fetch_progress().is_some_and(|(_, left)| left.is_some());
+        self.failing.filter(|_| !is_arriving).map_or(Duration::ZERO, |(first, last)| last.since(first))
     }
 
     pub fn fetch_progress(&self) -> Option<(HostId, Option<u64>)> {
@@ -204,8 +218,12 @@ impl Bases {
             let earlier = if for_stored && !self.failed_for_stored { 0 } else { self.failures };
             (self.failures, self.failed_for_stored) = (earlier + 1, for_stored);
             self.retry_at = now + RETRY_AFTER;
+            if matches!(job, Some(BaseJob::Fetch { .. })) {
+                self.failing = Some((self.failing.map_or(now, |(first, _)| first), now));
+            }
             return;
         };
+        (self.failing, self.least_left) = (None, None);
         self.suspect.remove(&base);
         self.note_sound(base);
         (self.log_bytes_then, self.earlier_growth) = (consensus.log().appended_bytes, Some(0));

@@ -47,8 +47,8 @@ pub(crate) struct Meter {
     target: Option<(Index, Time)>,
     /// How long the copy took to reach the previous target. `None` until it has reached one.
     last_lag: Option<Duration>,
-    /// The processor time of the longest order in this window, and in the last one that had turns.
-    longest_orders: [Duration; 2],
+    /// The processor time of the longest order in this window, and in the last two that had turns.
+    longest_orders: [Duration; 3],
     window: Option<Window>,
     busy: Duration,
     turns: u32,
@@ -149,7 +149,7 @@ impl Meter {
         let smooth = |old: f32, new: f32| old + (new - old) / 4.0;
         self.turn_rate = smooth(self.turn_rate, self.turns as f32 / span.as_secs_f32());
         if self.turns > 0 {
-            self.longest_orders = [Duration::ZERO, self.longest_orders[0]];
+            self.longest_orders = [Duration::ZERO, self.longest_orders[0], self.longest_orders[1]];
             let [busy, turns] = [self.busy.as_secs_f32(), self.turns as f32];
             let [old_busy, old_turns] = self.turn_cost.unwrap_or([busy, turns]);
             self.turn_cost = Some([smooth(old_busy, busy), smooth(old_turns, turns)]);
@@ -165,6 +165,11 @@ impl Meter {
     /// The lag that even a copy with no backlog has, since an entry counts only once it has been replayed.
     pub fn least_lag(&self) -> Duration {
         self.longest_orders[0].max(self.longest_orders[1])
+    }
+
+    /// The part of that which recurs, so that no better moment for a handover will come.
+    pub fn steady_lag(&self) -> Duration {
+        self.longest_orders[1].min(self.longest_orders[2])
     }
 
     /// For how long an entry that the copy has yet to reach has been waiting.

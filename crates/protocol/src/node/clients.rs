@@ -2,21 +2,21 @@
 
 use super::Node;
 use crate::wire::{ClientMessage, Hello, HostMessage, Reason, Refusal, Tombstone};
-use crate::{ClientId, Ending, Seq, SessionId, StationId, Time};
+use crate::{ClientId, Ending, Seq, SessionId, SiteName, Time};
 
 impl Node {
     pub(super) fn on_client(
         &mut self,
         now: Time,
+        site: SiteName,
         session: SessionId,
         client: ClientId,
-        station: Option<StationId>,
         message: ClientMessage,
     ) {
         let ctx = &mut self.host.at(now, session);
         if let Some(replica) = self.replicas.get_mut(&session) {
             replica.wake = now;
-            return replica.on_client(ctx, client, station, message);
+            return replica.on_client(ctx, client, message);
         }
         // A hello never creates a session. A host that knows nothing of the session does not answer.
         let ClientMessage::Hello(hello) = message else { return };
@@ -34,7 +34,7 @@ impl Node {
         let term_of = |ending| if ending == Ending::Discarded { hello.term } else { hello.term.next() };
         let ended = ending.map(|ending| (term_of(ending), Reason::Ended(ending)));
         let supposed = || Some((hello.term, self.recovered_replicas.get(&session)?.reason.clone()?));
-        let relayed = || self.polls.refusal(now, session, hello.term);
+        let relayed = || self.polls.refusal(now, site, session, hello.term);
         if let Some((term, reason)) = ended.or_else(relayed).or_else(supposed) {
             let refusal = Refusal { reason, saved_through: hello.acknowledged };
             ctx.reply(client, HostMessage::Refused { term, holder: hello.holder, refusal });

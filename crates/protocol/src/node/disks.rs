@@ -22,7 +22,7 @@ impl Node {
             DiskReport::LogFailing(is) => self.disks.is_log_failing = is,
             DiskReport::LogNearlyFull(is) => self.disks.is_log_nearly_full = is,
             DiskReport::BasesUnfit(are) => self.disks.are_bases_unfit = are,
-            DiskReport::BasesHung(are) => return self.set_base_disk_hung(are),
+            DiskReport::Hung(disk, is) => return self.set_disk_hung(disk, is),
             DiskReport::Lacking => return self.host.lacks_a_disk = true,
             DiskReport::MissingBundles(bundles) => return self.host.missing_bundles = bundles,
             DiskReport::BaseDamaged(session, base) => {

@@ -44,13 +44,14 @@ impl Node {
         }
     }
 
-    /// The log's end, if `crew` lacks it. That holds even after an accepted loss, since the log may have gone on beyond what
-    /// the operator was shown. Also the bases that the log does not lead to, unless their loss was accepted.
+    /// The log's end, and the bases that the log does not lead to, if `crew` lacks them. That holds even after an accepted
+    /// loss, which the operator may have accepted only because this host was silent.
     fn ends_left_out_by(&self, crew: &Crew, session: SessionId) -> Vec<Position> {
         let is_lacked = |&end: &Position| {
             self.evidence(session).is_some_and(|it| crew.has_left_out_work_of(&it.crew, end))
         };
-        let bases = self.stray_bases(session).into_iter().filter(|&it| crew.may_lack(it, crew.since.term));
+        let bases =
+            self.stray_bases(session).into_iter().filter(|&it| crew.may_have_left_out(it, crew.since.term));
         self.log_end(session).filter(is_lacked).into_iter().chain(bases).collect()
     }
 }

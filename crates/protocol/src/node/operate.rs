@@ -31,9 +31,11 @@ impl Node {
     /// An operator is shown a commit only once a station has noted it, which only the source can have done. A crew that is
     /// not confirmed has nothing noted, and promises nothing of its log.
     fn may_report_commit(&mut self, now: Time, session: SessionId, request: Request) -> bool {
-        let needs_note = self.replicas.get(&session).map(|it| &it.member.consensus).is_some_and(|it| {
-            it.crew().is_confirmed() && self.host.stations.at(it.spec.site).next().is_some()
-        });
+        let needs_note = self
+            .replicas
+            .get(&session)
+            .map(|it| &it.member.consensus)
+            .is_some_and(|it| it.crew().is_confirmed());
         !needs_note || self.source(now, session).is_ok_and(|source| source.may_report_commit(now, request))
     }
 
@@ -62,7 +64,13 @@ impl Node {
             Request::Resume { session, resume } => {
                 self.source(now, session).and_then(|source| source.resume(resume))
             }
+            Request::ShowLoss { session, mark } => {
+                self.source(now, session).and_then(|it| it.show_loss(mark))
+            }
             Request::SeedMark(session) => self.source(now, session).and_then(Source::seed_mark),
+            Request::ResumeWithoutEvent(session) => {
+                self.source(now, session).and_then(Source::resume_without_event)
+            }
             Request::Drain(draining) => {
                 self.operator_draining = draining;
                 self.set_disk_failing(self.host.disk_failing);
@@ -112,18 +120,19 @@ impl Node {
     /// A host whose disk fails drains itself until it recovers.
     pub fn set_disk_failing(&mut self, failing: bool) {
         self.host.disk_failing = failing;
-        self.host.draining = failing || self.operator_draining || self.is_base_disk_hung;
+        self.host.draining = failing || self.operator_draining || !self.hung_disks.is_empty();
     }
 
     /// The host drains, but gives up no state as it would for a full disk: that would not end the hang.
-    pub fn set_base_disk_hung(&mut self, is_hung: bool) {
-        self.is_base_disk_hung = is_hung;
+    pub fn set_disk_hung(&mut self, disk: HungDisk, is_hung: bool) {
+        self.hung_disks.retain(|&it| it != disk);
+        self.hung_disks.extend(is_hung.then_some(disk));
         self.set_disk_failing(self.host.disk_failing);
     }
 
     pub fn hung_disk(&self, now: Time) -> Option<HungDisk> {
         let log = self.host.sync_times.is_hung(now).then_some(HungDisk::Log);
-        log.or(self.is_base_disk_hung.then_some(HungDisk::Bases))
+        log.or(self.hung_disks.first().copied())
     }
 
     pub(super) fn source(&mut self, now: Time, session: SessionId) -> Result<&mut Source, String> {

@@ -81,8 +81,8 @@ impl Node {
             PeerBody::ToStation(station, request) => {
                 self.relay_to_station(now, sender, station, ToStation { session, request: *request })
             }
-            PeerBody::FromStation(station, record) => {
-                self.on_record(now, session, station, *record, Some(sender))
+            PeerBody::FromStation(station, report) => {
+                self.on_record(now, session, station, *report, Some(sender))
             }
             PeerBody::ShutOut(generation) => replica.into_iter().for_each(|it| it.shut_out(ctx, generation)),
             PeerBody::SaveKept => {

@@ -20,10 +20,20 @@ pub(super) struct Polls {
 }
 
 impl Polls {
-    /// What a station has for the clients of a session that has no crew, and the term to tell it in.
-    pub fn refusal(&self, now: Time, session: SessionId, clients_term: Term) -> Option<(Term, Reason)> {
-        let polls =
-            || self.latest.values().filter(|(at, _)| now.since(*at) < POLL_LIFE).map(|(_, poll)| poll);
+    /// What the stations of `site` have for the clients of a session that has no crew, and the term to tell it in.
+    pub fn refusal(
+        &self,
+        now: Time,
+        site: SiteName,
+        session: SessionId,
+        clients_term: Term,
+    ) -> Option<(Term, Reason)> {
+        let polls = || {
+            self.latest
+                .iter()
+                .filter(|(from, (at, _))| from.site == site && now.since(*at) < POLL_LIFE)
+                .map(|(_, (_, poll))| poll)
+        };
         if polls().any(|poll| poll.discarded.contains(&session)) {
             return Some((clients_term.next(), Reason::Ended(Ending::Discarded)));
         }
@@ -35,7 +45,8 @@ impl Polls {
 
 impl Node {
     pub(super) fn on_poll(&mut self, now: Time, station: StationId, poll: Poll) {
-        let mut listed = poll.list_from.map_or_else(Vec::new, |first| self.sessions_from(first));
+        let mut listed =
+            poll.list_from.map_or_else(Vec::new, |first| self.sessions_from(first, station.site));
         let next = listed.get(LISTED_AT_ONCE).copied();
         listed.truncate(LISTED_AT_ONCE);
         let asked = listed.iter().chain(&poll.unheard);
@@ -58,12 +69,19 @@ impl Node {
         self.polls.latest.insert(station, (now, poll));
     }
 
-    /// In order, the next sessions of which this host has a log or the tombstone of a close. There are more than
+    /// In order, the site's next sessions of which this host has a log or the tombstone of a close. There are more than
     /// `LISTED_AT_ONCE`, unless these are the last.
-    fn sessions_from(&self, first: SessionId) -> Vec<SessionId> {
-        let closed = self.tombstones.range(first..).filter(|(_, it)| it.ending.is_some());
+    fn sessions_from(&self, first: SessionId, site: SiteName) -> Vec<SessionId> {
+        let closed = self
+            .tombstones
+            .range(first..)
+            .filter(|(_, it)| it.ending.is_some() && it.site.is_none_or(|own| own == site));
         let closed = closed.map(|(session, _)| session).take(LISTED_AT_ONCE + 1);
-        let held = self.replicas.keys().chain(self.recovered_replicas.keys()).filter(|&&it| it >= first);
+        let held = self
+            .replicas
+            .keys()
+            .chain(self.recovered_replicas.keys())
+            .filter(|&&it| it >= first && self.site_of(it) == Some(site));
         Vec::from_iter(BTreeSet::from_iter(closed.chain(held).copied()))
     }
 

@@ -73,7 +73,7 @@ pub(super) struct Recovery {
     stalemate_since: Option<Time>,
     /// The hosts that have shown the tombstone of a close.
     closed_on: BTreeSet<HostId>,
-    ended: Option<Tombstone>,
+    pub ended: Option<Tombstone>,
 }
 
 impl Recovery {

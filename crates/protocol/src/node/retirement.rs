@@ -1,11 +1,15 @@
 //! How a member gives up its identity, and then its data.
 
+use std::time::Duration;
+
 use super::Node;
 use super::recovered_replica::RecoveredReplica;
 use super::replica::Replica;
 use crate::context::Need;
 use crate::wire::{self, Tombstone};
-use crate::{Crew, Notice, SessionId, Time, Write};
+use crate::{Crew, Notice, SessionId, Term, Time, Write};
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 impl Node {
     /// Gives up a live identity, exactly as a restart would. The log must be synced first, so that the recovered
@@ -37,7 +41,16 @@ impl Node {
         if tombstone.ending.is_none() && self.report_save(now, session, &tombstone.crew.hosts()) {
             return;
         }
-        if tombstone.ending.is_none() && !self.set_aside(now, session, &tombstone.crew) {
+        // A logged close is the end of its own history, and not of one that was given up for it.
+        let may_have_more = tombstone.ending.is_none()
+            || (tombstone.progress.is_some() && tombstone.crew.loss_accepted > Term(0));
+        if may_have_more && !self.set_aside(now, session, &tombstone.crew) {
+            // A source repeats a release, but nobody repeats a close.
+            if let Some(recovered) =
+                self.recovered_replicas.get_mut(&session).filter(|_| tombstone.ending.is_some())
+            {
+                (recovered.recovery.ended, recovered.wake) = (Some(tombstone), now + RETRY_AFTER);
+            }
             return;
         }
         // A host that never read the close from the log knows less of it.

@@ -17,14 +17,16 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
     Some(match (ledger.closure, &ledger.suspension) {
         (Closure::Closed, _) => State::Closed,
         _ if source.is_some_and(Source::is_closed_since) => State::ClosedSince,
-        // A close waits for this too, and the operator must know whom to bar.
+        // A close waits for these three too, and the operator must know what ending that wait would risk.
         _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
+        _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
+        _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_stations) => state,
         (Closure::Closing, _) if ledger.awaits_save() && !unconfirmed => State::Unsaved,
         (Closure::Closing, _) => {
             let owed = member
                 .local_clients()
                 .iter()
-                .filter(|(client, it)| it.hello.lacks_outputs(&ledger.clients, **client));
+                .filter(|(client, it)| it.hello.is_collecting(&ledger.clients, **client));
             let mut clients: Vec<_> = owed.map(|(&client, _)| client).collect();
             // Those that have just fallen silent are then all that it waits for.
             if let Some(source) = source.filter(|_| clients.is_empty()) {
@@ -32,8 +34,6 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             }
             State::Closing { clients, unconfirmed }
         }
-        _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
-        _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_stations) => state,
         // It has never served, so no client could confirm it, and it cannot run unless it is made the owner.
         _ if ledger.ownership.tenure == Tenure::Never && ledger.suspension.is_none() => State::Restoring,
         _ if unconfirmed => {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::Node;
 use super::replica::Replica;
-use crate::wire::{FromStation, HostRequest, PeerBody, ToStation};
-use crate::{Action, End, HostId, SessionId, StationId, StationList, StationRecord, Time};
+use crate::wire::{FromStation, HostRequest, PeerBody, StationReport, ToStation};
+use crate::{Action, End, HostId, SessionId, SiteName, StationId, StationList, Time};
 
 /// How long a host is passed a station's answers after it last asked.
 const RELAY_LIFE: Duration = Duration::from_secs(2);
@@ -30,8 +30,8 @@ impl Node {
     }
 
     pub(super) fn on_station(&mut self, now: Time, from: StationId, message: FromStation) {
-        let (session, record) = match message {
-            FromStation::Record { session, record } => (session, *record),
+        let (session, report) = match message {
+            FromStation::Record { session, report } => (session, *report),
             FromStation::Poll(poll) => return self.on_poll(now, from, *poll),
             FromStation::ForStation(number, message) => {
                 let request = HostRequest::FromStation(from.number, message);
@@ -41,13 +41,19 @@ impl Node {
         };
         let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
         for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
-            self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(record.clone())));
+            self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(report.clone())));
         }
         if let Some(successor) = self.replicas.get(&session).and_then(|it| it.successor_awaiting_answers(now))
         {
-            self.host.at(now, session).send(successor, PeerBody::FromStation(from, Box::new(record.clone())));
+            self.host.at(now, session).send(successor, PeerBody::FromStation(from, Box::new(report.clone())));
         }
-        self.on_record(now, session, from, record, None);
+        self.on_record(now, session, from, report, None);
+    }
+
+    /// `None` unless this host has the session's log.
+    pub(super) fn site_of(&self, session: SessionId) -> Option<SiteName> {
+        let joined = self.replicas.get(&session).map(|it| it.member.consensus.spec.site);
+        joined.or_else(|| self.recovered_replicas.get(&session).map(|it| it.metadata.spec.site))
     }
 
     /// Takes a station's answer, which has come directly or through `relay`.
@@ -56,18 +62,21 @@ impl Node {
         now: Time,
         session: SessionId,
         from: StationId,
-        record: StationRecord,
+        report: StationReport,
         relay: Option<HostId>,
     ) {
-        if record.facts.end == End::Discarded && self.identity(session).is_some() {
+        if self.site_of(session) != Some(from.site) {
+            return;
+        }
+        if report.record.facts.end == End::Discarded && self.identity(session).is_some() {
             self.discarded.insert(session);
         }
         if let Some(Replica { source: Some(source), wake, .. }) = self.replicas.get_mut(&session) {
             *wake = now;
-            source.on_record(&self.host.at(now, session), from, record, relay);
+            source.on_record(&self.host.at(now, session), from, report, relay);
         } else if let Some(recovered) = self.recovered_replicas.get_mut(&session) {
             recovered.wake = now;
-            recovered.station_facts.on_answer(from, record.facts);
+            recovered.station_facts.on_answer(from, report.record.facts);
         }
     }
 }

@@ -34,7 +34,7 @@ impl Collectors {
     pub fn are_done(&mut self, now: Time, clients: &Clients, local_clients: &LocalClients) -> bool {
         for (&client, local_client) in local_clients {
             let hello = &local_client.hello;
-            if hello.lacks_outputs(clients, client) {
+            if hello.is_collecting(clients, client) {
                 self.0.insert(client, now);
             } else if hello.may_lack_a_late_failure(clients, client)
                 || hello.has_unrepeated_inputs(clients, client)

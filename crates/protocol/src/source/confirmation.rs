@@ -13,7 +13,7 @@ use crate::member::{LocalClient, LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
     ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Removal, Seq,
-    StationId, Term, Time,
+    ServicePosition, StationId, Term, Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
@@ -50,8 +50,12 @@ pub(super) struct Confirmation {
     dispute: Dispute,
     /// An operator's acceptance of possible loss, which replaces the clients' confirmation.
     waiver: Option<Resume>,
-    /// An earlier source logged such an acceptance in the crew, and did not get as far as the ledger.
-    was_waived: bool,
+    /// What the ledger is to have as its [lost effects](Note::LostEffects), if that changes.
+    lost_effects: Option<u64>,
+    /// The highest mark of the stations that have yet to grant the recovery, as of the last look.
+    highest_mark: Option<Rank>,
+    /// The mark up to which an operator was last shown a loss.
+    shown_mark: Option<Rank>,
     rivals: Rivals,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
@@ -83,7 +87,9 @@ impl Confirmation {
             awaited: newest.clients.connected().collect(),
             dispute,
             waiver: None,
-            was_waived: crew.loss_accepted == crew.reformed,
+            lost_effects: None,
+            highest_mark: None,
+            shown_mark: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
             is_concluded: false,
         }
@@ -126,6 +132,23 @@ impl Confirmation {
 
     pub fn read_marks(&mut self, stations: &Stations) {
         (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
+        let records = stations.records().filter_map(|(_, record)| record);
+        self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
+        if self.highest_mark > Some(self.accepted_rank()) {
+            (self.waiver, self.is_concluded) = (None, false);
+        }
+    }
+
+    /// The highest mark that the log holds, or that an operator has given up.
+    fn accepted_rank(&self) -> Rank {
+        self.waiver.as_ref().and_then(|it| it.up_to).map_or(self.rank, |it| it.max(self.rank))
+    }
+
+    pub fn show_loss(&mut self, mark: Rank) -> Result<(), String> {
+        match self.shown_mark.replace(mark) {
+            Some(earlier) if earlier != mark => Err("an operator was last shown another loss".into()),
+            _ => Ok(()),
+        }
     }
 
     /// An operator's word would otherwise stand until that station returned, and then waive a loss that nobody was shown.
@@ -146,13 +169,13 @@ impl Confirmation {
         }
     }
 
-    /// No operator can do without a station that is silent, since that would not shut earlier generations out.
+    /// No operator can do without the stations' grants, since only those shut earlier generations out.
     fn marks_agree(&self) -> bool {
         match self.marks {
             Marks::Held => true,
-            Marks::Unlisted | Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
+            Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
             Marks::Ahead(_) => self.waiver.is_some(),
-            Marks::Unread(_) => false,
+            Marks::Unlisted | Marks::Unread(_) => false,
         }
     }
 
@@ -190,6 +213,9 @@ impl Confirmation {
     }
 
     pub fn waive(&mut self, resume: Resume) -> Result<(), String> {
+        if self.marks == Marks::Unlisted {
+            return Err("its hosts know of no station, and one may know of a loss".into());
+        }
         if let Some(host) = self.rivals.running {
             return Err(format!(
                 "host {} is a member of a crew that holds more than the recovered log, and both would serve. \
@@ -207,7 +233,7 @@ impl Confirmation {
             Some((HostId(host), false)) => {
                 return Err(format!(
                     "host {host} knows of another recovery of the session that has served, and only a station's grant \
-                     can give that one up. Add a station to the site if it has none, and try again"
+                     can give that one up. Try again once its stations answer"
                 ));
             }
             None => {}
@@ -215,7 +241,7 @@ impl Confirmation {
         if let Some((applied, held)) = self.unwaived_service(Some(&resume)) {
             return Err(format!(
                 "the service has applied {applied} effects, which are not the {held} that the recovered log holds. \
-                 Carrying on would reuse their keys: save the session, close it by force, and restore it"
+                 Carrying on would reuse their numbers: save the session, close it by force, and restore it"
             ));
         }
         if let Some(client) = self.unbarred_objector(&resume) {
@@ -230,7 +256,7 @@ impl Confirmation {
                 .into());
         }
         self.check_all_are_read()?;
-        self.waiver = Some(resume);
+        self.waiver = Some(Resume { up_to: resume.up_to.or(self.highest_mark), ..resume });
         Ok(())
     }
 
@@ -254,7 +280,7 @@ impl Confirmation {
         }
         if let Some(seen) = effects.position.flatten()
             && self.dispute.service != Some((seen.effects, ledger.effects.last()))
-            && !ledger.accounts_for(seen)
+            && ledger.is_contradicted_by(seen)
         {
             self.dispute.service = Some((seen.effects, ledger.effects.last()));
         }
@@ -290,7 +316,7 @@ impl Confirmation {
         {
             return false;
         }
-        self.awaited_grants = stations.await_grants(ctx, self.reformed, self.rank, self.waiver.is_some());
+        self.awaited_grants = stations.await_grants(ctx, self.reformed, self.accepted_rank(), false);
         if !self.awaited_grants.is_empty() {
             return false;
         }
@@ -306,6 +332,11 @@ impl Confirmation {
         };
         self.is_concluded = does_without || !awaits_position;
         !self.is_concluded
+    }
+
+    /// Nothing is concluded until the next review.
+    pub fn put_off(&mut self) {
+        self.is_concluded = false;
     }
 
     fn is_unopposed(&self) -> bool {
@@ -325,17 +356,20 @@ impl Confirmation {
         })
     }
 
-    /// If an operator has done without the service, that may have applied effects which the log lacks. The app may make
-    /// those again, so they must get the keys that they had. The crew does not record which options the operator gave.
-    fn reuses_keys(&self) -> bool {
-        self.was_waived || self.waiver.as_ref().is_some_and(|it| it.without_service)
+    /// The stations have noted `lacked` effects beyond the log. They forget those once the loss is accepted.
+    pub fn count_lost_effects(&mut self, ledger: &Ledger, lacked: u64, position: Option<ServicePosition>) {
+        let lost = match position {
+            Some(position) if ledger.accounts_for(position) => 0,
+            _ => self.lost_effects.unwrap_or(0).max(ledger.lost_effects + lacked),
+        };
+        self.lost_effects = Some(lost).filter(|&lost| lost != ledger.lost_effects);
     }
 
     /// What the ledger must be told of the confirmation.
     pub fn into_notes(self) -> Vec<Note> {
-        let generation = (!self.reuses_keys()).then_some(Note::Generation(self.reformed));
+        let lost = self.lost_effects.map(Note::LostEffects);
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
-        barred.chain(generation).chain([Note::Vouched(self.reformed)]).collect()
+        barred.chain(lost).chain([Note::Vouched(self.reformed)]).collect()
     }
 
     fn clients_agree(&mut self, ctx: &mut Context, clients: &Clients, local_clients: &LocalClients) -> bool {
@@ -406,13 +440,13 @@ fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objec
 mod tests {
     use super::*;
     use crate::fixtures::{at, members, ms, recovered_crew, spec};
-    use crate::{Digest, ServicePosition, Step};
+    use crate::{Digest, Step};
 
     fn unopposed() -> Confirmation {
         let mut confirmation =
             Confirmation::of(&Ledger::default(), &recovered_crew(at(1, 5), 9), ms(0)).unwrap();
         confirmation.set_rivals(Rivals::default());
-        confirmation
+        Confirmation { marks: Marks::Missing, ..confirmation }
     }
 
     fn with_silent_host() -> Confirmation {
@@ -447,16 +481,6 @@ mod tests {
     }
 
     #[test]
-    fn a_source_that_inherits_an_accepted_loss_keeps_the_keys() {
-        let crew = recovered_crew(at(1, 5), 9);
-        let changes_keys = [crew.accepting_loss(), crew].map(|crew| {
-            let notes = Confirmation::of(&Ledger::default(), &crew, ms(0)).unwrap().into_notes();
-            notes.contains(&Note::Generation(Term(9)))
-        });
-        assert_eq!(changes_keys, [false, true]);
-    }
-
-    #[test]
     fn an_operator_can_do_without_a_service_unless_it_has_applied_more_than_the_log_holds() {
         let resume = Resume { accept_loss: true, without_service: true, ..Resume::default() };
         let may = |applied| {
@@ -488,14 +512,7 @@ mod tests {
             history.iter().for_each(|step| ledger.then(step.clone()));
             let seal = if is_sealed { seals.seal(client, Term(1)) } else { 0 };
             let hello = Hello { acknowledged: Seq(5), term: Term(1), seal, ..Hello::default() };
-            let local = LocalClient {
-                hello,
-                at: ms(0),
-                station: None,
-                answered: false,
-                warned: false,
-                complaint: None,
-            };
+            let local = LocalClient { hello, at: ms(0), answered: false, warned: false, complaint: None };
             let mut confirmation = unopposed();
             confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
             (confirmation.is_disputed(), confirmation.is_in_doubt())

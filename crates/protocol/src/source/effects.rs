@@ -24,6 +24,10 @@ pub(super) struct Effects {
     failures: Option<(Time, Time, Time)>,
     /// The service's position, once it has answered after a recovery.
     pub position: Option<Option<ServicePosition>>,
+    /// The term in which that was asked for.
+    asked_in: Term,
+    /// A position with another term, which may be a cache's. It stands unless one more request gets a position.
+    doubted: Option<ServicePosition>,
 }
 
 pub(super) enum Answered {
@@ -33,7 +37,15 @@ pub(super) enum Answered {
 
 impl Effects {
     pub fn after(answered: Seq) -> Self {
-        Self { answered, call_at: Time::ZERO, awaits_note: false, failures: None, position: None }
+        Self {
+            answered,
+            call_at: Time::ZERO,
+            awaits_note: false,
+            failures: None,
+            position: None,
+            asked_in: Term(0),
+            doubted: None,
+        }
     }
 
     pub fn is_calling(&self) -> bool {
@@ -71,15 +83,25 @@ impl Effects {
             && self.is_due(ctx)
             && let Some(effect) = committed.effect(number)
         {
-            let generation = committed.generations.of(number);
-            self.call(ctx, term, lease, Call::Effect { number, generation, effect });
+            let suffix = committed.key_forms.of(number).suffix(&effect);
+            self.call(ctx, term, lease, Call::Effect { number, suffix, effect });
         }
     }
 
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
         if self.position.is_none() && self.is_due(ctx) {
-            self.call(ctx, term, lease, Call::Position);
+            self.asked_in = term;
+            self.call(
+                ctx,
+                term,
+                lease,
+                if self.doubts_position() { Call::UncachedPosition } else { Call::Position },
+            );
         }
+    }
+
+    pub fn doubts_position(&self) -> bool {
+        self.position.is_none() && self.doubted.is_some()
     }
 
     fn is_due(&self, ctx: &mut Context) -> bool {
@@ -111,7 +133,13 @@ impl Effects {
                 body.truncate(MAX_PAYLOAD);
                 return Some(self.take(Rejected { is_cut: true, ..Rejected::whole(status, body) }));
             }
-            ServiceAnswer::Position(position) => self.position = Some(position),
+            ServiceAnswer::Position(Some(position))
+                if position.term != self.asked_in && self.doubted.is_none() =>
+            {
+                self.doubted = Some(position);
+            }
+            ServiceAnswer::Position(position) => self.position = Some(position.or(self.doubted)),
+            _ if self.doubts_position() => self.position = Some(self.doubted),
             _ => {}
         }
         None

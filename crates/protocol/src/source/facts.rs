@@ -55,7 +55,8 @@ impl Source {
         let lacking =
             self.stations.records().filter(|(_, record)| !record.is_some_and(|it| it.facts.include(&facts)));
         let lacking: Vec<_> = lacking.map(|(station, _)| station.number).collect();
-        let repeat_at = self.facts.reported_at + if is_awaited { REPEAT_AFTER } else { REMIND_AFTER };
+        let is_urgent = is_awaited || facts.end != End::Open;
+        let repeat_at = self.facts.reported_at + if is_urgent { REPEAT_AFTER } else { REMIND_AFTER };
         if lacking.is_empty() || (facts == self.facts.reported && !ctx.is_due(repeat_at)) {
             return;
         }

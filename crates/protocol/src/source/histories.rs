@@ -17,7 +17,7 @@ impl Source {
         if self.stations.refuse_confirmed_generation() {
             return granted.max(member.consensus.crew().reformed.next());
         }
-        if member.consensus.log().newest_crew().is_confirmed() || self.stations.records().next().is_none() {
+        if member.consensus.log().newest_crew().is_confirmed() {
             return granted;
         }
         let remembered = self.census.iter().flat_map(Census::evidence).map(|(_, it)| it.crew.confirmed);

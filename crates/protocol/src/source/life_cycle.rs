@@ -263,6 +263,13 @@ impl LifeCycle {
         Ok(())
     }
 
+    pub fn resume_without_event(&mut self) -> Result<(), String> {
+        let was_suspended = self.suspended;
+        self.resume(Resume::default())?;
+        self.notes.extend(was_suspended.then_some(Note::EventDropped));
+        Ok(())
+    }
+
     /// This and [`resume`](Self::resume) are decided in the order of the log, so only one of two rivals succeeds.
     pub fn log_owner(&mut self, owner: Owner, is_own: bool) -> Result<(), String> {
         // Members copy the owner into their tombstones as soon as they see the close.

@@ -30,8 +30,8 @@ pub(super) struct LoadMonitor {
     inherited_since: Option<Time>,
     /// The fewest inputs that the clients have had waiting, since they have had time to report their backlog.
     least_waiting: u64,
-    /// When the present span began, and the longest that the queue has been in it.
-    span: Option<(Time, usize)>,
+    /// When the present span began, how many inputs clients then had waiting, and the longest that the queue has been in it.
+    span: Option<(Time, u64, usize)>,
     saturated: bool,
     catching_up_until: Time,
 }
@@ -61,12 +61,13 @@ impl LoadMonitor {
         match backlog {
             None => (self.span, self.saturated) = (None, false),
             Some(queued) => {
-                let (since, longest) = self.span.get_or_insert((now, queued));
+                let (since, were_waiting, longest) = self.span.get_or_insert((now, waiting, queued));
                 *longest = queued.max(*longest);
                 if now.since(*since) >= SPAN {
-                    // Back-pressure makes a full queue rise and fall a little.
-                    self.saturated = queued * 10 > *longest * 9 && self.inherited_since.is_none();
-                    self.span = Some((now, queued));
+                    // Back-pressure makes a full queue rise and fall, and by more on a longer round trip.
+                    let is_shrinking = queued * 10 <= *longest * 9 && waiting - waiting / 10 <= *were_waiting;
+                    self.saturated = !is_shrinking && self.inherited_since.is_none();
+                    self.span = Some((now, waiting, queued));
                 }
                 self.catching_up_until = now + RATES_SETTLE_AFTER;
             }

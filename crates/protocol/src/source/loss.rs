@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use super::Source;
 use super::rivals::Rivals;
+use crate::Time;
 use crate::context::Context;
 use crate::member::Member;
-use crate::wire::{HostMessage, Reason, Refusal};
-use crate::{Ending, Time};
+use crate::wire::{FEW_DISKS, HostMessage, Reason, Refusal};
 
-/// Clients give up for good. By then each base has been read several times, and any former member has called.
+/// By then each base has been read several times, and any former member has called.
 const LOST_AFTER: Duration = Duration::from_secs(5);
 
 impl Source {
@@ -31,14 +31,15 @@ impl Source {
         self.stateless_since = is_stateless.then(|| self.stateless_since.unwrap_or(ctx.now));
     }
 
-    /// A client that another source serves has shown this crew to be a stale one.
+    /// The refusal can reopen, since a base may yet be read. A client that another source serves has shown this crew to be
+    /// a stale one.
     pub(super) fn refuse_if_lost(&self, ctx: &mut Context, member: &Member) {
         if !self.is_lost(ctx.now) {
             return;
         }
         for (&client, it) in member.local_clients().iter().filter(|(_, it)| it.hello.unserved) {
             let refusal =
-                Refusal { reason: Reason::Ended(Ending::Lost), saved_through: it.hello.acknowledged };
+                Refusal { reason: Reason::Suspended(FEW_DISKS.into()), saved_through: it.hello.acknowledged };
             ctx.reply(client, HostMessage::Refused { term: self.term, holder: it.hello.holder, refusal });
         }
     }

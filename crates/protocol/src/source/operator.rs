@@ -9,7 +9,7 @@ use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Hello, Request, Resume, Role, State};
 use crate::{
-    ClientId, Closure, HostId, Index, Owner, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
+    ClientId, Closure, HostId, Index, Owner, Rank, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
 };
 
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
@@ -60,10 +60,14 @@ impl Source {
         Ok(())
     }
 
+    pub fn resume_without_event(&mut self) -> Result<(), String> {
+        self.pipeline.as_mut().ok_or(STILL_LOADING)?.life_cycle.resume_without_event()
+    }
+
     /// Does nothing while the pipeline is not open, since the operator asks until the owner is committed.
     pub fn log_owner(&mut self, session: SessionId, owner: Owner) -> Result<(), String> {
         // The next owner can be recorded only in tombstones, and the state is not served until it is.
-        if self.ended_at.is_some() {
+        if self.lingering.is_some() {
             self.lingers = false;
         }
         self.pipeline
@@ -175,6 +179,11 @@ impl Source {
     pub fn seed_mark(&mut self) -> Result<(), String> {
         let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
         pipeline.life_cycle.confirmation.as_mut().map_or(Ok(()), Confirmation::seed_mark)
+    }
+
+    pub fn show_loss(&mut self, mark: Rank) -> Result<(), String> {
+        let confirmation = self.pipeline.as_mut().and_then(|it| it.life_cycle.confirmation.as_mut());
+        confirmation.map_or(Ok(()), |it| it.show_loss(mark))
     }
 
     pub fn role(&self, now: Time) -> Role {

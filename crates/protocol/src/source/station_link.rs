@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::wire::{HostRequest, PeerBody, ToStation};
-use crate::{Action, HostId, Rank, StationId, StationRecord, Time};
+use crate::wire::{HostRequest, PeerBody, StartId, StationReport, ToStation};
+use crate::{Action, HostId, Rank, Seq, StationId, StationRecord, Time};
 
 /// After this long without an answer, the next host in range is tried as a relay.
 const RELAY_AFTER: Duration = Duration::from_millis(50);
@@ -13,10 +13,19 @@ pub(super) struct StationLink {
     pub id: StationId,
     /// As of its last answer.
     pub record: Option<StationRecord>,
+    pub start: StartId,
+    pub refuses_refills: bool,
+    /// The last [`HostRequest::Check`] that it has answered.
+    pub check: Option<u64>,
     /// The highest mark in any answer. The last may be from another process with its credential, which knows less.
     pub highest_mark: Option<Rank>,
     /// See [`Crew::has_lost_mark`](crate::Crew::has_lost_mark).
     pub shows_loss: bool,
+    /// How far it has noted this source's generation.
+    pub noted: Option<Rank>,
+    pub noted_effects: Seq,
+    /// Nothing waits for it until it notes again.
+    pub is_late: bool,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
     pub answered_at: Option<Time>,
@@ -35,8 +44,14 @@ impl StationLink {
         Self {
             id,
             record: None,
+            start: StartId::default(),
+            refuses_refills: false,
+            check: None,
             highest_mark: None,
             shows_loss: false,
+            noted: None,
+            noted_effects: Seq(0),
+            is_late: false,
             asked_at: None,
             answered_at: None,
             needs_refill_since: None,
@@ -61,11 +76,19 @@ impl StationLink {
         self.asked_at = Some(ctx.now);
     }
 
-    pub fn on_answer(&mut self, now: Time, record: StationRecord, relay: Option<HostId>) {
+    pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
+        let StationReport { record, start, refuses_refills, check } = report;
+        (self.start, self.refuses_refills, self.check) = (start, refuses_refills, check.or(self.check));
         self.answered_at = Some(now);
         self.needs_refill_since = (!record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
         self.highest_mark = self.highest_mark.max(record.mark);
         (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
+    }
+
+    pub fn on_note(&mut self, record: &StationRecord) {
+        self.noted = self.noted.max(record.mark);
+        self.noted_effects = self.noted_effects.max(record.last_effect);
+        self.is_late = false;
     }
 
     /// For how long it has been unable to note.

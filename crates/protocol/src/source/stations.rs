@@ -1,15 +1,19 @@
 //! What a source asks of its site's stations: to note its commits, or to grant its recovery.
 
+mod noting;
 mod refill;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::noting::Noting;
 use super::station_link::StationLink;
 use crate::context::Context;
 use crate::member::{Consensus, Member};
-use crate::wire::HostRequest;
-use crate::{HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time};
+use crate::wire::{HostRequest, StationReport};
+use crate::{
+    Digest, End, Facts, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time,
+};
 
 /// Every station is sent a note this often, whether or not anything waits for it.
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -25,8 +29,6 @@ pub(super) struct Stations {
     links: BTreeMap<u32, StationLink>,
     /// See [`StationRecord::is_relied_on`].
     relied_on: BTreeSet<u32>,
-    /// The site has never had a station. One whose stations are all revoked shows nothing, since they may have had a close.
-    has_never_had_any: bool,
     /// The other hosts that are in range, and so can relay.
     pub in_range: Vec<HostId>,
     /// Where the log ended when this term began. An earlier commit is no mark, since a dead log that lacks it can have a
@@ -38,26 +40,12 @@ pub(super) struct Stations {
     committed_effects: Seq,
     ranks: Noting<Option<Rank>>,
     effects: Noting<Seq>,
-    /// The stations that may have started afresh.
-    prompted: BTreeSet<u32>,
-}
-
-/// How far something has been noted, how far that is waited for, and how far every station has been asked.
-#[derive(Default)]
-struct Noting<T> {
-    noted: T,
-    wanted: T,
-    sent: T,
-}
-
-impl<T: Ord + Copy> Noting<T> {
-    fn is_awaited(&self) -> bool {
-        self.wanted > self.noted
-    }
-
-    fn is_unsent(&self) -> bool {
-        self.wanted > self.noted.max(self.sent)
-    }
+    /// The last effect that was noted before another session took the state. A recovery since then gets no note of its own.
+    effects_before_takeover: Seq,
+    /// Some station has recorded a forced close, or another owner.
+    is_shut_out: bool,
+    /// The number in the last [`HostRequest::Check`] that was sent.
+    check: Option<u64>,
 }
 
 /// What the stations say of a recovered log.
@@ -85,14 +73,15 @@ impl Stations {
             site,
             links: BTreeMap::new(),
             relied_on: founding.collect(),
-            has_never_had_any: false,
             in_range: Vec::new(),
             inherited: consensus.end().index - 1,
             committed: None,
             committed_effects: Seq(0),
             ranks: Noting::default(),
             effects: Noting::default(),
-            prompted: BTreeSet::new(),
+            effects_before_takeover: Seq(0),
+            is_shut_out: false,
+            check: None,
         };
         stations.follow_list(ctx);
         stations
@@ -106,17 +95,24 @@ impl Stations {
         let (crew, end) = (consensus.crew(), consensus.committed_position());
         let may_note = crew.is_confirmed() && end.index >= self.inherited && end > consensus.spec.start();
         self.committed = may_note.then_some(Rank { generation: crew.confirmed, end });
+        // Turns and a creation wait for the first note, even with no client.
+        self.ranks.wanted = self.ranks.wanted.or(self.committed);
         for link in self.links.values_mut() {
             let marks = [link.highest_mark, link.record.as_ref().and_then(|it| it.mark)];
             link.shows_loss = marks.into_iter().flatten().any(|mark| crew.has_lost_mark(mark));
         }
+        let frozen = self.records().filter_map(|(_, record)| record).filter(|it| {
+            let is_held = it.mark.is_some_and(|mark| crew.holds_earlier_mark(mark));
+            may_note && is_held && it.facts.is_taken_from(ctx.session) && it.facts.end != End::Discarded
+        });
+        self.effects_before_takeover = frozen.map(|it| it.last_effect).max().unwrap_or_default();
+        self.count_notes(ctx.now);
     }
 
     fn follow_list(&mut self, ctx: &Context) {
         let list = &ctx.host.stations;
         list.at(self.site).for_each(|number| self.add(number));
         self.links.retain(|_, link| !list.revoked.contains(&link.id));
-        self.has_never_had_any = self.links.is_empty() && !list.revoked.iter().any(|it| it.site == self.site);
         // Every earlier station has been revoked, so none is left to list this one.
         self.relied_on.extend(self.links.keys().next());
     }
@@ -125,25 +121,28 @@ impl Stations {
         self.links.entry(number).or_insert_with(|| StationLink::new(StationId { site: self.site, number }));
     }
 
+    /// `heard` is all that any station has said in this term.
     pub fn on_answer(
         &mut self,
         ctx: &Context,
         from: StationId,
-        record: StationRecord,
+        report: StationReport,
         relay: Option<HostId>,
+        heard: &Facts,
     ) {
         let Some(link) = self.links.get_mut(&from.number).filter(|link| link.id == from) else { return };
-        link.on_answer(ctx.now, record.clone(), relay);
+        let record = report.record.clone();
+        link.on_answer(ctx.now, report, relay);
         if record.is_relied_on {
             self.relied_on.extend(record.stations.iter().chain([&from.number]));
         }
-        if self
-            .committed
-            .is_some_and(|it| record.covers(Rank { generation: it.generation, end: Position::GENESIS }))
-        {
-            self.ranks.noted = self.ranks.noted.max(record.mark);
-            self.effects.noted = self.effects.noted.max(record.last_effect);
+        let first = self.committed.map(|it| Rank { generation: it.generation, end: Position::GENESIS });
+        // A close is shown by a commit after it, so this makes it wait for the same stations.
+        let lacks_close = record.facts.end == End::Open && heard.end != End::Open;
+        if first.is_some_and(|it| record.covers(it)) && !lacks_close {
+            link.on_note(&record);
         }
+        self.is_shut_out = heard.shut_out(ctx.session);
         record.stations.into_iter().for_each(|number| self.add(number));
         self.follow_list(ctx);
     }
@@ -168,7 +167,7 @@ impl Stations {
     }
 
     pub fn is_noted(&self, rank: Rank) -> bool {
-        self.has_never_had_any || self.ranks.noted >= Some(rank)
+        self.ranks.noted >= Some(rank)
     }
 
     /// Whether anything at all has been noted in this term.
@@ -179,19 +178,11 @@ impl Stations {
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
-        self.has_never_had_any || self.effects.noted >= effect
-    }
-
-    /// A station passes nothing on until it has a mark, so one that has lost its own must not wait for the next second.
-    pub fn prompt(&mut self, station: StationId) {
-        self.prompted.extend(self.lists(station).then_some(station.number));
+        self.effects.noted.max(self.effects_before_takeover) >= effect
     }
 
     /// All of them, if none is answering. Nothing is then shown.
     pub fn all_silent(&self, now: Time) -> Option<Vec<StationId>> {
-        if self.has_never_had_any {
-            return None;
-        }
         let useful = self.links.values().filter(|link| self.relied_on.contains(&link.id.number));
         useful.map(|link| (link.useless_for(now) > SILENT_AFTER).then_some(link.id)).collect()
     }
@@ -232,7 +223,8 @@ impl Stations {
         let is_unanswered = self.links.values().all(|link| !link.unanswered_for(ctx.now).is_zero());
         let mut due = Vec::new();
         for (&number, link) in &self.links {
-            let is_untold = |it: &StationRecord| self.relied_on.contains(&number) && !it.is_relied_on;
+            let is_untold =
+                |it: &StationRecord| self.relied_on.contains(&number) && it.is_whole() && !it.is_relied_on;
             let is_urgent = match (&link.record, self.committed) {
                 (None, _) if self.ranks.noted.is_none() => true,
                 (_, None) => false,
@@ -240,9 +232,8 @@ impl Stations {
                     is_awaited
                         || is_unanswered
                         || self.late_grant(link).is_some()
-                        || link.needs_refill_since.is_some()
+                        || (link.needs_refill_since.is_some() && !link.refuses_refills)
                         || self.holds_up_a_refill(link)
-                        || self.prompted.contains(&number)
                         || record.as_ref().is_some_and(is_untold)
                 }
             };
@@ -264,10 +255,10 @@ impl Stations {
             let request = self.committed.map_or(HostRequest::Read, |rank| HostRequest::Note {
                 rank,
                 last_effect: self.committed_effects,
+                known: self.links.keys().copied().collect(),
                 stations: self.list_for(number),
                 is_relied_on: self.relied_on.contains(&number),
             });
-            self.prompted.remove(&number);
             self.send(ctx, number, request);
         }
         if is_new {
@@ -320,6 +311,22 @@ impl Stations {
                 if link.asked_at.is_none_or(|at| ctx.is_due(at + REPEAT_AFTER)) {
                     link.send(ctx, HostRequest::Grant { generation, rank, accepts_loss }, &self.in_range);
                 }
+            }
+        }
+        if awaited.is_empty() { self.await_checks(ctx, generation) } else { awaited }
+    }
+
+    /// A station that restarts on an old disk copies the others' grants, which they may not have had then. So once all
+    /// have granted, each confirms that it has not restarted since it did. Returns those that have yet to.
+    fn await_checks(&mut self, ctx: &mut Context, generation: Term) -> Vec<StationId> {
+        let starts = self.links.values().map(|link| link.start.0.to_le_bytes());
+        let check = starts.fold(Digest(generation.0), |digest, start| digest.chain(&start)).0;
+        let is_new = self.check.replace(check) != Some(check);
+        let mut awaited = Vec::new();
+        for link in self.links.values_mut().filter(|link| link.check != Some(check)) {
+            awaited.push(link.id);
+            if is_new || link.asked_at.is_none_or(|at| ctx.is_due(at + REPEAT_AFTER)) {
+                link.send(ctx, HostRequest::Check(check), &self.in_range);
             }
         }
         awaited

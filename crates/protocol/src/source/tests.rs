@@ -47,14 +47,8 @@ impl Harness {
 
     fn beside_one_that_keeps_up() -> Self {
         let (mut this, keeps_up) = (Self::connected(), ClientId(2));
-        let local_client = LocalClient {
-            hello: hello(),
-            at: ms(0),
-            station: None,
-            answered: false,
-            warned: false,
-            complaint: None,
-        };
+        let local_client =
+            LocalClient { hello: hello(), at: ms(0), answered: false, warned: false, complaint: None };
         this.local_clients.insert(keeps_up, local_client);
         this.serve();
         this.ledger.then(Step::Joined(keeps_up));
@@ -89,14 +83,7 @@ impl Harness {
     fn on_hello(&mut self, hello: Hello) -> Vec<Emit> {
         self.local_clients.insert(
             CLIENT,
-            LocalClient {
-                hello,
-                at: ms(self.now),
-                station: None,
-                answered: false,
-                warned: false,
-                complaint: None,
-            },
+            LocalClient { hello, at: ms(self.now), answered: false, warned: false, complaint: None },
         );
         self.serve()
     }
@@ -445,6 +432,16 @@ fn inputs_that_were_not_run_are_handed_on_under_their_own_numbers() {
         (inputs.holder, inputs.first, &inputs.payloads[..]),
         (HOLDER, Seq(2), &["b", "c"].map(Bytes::from)[..])
     );
+}
+
+/// Answers pile up while the app is in a long turn, or is suspended.
+#[test]
+fn answers_count_towards_the_size_of_a_batch() {
+    let mut connections = Connections::default();
+    for effect in (1..=256).map(Seq) {
+        connections.push(crate::Event::Answer { effect, status: 200, body: vec![0; 40_000].into() });
+    }
+    assert_eq!(super::batch::take_events(&mut connections, ms(0), 100, 64 << 10).0.len(), 2);
 }
 
 /// A call that an earlier pipeline of this term made can be answered at any time.

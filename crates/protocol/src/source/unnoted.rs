@@ -1,4 +1,4 @@
-//! Note, then show: what a source holds back until a station has noted the commit that it comes from.
+//! Note, then show: what a source holds back until the stations have noted the commit that it comes from.
 //!
 //! A fence leaves a round trip's worth of messages held. The successor's own cover them, but wait for a new note, which
 //! would add that round trip to the pause. So it is given the held ones and the stations' answers, and sends each in its
@@ -73,11 +73,7 @@ impl Unnoted {
             if let Shown::Emit(emit) = &message {
                 self.reports.on_made(client, emit);
             }
-            let station = clients.get(&client).and_then(|it| it.station);
-            if station.is_some_and(|it| stations.lists(it)) && !stations.is_noted(rank) {
-                self.reports.retain(|it| it != client);
-                ctx.reply(client, HostMessage::ToNote { rank, message });
-            } else if stations.await_note(rank) {
+            if stations.await_note(rank) {
                 self.send(ctx, client, message);
             } else {
                 self.messages.push_back((Held { rank, since: now }, client, message));
@@ -151,6 +147,10 @@ impl Source {
         me: MemberId,
         to: MemberId,
     ) {
+        let late = self.stations.late();
+        if !late.is_empty() {
+            ctx.tell(me, to, MemberMessage::LateStations(late));
+        }
         let held = self.unnoted.take_emits(ctx.now);
         if !held.is_empty() {
             ctx.tell(me, to, MemberMessage::Unnoted(held));

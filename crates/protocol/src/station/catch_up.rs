@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Station, StationAction};
-use crate::wire::{self, FromStation, PeerStationMessage};
+use crate::wire::{self, FromStation, PeerStationMessage, StartId};
 use crate::{SessionId, Ticket};
 
 /// A page must fit a datagram.
@@ -14,96 +14,171 @@ const PAGE_BYTES: usize = 900;
 
 #[derive(Default)]
 pub(super) struct Site {
+    own: Option<u32>,
     /// The numbers of its stations.
     pub listed: BTreeSet<u32>,
-    /// Where the copying of each other station's records goes on. `None` once it has ended.
-    next: BTreeMap<u32, Option<SessionId>>,
-    /// It has copied all the records of some station, or has been its site's only one.
-    is_current: bool,
-    /// Until then, the sessions that are new, or whose records have been copied ahead of their turn.
-    current: BTreeSet<SessionId>,
-    is_listed: bool,
+    revoked: BTreeSet<u32>,
+    /// By the other station's number. `None` once that copying has ended.
+    copyings: BTreeMap<u32, Option<Copying>>,
+    /// The stations whose records this one has copied since it started, from them or from one that had copied them.
+    copied: BTreeSet<u32>,
+    /// The same for sessions that are new, or whose records have been copied ahead of their turn.
+    copied_for: BTreeMap<SessionId, BTreeSet<u32>>,
+    /// The starts in which other stations have last asked this one.
+    starts: BTreeMap<u32, StartId>,
     /// The write that has the last page which was copied.
     last_write: Option<Ticket>,
 }
 
+#[derive(Default)]
+struct Copying {
+    next: SessionId,
+    /// The stations that all of its pages so far have included.
+    includes: Option<BTreeSet<u32>>,
+}
+
 impl Site {
-    /// The copying begins again at any change. A new station runs before it is listed, and is told nothing meanwhile.
-    pub fn follow_list(&mut self, own: u32, listed: BTreeSet<u32>) {
-        if listed != self.listed {
-            let others = listed.iter().filter(|&&number| number != own);
-            self.next = others.map(|&number| (number, Some(SessionId::default()))).collect();
-            self.is_listed = listed.contains(&own);
-            self.is_current |= self.is_listed && self.next.is_empty();
-            self.listed = listed;
+    pub fn follow_list(&mut self, own: u32, listed: BTreeSet<u32>, revoked: BTreeSet<u32>) {
+        // Another station may have copied the revoked one only since it was copied itself.
+        if self.lacking(&revoked).next().is_some() {
+            (self.copyings, self.copied, self.copied_for) = Default::default();
+        }
+        self.copyings.retain(|other, _| !revoked.contains(other));
+        (self.own, self.revoked) = (Some(own), revoked);
+        listed.iter().for_each(|&other| self.begin_copying(other));
+        self.listed = listed;
+    }
+
+    pub fn begin_copying(&mut self, other: u32) {
+        if self.is_other(other) {
+            self.copyings.entry(other).or_insert_with(|| Some(Copying::default()));
         }
     }
 
     /// Nothing can have been forgotten of a session that is only now being founded.
     pub fn begin(&mut self, session: SessionId) {
-        self.current.extend((!self.is_current).then_some(session));
+        if !self.is_current() {
+            self.copied_for.insert(session, self.listed.clone());
+        }
     }
 
-    /// A station cannot tell that its disk has not been put back to before a close. So it notes nothing of a session
-    /// until it has another station's record too.
-    pub fn is_current(&self, session: SessionId) -> bool {
-        self.is_current || self.next.is_empty() || self.current.contains(&session)
+    /// A station cannot tell that its disk has not been put back to before a close, or to before another station was
+    /// added. So it notes nothing unless it has copied the records of every station that it has heard of.
+    pub fn is_current(&self) -> bool {
+        self.lacking(&self.listed).next().is_none()
+    }
+
+    /// The same for one session, whose source knows of these stations.
+    pub fn is_current_for(&self, session: SessionId, known: &BTreeSet<u32>) -> bool {
+        let mut lacking = self.lacking(&self.listed).chain(self.lacking(known));
+        lacking.all(|other| self.copied_for.get(&session).is_some_and(|it| it.contains(&other)))
+    }
+
+    fn lacking(&self, stations: &BTreeSet<u32>) -> impl Iterator<Item = u32> {
+        stations.iter().copied().filter(|&it| self.is_other(it) && !self.copied.contains(&it))
+    }
+
+    fn is_other(&self, number: u32) -> bool {
+        self.own.is_some_and(|own| own != number) && !self.revoked.contains(&number)
+    }
+
+    fn is_listed(&self) -> bool {
+        self.own.is_some_and(|own| self.listed.contains(&own))
     }
 }
 
 impl<P: Clone> Station<P> {
-    /// Whether this station is listed, and has since copied all the records of the one with this number.
+    /// Whether its disk has all that the station with this number has had to record.
     pub fn has_copied(&self, other: u32) -> bool {
-        let is_synced = self.awaited.values().all(|&ticket| Some(ticket) > self.site.last_write);
-        self.site.is_listed && self.site.next.get(&other) == Some(&None) && is_synced
+        let is_synced = self.unsynced.front().is_none_or(|&(ticket, _)| Some(ticket) > self.site.last_write);
+        self.site.copied.contains(&other) && is_synced && self.is_initialized()
     }
 
     /// Any host may be cut off from the other station, so all are tried. The copying goes on through the fastest.
     pub(super) fn ask_other_stations(&mut self, through: &P) {
-        for (other, next) in self.site.next.clone() {
-            next.into_iter()
-                .for_each(|from| self.tell(through.clone(), other, PeerStationMessage::Ask(from)));
+        for other in Vec::from_iter(self.site.copyings.keys().copied()) {
+            self.ask_for_next_page(through.clone(), other);
         }
     }
 
     /// A host waits for this session's record, and copying all that come before it could take minutes.
     pub(super) fn ask_other_stations_about(&mut self, session: SessionId, through: &P) {
-        for other in Vec::from_iter(self.site.next.keys().copied()) {
-            self.tell(through.clone(), other, PeerStationMessage::Ask(session));
+        for other in Vec::from_iter(self.site.copyings.keys().copied()) {
+            self.tell(through.clone(), other, PeerStationMessage::Ask(session, self.start));
+        }
+    }
+
+    fn ask_for_next_page(&mut self, through: P, other: u32) {
+        if let Some(Some(copying)) = self.site.copyings.get(&other) {
+            self.tell(through, other, PeerStationMessage::Ask(copying.next, self.start));
         }
     }
 
     pub(super) fn on_catch_up(&mut self, through: P, other: u32, message: PeerStationMessage) {
-        let (from, records, next) = match message {
-            PeerStationMessage::Ask(from) => return self.tell(through, other, self.page(from)),
-            PeerStationMessage::Page { from, records, next } => (from, records, next),
+        let (includes, from, records, next) = match message {
+            PeerStationMessage::Ask(from, start) => {
+                // A new station runs before it is listed. Copying it now keeps this one current once it is.
+                self.site.begin_copying(other);
+                if self.site.starts.insert(other, start) != Some(start) {
+                    self.ask_for_next_page(through.clone(), other);
+                }
+                return self.tell(through, other, self.page(from, start));
+            }
+            // Until it is listed, a station is told of no close, so what it copied would not stay complete.
+            PeerStationMessage::Page { start, .. } if start != self.start || !self.site.is_listed() => return,
+            // A new site's stations, and one that is being added, have had no other disk.
+            PeerStationMessage::Page { is_initialized: false, .. }
+                if self.is_initialized() && self.site.listed.contains(&other) =>
+            {
+                return;
+            }
+            PeerStationMessage::Page { includes, from, records, next, .. } => (includes, from, records, next),
         };
-        let is_in_turn = self.site.next.get(&other) == Some(&Some(from));
-        if is_in_turn || (!self.site.is_current && self.site.current.insert(from)) {
-            for (session, copied) in records {
-                self.update(session, |record| record.merge(session, copied));
-            }
+        for (session, copied) in records {
+            self.update(session, |record| record.merge(session, copied));
         }
-        if is_in_turn {
-            self.site.next.insert(other, next);
-            self.site.last_write = Some(self.ticket);
+        let site = &mut self.site;
+        let has_more = site.lacking(&includes).next().is_some();
+        if has_more {
+            site.copied_for.entry(from).or_default().extend(&includes);
+        }
+        let Some(copying) = site.copyings.get_mut(&other) else { return };
+        if let Some(earlier) = copying.take_if(|it| it.next == from) {
+            let includes = earlier.includes.map(|it| &it & &includes).unwrap_or(includes);
+            site.last_write = Some(self.ticket);
             match next {
-                Some(next) => self.tell(through, other, PeerStationMessage::Ask(next)),
-                None => (self.site.is_current, self.site.current) = (true, BTreeSet::new()),
+                Some(next) => *copying = Some(Copying { next, includes: Some(includes) }),
+                None => site.copied.extend(includes),
             }
+            if site.is_current() {
+                site.copied_for.clear();
+            }
+            self.ask_for_next_page(through, other);
+        } else if has_more {
+            // The other station has caught up with a third since it was copied.
+            copying.get_or_insert_default();
         }
     }
 
-    fn page(&self, from: SessionId) -> PeerStationMessage {
-        let (mut records, mut bytes) = (Vec::new(), 0);
+    fn page(&self, from: SessionId, start: StartId) -> PeerStationMessage {
+        let (mut records, mut bytes, mut next) = (Vec::new(), 0, None);
         for (&session, record) in self.records.range(from..) {
             bytes += wire::encode(&(session, record)).len();
             if bytes > PAGE_BYTES && !records.is_empty() {
-                return PeerStationMessage::Page { from, records, next: Some(session) };
+                next = Some(session);
+                break;
             }
             records.push((session, record.clone()));
         }
-        PeerStationMessage::Page { from, records, next: None }
+        let includes = self.site.copied.iter().copied().chain(self.site.own).collect();
+        PeerStationMessage::Page {
+            start,
+            includes,
+            is_initialized: self.is_initialized(),
+            from,
+            records,
+            next,
+        }
     }
 
     fn tell(&mut self, through: P, other: u32, message: PeerStationMessage) {

@@ -44,22 +44,21 @@ fn nothing() -> Holdings {
 
 #[test]
 fn a_name_is_synced_before_the_answer_and_the_second_to_announce_it_sees_the_first() {
-    let mut station = Station::new([]);
+    let mut station = Station::new(StartId(1), []);
     for (session, namesakes) in [(SESSION, 1), (OTHER, 2)] {
         let request = StationRequest::Announce(session, Facts::of_spec(&spec()).into());
         assert_eq!(answers(&mut station, StationInput::Operator { from: (), request }), None);
         let synced = StationInput::Synced(Ticket(station.ticket.0 - 1));
         assert_eq!(answers(&mut station, synced).unwrap().records.len(), namesakes);
     }
-    list(&mut station, nothing());
-    assert_eq!(coverage(&mut station), Coverage::Whole);
 }
 
 #[test]
 fn a_first_note_can_be_refused_only_until_it_has_come() {
     let rank = |index| Rank { generation: Term(0), end: at(1, index) };
     for mark in [None, Some(rank(1))] {
-        let mut station = Station::new([(SESSION, StationRecord { mark, ..StationRecord::default() })]);
+        let mut station =
+            Station::new(StartId(1), [(SESSION, StationRecord { mark, ..StationRecord::default() })]);
         let request = StationRequest::RefuseFirstNote(SESSION);
         let answer = answers(&mut station, StationInput::Operator { from: (), request });
         assert_eq!(answer.is_some(), mark.is_some(), "a refusal must be synced before it is answered");
@@ -68,15 +67,16 @@ fn a_first_note_can_be_refused_only_until_it_has_come() {
 }
 
 #[test]
-fn a_station_vouches_only_for_the_hosts_that_have_refilled_it_once_there_is_any_sign_of_an_earlier_session() {
+fn a_station_vouches_only_for_the_hosts_that_have_refilled_it() {
     let facts = Facts::of_spec(&spec());
     let stored = Some((SESSION, StationRecord { facts: facts.clone(), ..StationRecord::default() }));
     for (disk, holdings) in [
+        (None, nothing()),
         (stored, nothing()),
         (None, Holdings { sample: Some(SESSION), ..nothing() }),
         (None, Holdings { sessions: vec![(SESSION, Remains::Log(facts, None))], ..nothing() }),
     ] {
-        let mut station = Station::new(disk);
+        let mut station = Station::new(StartId(1), disk);
         assert_eq!(coverage(&mut station), Coverage::Of([].into()));
         list(&mut station, Holdings { next: Some(OTHER), ..holdings });
         assert_eq!(coverage(&mut station), Coverage::Of([].into()));
@@ -113,7 +113,7 @@ fn record(session: SessionId, facts: Facts) -> StationInput<()> {
 
 #[test]
 fn an_operators_answer_waits_for_the_last_write_that_it_shows() {
-    let mut station = Station::new([]);
+    let mut station = Station::new(StartId(1), []);
     let tickets = [SESSION, OTHER].map(|session| {
         let ticket = station.ticket;
         assert_eq!(answers(&mut station, record(session, Facts::of_spec(&spec()))), None);
@@ -125,14 +125,53 @@ fn an_operators_answer_waits_for_the_last_write_that_it_shows() {
 
 #[test]
 fn a_site_is_new_only_once_every_host_in_reach_has_listed_its_sessions_from_the_start() {
-    let (mut station, second) = (Station::new([]), ProcessId { host: HostId(1), ..HOST });
+    let (mut station, second) = (Station::new(StartId(1), []), ProcessId { host: HostId(1), ..HOST });
+    station.handle(ms(0), StationInput::Initialization(Initialization::None));
+    station.handle(ms(0), StationInput::Site { own: 1, listed: [1].into(), revoked: [].into() });
     station.handle(ms(0), StationInput::InReach(vec![(HOST, ()), (second, ())]));
+    announce(&mut station);
     list(&mut station, nothing());
     // It answers a poll from before the station restarted.
     list(&mut station, Holdings { from: second, listed_from: Some(OTHER), ..nothing() });
     assert_eq!(coverage(&mut station), Coverage::Of([HOST].into()));
+    assert_eq!(station.initialization(), Initialization::None);
     list(&mut station, Holdings { from: second, ..nothing() });
-    assert_eq!(coverage(&mut station), Coverage::Whole);
+    assert_eq!(station.initialization(), Initialization::Done);
+    assert_eq!(coverage(&mut station), Coverage::Of([HOST, second].into()));
+}
+
+fn announce(station: &mut Station<()>) {
+    let request = StationRequest::Announce(SESSION, Facts::of_spec(&spec()).into());
+    answers(station, StationInput::Operator { from: (), request });
+    answers(station, StationInput::Synced(station.ticket));
+}
+
+#[test]
+fn a_site_is_not_new_before_an_announcement_beside_a_silent_station_or_after_any_sign_of_an_earlier_session()
+{
+    let log = vec![(OTHER, Remains::Log(Facts::of_spec(&spec()), None))];
+    for (is_announced, stations, holdings, is_new) in [
+        (true, 1, nothing(), true),
+        (false, 1, nothing(), false),
+        (true, 2, nothing(), false),
+        (true, 1, Holdings { sample: Some(OTHER), ..nothing() }, false),
+        (true, 1, Holdings { sessions: log, ..nothing() }, false),
+    ] {
+        let mut station = Station::new(StartId(1), []);
+        station.handle(ms(0), StationInput::Initialization(Initialization::None));
+        station.handle(
+            ms(0),
+            StationInput::Site { own: 1, listed: (1..=stations).collect(), revoked: [].into() },
+        );
+        station.handle(ms(0), StationInput::InReach(vec![(HOST, ())]));
+        list(&mut station, holdings);
+        if is_announced {
+            announce(&mut station);
+        }
+        assert_eq!(station.initialization() == Initialization::Done, is_new);
+        station.handle(ms(0), StationInput::Initialization(Initialization::OfNewSite));
+        assert_eq!(coverage(&mut station) == Coverage::Whole, is_new || !is_announced);
+    }
 }
 
 fn poll_of(station: &mut Station<()>, now: u64, host: ProcessId) -> Poll {
@@ -146,7 +185,8 @@ fn poll_of(station: &mut Station<()>, now: u64, host: ProcessId) -> Poll {
 #[test]
 fn a_session_is_called_missing_only_after_four_seconds_and_once_every_known_voter_lacks_it() {
     let is_missing = |facts, lacking: u32, now| {
-        let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })]);
+        let mut station =
+            Station::new(StartId(1), [(SESSION, StationRecord { facts, ..StationRecord::default() })]);
         poll_of(&mut station, 0, HOST);
         for from in (0..lacking).map(|host| ProcessId { host: HostId(host), ..HOST }) {
             list(&mut station, Holdings { from, sessions: vec![(SESSION, Remains::Nothing)], ..nothing() });
@@ -161,7 +201,7 @@ fn a_session_is_called_missing_only_after_four_seconds_and_once_every_known_vote
 
 #[test]
 fn hosts_hear_of_a_forced_close_only_once_it_is_synced() {
-    let mut station = Station::new([]);
+    let mut station = Station::new(StartId(1), []);
     station.handle(ms(0), record(SESSION, Facts { end: End::Discarded, ..Facts::of_spec(&spec()) }));
     assert_eq!(poll_of(&mut station, 0, HOST).discarded, []);
     station.handle(ms(0), StationInput::Synced(Ticket(1)));
@@ -172,7 +212,8 @@ fn hosts_hear_of_a_forced_close_only_once_it_is_synced() {
 fn the_tombstone_of_an_earlier_generation_does_not_end_a_session() {
     for (generation, end) in [(4, End::Open), (5, End::Closed)] {
         let mark = Some(Rank { generation: Term(5), end: at(5, 9) });
-        let mut station = Station::new([(SESSION, StationRecord { mark, ..StationRecord::default() })]);
+        let mut station =
+            Station::new(StartId(1), [(SESSION, StationRecord { mark, ..StationRecord::default() })]);
         let crew = LastCrew { generation: Term(generation), since: at(generation, 3), voters: Vec::new() };
         let facts = Facts { end: End::Closed, ..Facts::default() };
         let sessions = vec![(SESSION, Remains::Closed { facts, crew, is_committed: true })];
@@ -185,7 +226,8 @@ fn the_tombstone_of_an_earlier_generation_does_not_end_a_session() {
 #[test]
 fn only_a_sessions_own_cell_is_asked_about_it() {
     let facts = Facts::of_new(&spec(), CellId::FIRST);
-    let mut station = Station::new([(SESSION, StationRecord { facts, ..StationRecord::default() })]);
+    let mut station =
+        Station::new(StartId(1), [(SESSION, StationRecord { facts, ..StationRecord::default() })]);
     poll_of(&mut station, 0, HOST);
     let asked =
         CellId::all(2).map(|cell| poll_of(&mut station, 2000, ProcessId { cell, ..HOST }).unheard.len());

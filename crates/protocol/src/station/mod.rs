@@ -7,6 +7,7 @@
 mod catch_up;
 #[cfg(test)]
 mod facts_tests;
+mod init;
 mod list;
 mod operator;
 mod record;
@@ -20,15 +21,16 @@ use std::time::Duration;
 use statite_sky::ProcessId;
 
 use self::catch_up::Site;
+pub use self::init::{Initialization, StationReadiness};
 pub use self::list::StationList;
 pub use self::record::StationRecord;
 use self::refill::Refill;
-use crate::wire::{FromStation, HostMessage, HostRequest, StationAnswer, StationRequest, ToStation};
+use crate::wire::{
+    FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation,
+};
 use crate::{Rank, SessionId, Ticket, Time};
 
-/// A mark is written before anyone sees what it covers, and synced within this time. A sync for each would be a pause.
-const SYNC_WITHIN: Duration = Duration::from_millis(20);
-/// A station whose sync is this late answers nothing, so that a power cut cannot make it forget more.
+/// A station whose sync is this late takes no requests, so that answers do not pile up.
 const LONGEST_SYNC_LAG: Duration = Duration::from_secs(1);
 
 /// Something that happened. `P` is whatever the caller needs in order to answer a sender, which it has authenticated.
@@ -44,11 +46,14 @@ pub enum StationInput<P> {
     },
     /// The hosts' processes to which the station is connected. Give it once a second, and whenever one connects.
     InReach(Vec<(ProcessId, P)>),
-    /// The station's own number, and those that the configuration lists for its site. Give it first, and at any change.
+    /// The station's own number, and those that the configuration names for its site. Give it first, and at any change.
     Site {
         own: u32,
         listed: BTreeSet<u32>,
+        revoked: BTreeSet<u32>,
     },
+    /// Give it first, unless it is [`Initialization::Done`], and when an operator has changed it.
+    Initialization(Initialization),
     /// Every write up to this ticket is on disk.
     Synced(Ticket),
 }
@@ -56,14 +61,12 @@ pub enum StationInput<P> {
 /// Something to do, in the order given.
 #[derive(Debug, PartialEq)]
 pub enum StationAction<P> {
-    /// Replace these sessions' records. They must be with the operating system before any later action is taken, so
-    /// that they outlast the process. Their sync may wait `longest_delay`.
+    /// Replace these sessions' records, and sync them at once.
     Write {
         ticket: Ticket,
         records: Vec<(SessionId, StationRecord)>,
         /// The other sessions that have changed, each only by [`StationRecord::raise_mark`].
         marks: Vec<(SessionId, Rank)>,
-        longest_delay: Duration,
     },
     Send {
         to: P,
@@ -84,16 +87,16 @@ enum Change {
 
 /// It has no timers: call [`poll`](Self::poll) after any other call, and at no other time.
 pub struct Station<P> {
+    start: StartId,
+    initialization: Initialization,
     records: BTreeMap<SessionId, StationRecord>,
     /// The sessions that the next write is for, and its ticket.
     changed: BTreeMap<SessionId, Change>,
     ticket: Ticket,
     /// The writes that are not synced, with when each was made.
     unsynced: VecDeque<(Ticket, Time)>,
-    /// For each session with a change that no answer may overtake, the write that has it.
+    /// For each session with a change that is not synced, the last write that has one. No answer may overtake that.
     awaited: BTreeMap<SessionId, Ticket>,
-    /// Likewise for the changes that no client's message may overtake.
-    promised: BTreeMap<SessionId, Ticket>,
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
     refill: Refill<P>,
@@ -102,9 +105,11 @@ pub struct Station<P> {
 
 impl<P: Clone> Station<P> {
     /// `records` are those on its disk, which must have been synced. A later one replaces an earlier of its session.
-    pub fn new(records: impl IntoIterator<Item = (SessionId, StationRecord)>) -> Self {
+    pub fn new(start: StartId, records: impl IntoIterator<Item = (SessionId, StationRecord)>) -> Self {
         let records = BTreeMap::from_iter(records);
         Self {
+            start,
+            initialization: Initialization::Done,
             refill: Refill::new(&records),
             site: Site::default(),
             records,
@@ -112,7 +117,6 @@ impl<P: Clone> Station<P> {
             ticket: Ticket(1),
             unsynced: VecDeque::new(),
             awaited: BTreeMap::new(),
-            promised: BTreeMap::new(),
             answers: Vec::new(),
         }
     }
@@ -122,69 +126,64 @@ impl<P: Clone> Station<P> {
             StationInput::Synced(ticket) => {
                 self.unsynced.retain(|&(written, _)| written > ticket);
                 self.awaited.retain(|_, written| *written > ticket);
-                self.promised.retain(|_, written| *written > ticket);
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
-            StationInput::Site { own, listed } => {
-                if !listed.contains(&own) {
-                    self.refill.allow_for_earlier_sessions();
-                }
-                self.site.follow_list(own, listed);
-            }
+            StationInput::Site { own, listed, revoked } => self.site.follow_list(own, listed, revoked),
+            StationInput::Initialization(it) => self.initialization = it,
             _ if self.is_disk_stalled(now) => {}
-            StationInput::Host {
-                message: ToStation { request: HostRequest::Holdings(holdings), .. },
-                ..
-            } => {
-                self.on_holdings(now, *holdings);
-            }
-            StationInput::Host {
-                from,
-                message: ToStation { request: HostRequest::FromStation(other, message), .. },
-            } => self.on_catch_up(from, other, *message),
-            // A recovery hears from every station itself.
-            StationInput::Host { from, message }
-                if !self.site.is_current(message.session)
-                    && !matches!(message.request, HostRequest::Read | HostRequest::Grant { .. }) =>
-            {
-                self.ask_other_stations_about(message.session, &from);
-            }
-            StationInput::Host { from, message: ToStation { session, request } } => {
-                let record = self.update(session, |record| record.apply(session, request)).into();
-                self.refill.hear_of(now, session);
-                self.answer(
-                    session,
-                    StationAction::Send { to: from, message: FromStation::Record { session, record } },
-                );
-            }
+            StationInput::Host { from, message } => self.on_host(now, from, message),
             StationInput::Operator { from, request } => self.operate(now, from, request),
             StationInput::InReach(hosts) => {
                 hosts.iter().for_each(|(_, host)| self.ask_other_stations(host));
                 self.on_in_reach(now, hosts);
             }
         }
+        self.review_initialization();
     }
 
-    /// Takes every message that a host sends to a client at this station, and returns what that client may be given.
-    /// Carry out the next poll's actions before giving it.
-    pub fn pass(&mut self, now: Time, session: SessionId, message: HostMessage) -> Option<HostMessage> {
-        let HostMessage::ToNote { rank, message } = message else { return Some(message) };
-        if self.is_disk_stalled(now) || self.promised.contains_key(&session) || !self.site.is_current(session)
-        {
-            return None;
+    fn on_host(&mut self, now: Time, from: P, ToStation { session, request }: ToStation) {
+        let (mut check, mut is_refused) = (None, false);
+        let may_act = match request {
+            HostRequest::Holdings(holdings) => return self.on_holdings(now, *holdings),
+            HostRequest::FromStation(other, message) => return self.on_catch_up(from, other, *message),
+            HostRequest::Refill(ref refill) if refill.start != self.start => return,
+            HostRequest::Refill(_) if !self.is_initialized() && !self.is_whole(&session) => {
+                return;
+            }
+            HostRequest::Refill(ref refill) => self.site.is_current_for(session, &refill.known),
+            HostRequest::Facts { .. } => self.site.is_current_for(session, &BTreeSet::new()),
+            HostRequest::Note { rank, ref known, .. } => {
+                is_refused =
+                    self.records.get(&session).is_some_and(|it| it.shuts_out(session, rank.generation));
+                known.iter().for_each(|&other| self.site.begin_copying(other));
+                self.site.is_current_for(session, known)
+            }
+            // A recovery hears from every station itself.
+            HostRequest::Read | HostRequest::Grant { .. } => true,
+            HostRequest::Check(number) => {
+                check = Some(number);
+                true
+            }
+        };
+        if may_act {
+            // The session is older than the station, whatever the operator thought.
+            if matches!(request, HostRequest::Refill(_)) && !self.is_whole(&session) {
+                self.initialization = Initialization::Done;
+            }
+            self.update(session, |record| record.apply(session, request));
+            self.refill.hear_of(now, session);
+        } else {
+            self.ask_other_stations_about(session, &from);
         }
-        // A first mark comes from a source's own note, which it sends as soon as it hears the client.
-        let record = self.records.get_mut(&session).filter(|record| record.mark.is_some())?;
-        if record.mark < Some(rank) && record.note(session, rank) {
-            self.changed.entry(session).or_insert(Change::Mark);
+        // A source would take a silent refusal for a failure, and go on with the other station.
+        if may_act || is_refused {
+            self.send_record(from, session, check);
         }
-        record.covers(rank).then(|| message.into())
     }
 
     /// Appends what must be done now.
     pub fn poll(&mut self, now: Time, actions: &mut Vec<StationAction<P>>) {
         if !self.changed.is_empty() {
-            let is_awaited = self.awaited.values().any(|&ticket| ticket == self.ticket);
             let (mut records, mut marks) = (Vec::new(), Vec::new());
             for (session, change) in std::mem::take(&mut self.changed) {
                 match (change, &self.records[&session]) {
@@ -192,12 +191,7 @@ impl<P: Clone> Station<P> {
                     (_, record) => records.push((session, record.clone())),
                 }
             }
-            actions.push(StationAction::Write {
-                ticket: self.ticket,
-                records,
-                marks,
-                longest_delay: if is_awaited { Duration::ZERO } else { SYNC_WITHIN },
-            });
+            actions.push(StationAction::Write { ticket: self.ticket, records, marks });
             self.unsynced.push_back((self.ticket, now));
             self.ticket.0 += 1;
         }
@@ -209,33 +203,34 @@ impl<P: Clone> Station<P> {
         &self.records
     }
 
-    /// While it is, the station answers and passes nothing.
+    /// While it is, the station answers nothing.
     pub fn is_disk_stalled(&self, now: Time) -> bool {
         self.unsynced.front().is_some_and(|&(_, written_at)| now.since(written_at) > LONGEST_SYNC_LAG)
     }
 
-    /// Changes a session's record, has it written, and returns it.
-    fn update(&mut self, session: SessionId, change: impl FnOnce(&mut StationRecord)) -> StationRecord {
+    /// Changes a session's record, and has it written.
+    fn update(&mut self, session: SessionId, change: impl FnOnce(&mut StationRecord)) {
         let earlier = self.records.get(&session).cloned().unwrap_or_default();
         let mut record = earlier.clone();
         change(&mut record);
         if record != earlier {
             let change = if record.has_only_risen_from(&earlier) { Change::Mark } else { Change::More };
             self.changed.entry(session).and_modify(|it| *it = change.max(*it)).or_insert(change);
-            if record.has_new_promise(&earlier) {
-                self.promised.insert(session, self.ticket);
-            }
-            if record.has_new_promise(&earlier) || record.has_new_facts(&earlier) {
-                self.awaited.insert(session, self.ticket);
+            self.awaited.insert(session, self.ticket);
+            if change == Change::More || earlier.mark.is_none() {
                 self.refill.track(session, &record);
             }
-            self.records.insert(session, record.clone());
+            self.records.insert(session, record);
         }
-        record
     }
 
-    /// Takes the action once every change that has been made to the session's record may be told.
-    fn answer(&mut self, session: SessionId, action: StationAction<P>) {
-        self.answers.push((self.awaited.get(&session).copied(), action));
+    /// It leaves once it is synced.
+    fn send_record(&mut self, to: P, session: SessionId, check: Option<u64>) {
+        let record = self.records.get(&session).cloned().unwrap_or_default();
+        let report =
+            StationReport { record, start: self.start, refuses_refills: !self.is_initialized(), check }
+                .into();
+        let message = FromStation::Record { session, report };
+        self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));
     }
 }

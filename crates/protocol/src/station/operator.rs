@@ -12,7 +12,6 @@ impl<P: Clone> Station<P> {
         let wanted = match request {
             StationRequest::Announce(session, facts) => {
                 let name = facts.label.as_ref().map(|it| it.name.clone()).unwrap_or_default();
-                self.refill.expect(session);
                 if !self.records.contains_key(&session) {
                     self.site.begin(session);
                 }
@@ -29,9 +28,13 @@ impl<P: Clone> Station<P> {
                 Wanted::Named(name)
             }
             StationRequest::Record(all) => {
+                let may_be_lost = all.iter().any(|(session, facts)| self.could_lose(session, facts));
                 let sessions = all.iter().map(|&(session, _)| session).collect();
                 for (session, facts) in all {
                     self.update(session, |record| record.facts.merge(facts));
+                }
+                if may_be_lost {
+                    return;
                 }
                 Wanted::Sessions(sessions)
             }
@@ -46,7 +49,8 @@ impl<P: Clone> Station<P> {
             }
             StationRequest::Read(wanted) => wanted,
         };
-        let answer = StationAnswer { records: self.find(&wanted), coverage: self.refill.coverage() };
+        let answer =
+            StationAnswer { records: self.find(&wanted), coverage: self.coverage(), start: self.start };
         self.answers.push((self.awaited.values().max().copied(), StationAction::Answer { to: from, answer }));
     }
 

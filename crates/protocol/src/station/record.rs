@@ -10,7 +10,8 @@ use crate::{End, Facts, Rank, Seq, SessionId, Term};
 /// The default is the record of a session that the station has never heard of, or has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StationRecord {
-    /// The latest generation that the station has granted or noted. It refuses the notes of earlier ones.
+    /// The latest generation that the station has granted or noted, or the one before another station's. It refuses the
+    /// notes of earlier ones.
     pub generation: Term,
     /// The highest rank that it has noted.
     pub mark: Option<Rank>,
@@ -23,10 +24,12 @@ pub struct StationRecord {
     /// earlier station lists it.
     pub is_relied_on: bool,
     pub facts: Facts,
+    /// The revoked stations that a refill has taken out of `stations`.
+    pub revoked: BTreeSet<u32>,
 }
 
 impl StationRecord {
-    /// Whether a crew that has got this far may show it, on this station's word alone.
+    /// Whether this station's note counts for a crew that has got this far.
     pub fn covers(&self, rank: Rank) -> bool {
         self.is_relied_on && self.generation == rank.generation && self.mark >= Some(rank)
     }
@@ -37,25 +40,37 @@ impl StationRecord {
         self.is_relied_on || !self.stations.is_empty()
     }
 
+    /// Whether its mark covers all that this revoked station had noted.
+    pub fn makes_up_for(&self, station: u32) -> bool {
+        self.revoked.contains(&station) && !self.stations.contains(&station)
+    }
+
     /// For a record of which a later version may have been lost. Its mark still refuses a shorter log.
     pub fn require_refill(&mut self) {
         self.is_relied_on = false;
         self.stations.clear();
+        self.revoked.clear();
     }
 
-    /// Takes in another station's record. That makes nothing whole, since this station may have noted more. Nor does it
-    /// copy a grant, which each station must judge by its own mark.
+    /// Takes in another station's record. That makes nothing whole, since this station may have noted more.
     pub(super) fn merge(&mut self, session: SessionId, other: Self) {
         if other.is_relied_on && other.mark.is_some_and(|mark| self.note(session, mark)) {
             self.last_effect = self.last_effect.max(other.last_effect);
+        }
+        // That shuts out all that the other's grant does. It is no grant, which each station must judge by its own mark.
+        if other.generation > self.generation {
+            self.generation = other.generation - 1;
         }
         self.facts.merge(other.facts.for_another_station());
     }
 
     pub(super) fn apply(&mut self, session: SessionId, request: HostRequest) {
         match request {
-            HostRequest::Read | HostRequest::Holdings(_) | HostRequest::FromStation(..) => {}
-            HostRequest::Note { rank, last_effect, mut stations, is_relied_on } => {
+            HostRequest::Read
+            | HostRequest::Check(_)
+            | HostRequest::Holdings(_)
+            | HostRequest::FromStation(..) => {}
+            HostRequest::Note { rank, last_effect, mut stations, is_relied_on, .. } => {
                 if self.note(session, rank) {
                     self.last_effect = self.last_effect.max(last_effect);
                     if self.is_whole() {
@@ -65,11 +80,15 @@ impl StationRecord {
                 }
             }
             HostRequest::Refill(refill) => {
-                let Refill { rank, last_effect, stations, revoked, is_relied_on, facts } = *refill;
+                let Refill { rank, last_effect, known, stations, revoked, is_relied_on, facts, .. } = *refill;
                 self.facts.merge(facts);
                 if self.takes_notes_of(rank.generation) {
                     self.stations = &(&self.stations | &stations) - &revoked;
-                    self.apply(session, HostRequest::Note { rank, last_effect, stations, is_relied_on });
+                    self.revoked.extend(revoked);
+                    self.apply(
+                        session,
+                        HostRequest::Note { rank, last_effect, known, stations, is_relied_on },
+                    );
                 }
             }
             HostRequest::Grant { generation, rank, accepts_loss } => {
@@ -97,6 +116,10 @@ impl StationRecord {
         is_accepted
     }
 
+    pub(super) fn shuts_out(&self, session: SessionId, generation: Term) -> bool {
+        generation < self.generation || self.facts.shut_out(session)
+    }
+
     fn takes_notes_of(&self, generation: Term) -> bool {
         // The mark may be the only proof that a recovery which other stations granted has lost something.
         let needs_grant = self.is_relied_on && generation > self.generation;
@@ -115,18 +138,5 @@ impl StationRecord {
         let mut raised = earlier.clone();
         self.mark.into_iter().for_each(|mark| raised.raise_mark(mark));
         raised == *self
-    }
-
-    /// Whether nothing may be shown on this record's word until its change from `earlier` is synced. That leaves out
-    /// facts, and the rise of an existing mark.
-    pub(super) fn has_new_promise(&self, earlier: &Self) -> bool {
-        let promises = |it: &Self| (it.generation, it.mark.is_some(), it.is_relied_on);
-        promises(self) != promises(earlier) || self.stations != earlier.stations
-    }
-
-    /// The crew is left out. It changes at every handover, and only says whom to ask about a silent session.
-    pub(super) fn has_new_facts(&self, earlier: &Self) -> bool {
-        self.facts != earlier.facts
-            && self.facts != Facts { crew: self.facts.crew.clone(), ..earlier.facts.clone() }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use statite_sky::{HostId, ProcessId};
 
 use super::{Station, StationAction, StationRecord};
-use crate::wire::{Coverage, FromStation, Holdings, Poll, Remains};
+use crate::wire::{FromStation, Holdings, Poll, Remains};
 use crate::{End, Facts, LastCrew, SessionId, Time};
 
 /// A source notes every second.
@@ -21,9 +21,9 @@ pub(super) struct Refill<P> {
     in_reach: Vec<(ProcessId, P)>,
     /// Where each process's list goes on. `None` once it has ended.
     lists: BTreeMap<ProcessId, Option<SessionId>>,
-    /// The sessions that operators have announced. `None` once there is a sign of any other.
-    announced: Option<BTreeSet<SessionId>>,
-    sample: Option<SessionId>,
+    /// The site's sessions that it has heard of, less some that it has found to have whole records.
+    pub unaccounted: BTreeSet<SessionId>,
+    pub sample: Option<SessionId>,
     /// The site's sessions whose clients may need the station's word: the open ones, and those without a tombstone.
     watched: BTreeMap<SessionId, Silence>,
     /// The hosts that have shown the tombstone of a close that was never committed.
@@ -42,19 +42,9 @@ impl<P> Refill<P> {
     pub fn new(records: &BTreeMap<SessionId, StationRecord>) -> Self {
         let (in_reach, lists, sample, watched, forced_closes) = Default::default();
         let mut refill =
-            Self { in_reach, lists, announced: Some(BTreeSet::new()), sample, watched, forced_closes };
+            Self { in_reach, lists, unaccounted: BTreeSet::new(), sample, watched, forced_closes };
         records.iter().for_each(|(&session, record)| refill.track(session, record));
         refill
-    }
-
-    /// Call it before the session has a record.
-    pub fn expect(&mut self, session: SessionId) {
-        self.announced.iter_mut().for_each(|announced| _ = announced.insert(session));
-    }
-
-    /// A station that is being added is younger than its site.
-    pub fn allow_for_earlier_sessions(&mut self) {
-        self.announced = None;
     }
 
     /// Takes a record that is new or has changed.
@@ -62,9 +52,9 @@ impl<P> Refill<P> {
         if mark.is_none() && facts.label.is_none() {
             return;
         }
-        self.note_sign_of(session);
+        self.unaccounted.insert(session);
         self.sample.get_or_insert(session);
-        if facts.end == End::Open || (facts.end == End::Discarded && !facts.has_tombstone) {
+        if facts.end == End::Open || (facts.end >= End::Forced && !facts.has_tombstone) {
             self.watched.entry(session).or_default();
         } else {
             self.watched.remove(&session);
@@ -81,16 +71,19 @@ impl<P> Refill<P> {
         self.watched.entry(session).and_modify(|it| *it = Silence { since: Some(now), ..Silence::default() });
     }
 
-    /// An empty disk looks like a new site's, so the hosts in reach must have had the chance to tell of an earlier session.
-    pub fn coverage(&self) -> Coverage {
-        let listed = self.lists.iter().filter(|(_, next)| next.is_none()).map(|(&process, _)| process);
-        let listed = BTreeSet::from_iter(listed);
-        let have_all_listed = !listed.is_empty() && self.in_reach.iter().all(|(it, _)| listed.contains(it));
-        if have_all_listed && self.announced.is_some() { Coverage::Whole } else { Coverage::Of(listed) }
+    /// Those of the [watched](Self::watched) sessions of which some host may have spoken lately.
+    pub fn live(&self, now: Time) -> impl Iterator<Item = &SessionId> {
+        let is_live = move |it: &Silence| it.since.is_none_or(|since| now.since(since) < UNHEARD_AFTER);
+        self.watched.iter().filter(move |(_, silence)| is_live(silence)).map(|(session, _)| session)
     }
 
-    fn note_sign_of(&mut self, session: SessionId) {
-        self.announced.take_if(|announced| !announced.contains(&session));
+    /// The processes that have listed all their sessions.
+    pub fn listed(&self) -> BTreeSet<ProcessId> {
+        self.lists.iter().filter(|(_, next)| next.is_none()).map(|(&process, _)| process).collect()
+    }
+
+    pub fn covers_all_in_reach(&self) -> bool {
+        !self.in_reach.is_empty() && self.in_reach.iter().all(|&(it, _)| self.list_from(it).is_none())
     }
 
     fn list_from(&self, process: ProcessId) -> Option<SessionId> {
@@ -130,7 +123,7 @@ impl<P: Clone> Station<P> {
                 poll.unheard.push(session);
             }
             let have_nothing = !voters.is_empty() && voters.iter().all(|it| silence.lacking.contains(it));
-            if facts.end == End::Discarded {
+            if facts.end >= End::Forced {
                 poll.discarded.push(session);
             } else if silent_for >= MISSING_AFTER && have_nothing {
                 poll.missing.push(session);
@@ -145,7 +138,7 @@ impl<P: Clone> Station<P> {
         now: Time,
         Holdings { from, sessions, listed_from, next, sample }: Holdings,
     ) {
-        sample.into_iter().for_each(|session| self.refill.note_sign_of(session));
+        self.refill.unaccounted.extend(sample);
         for (session, remains) in sessions {
             let facts = match remains {
                 Remains::Log(facts, committed) => {

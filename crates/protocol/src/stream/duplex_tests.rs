@@ -179,7 +179,6 @@ fn so_does_one_that_had_a_backlog_at_the_time() {
 }
 
 #[test]
-#[should_panic(expected = "falls ever further behind")]
 fn a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate() {
     let outcome = rise(Way { kbit: 4000, loss_percent: 2, ..EVEN }, 300);
     assert!(outcome.behind_ms < 2000, "it falls ever further behind: {outcome:?}");

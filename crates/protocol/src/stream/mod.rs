@@ -25,7 +25,8 @@ use crate::{Seq, Time};
 /// that worse. So it is repeated only once the receiver has said that it lacks it.
 const PACKET_BYTES: usize = 1500;
 const WINDOW_ITEMS: u64 = 4096;
-const HOLES_REPORTED: usize = 4;
+/// A sender repairs only so many in each round trip, so it must cover what a long and lossy path loses in one.
+const HOLES_REPORTED: usize = 16;
 /// About what the encoding adds to each item.
 const ITEM_OVERHEAD: usize = 2;
 /// How long a report of progress may wait for another message to carry it.

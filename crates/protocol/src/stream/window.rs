@@ -54,9 +54,13 @@ impl SendWindow {
 
     /// Of the `outstanding` bytes, those that have arrived behind a hole are no longer `on_the_link`.
     pub fn restraint(&self, outstanding: usize, on_the_link: usize) -> Restraint {
+        // The receiver has room for twice the largest window, and the last item may overshoot.
+        let most_outstanding = 2 * self.by_loss - LEAST_AFTER_LOSS;
         match self.by_delay {
             LEAST_BYTES if on_the_link >= LEAST_BYTES => Restraint::Starved,
-            bytes if on_the_link >= bytes || outstanding >= self.by_loss => Restraint::HeldBack,
+            bytes if on_the_link >= bytes.min(self.by_loss) || outstanding >= most_outstanding => {
+                Restraint::HeldBack
+            }
             _ => Restraint::None,
         }
     }

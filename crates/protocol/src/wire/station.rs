@@ -18,12 +18,16 @@ pub struct ToStation {
 pub enum HostRequest {
     /// Changes nothing.
     Read,
+    /// The same, and the answer repeats this number. So it cannot be mistaken for the answer to an earlier request.
+    Check(u64),
     /// The session has been committed this far.
     Note {
         rank: Rank,
         /// The last effect that those entries have made.
         last_effect: Seq,
-        /// The numbers of the site's stations, as the source knows them.
+        /// The numbers of the site's stations, as the source knows them. The station's own list may be older.
+        known: BTreeSet<u32>,
+        /// Those that the record is to list.
         stations: BTreeSet<u32>,
         /// See [`StationRecord::is_relied_on`].
         is_relied_on: bool,
@@ -43,8 +47,11 @@ pub enum HostRequest {
 /// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Refill {
+    /// That of the station when the source saw this. After a later one, more may have been shown and lost.
+    pub start: StartId,
     pub rank: Rank,
     pub last_effect: Seq,
+    pub known: BTreeSet<u32>,
     pub stations: BTreeSet<u32>,
     /// Recoveries no longer need what these had noted.
     pub revoked: BTreeSet<u32>,
@@ -57,8 +64,14 @@ pub struct Refill {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerStationMessage {
     /// For the records from this session on.
-    Ask(SessionId),
+    Ask(SessionId, StartId),
     Page {
+        /// The asker's. A page that was asked for before its last start may lack what it has lost since.
+        start: StartId,
+        /// The stations whose records the sender's include.
+        includes: BTreeSet<u32>,
+        /// If not, the sender may have more on a disk that is not mounted.
+        is_initialized: bool,
         from: SessionId,
         records: Vec<(SessionId, StationRecord)>,
         next: Option<SessionId>,
@@ -67,14 +80,24 @@ pub enum PeerStationMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromStation {
-    /// All of the record is synced, but for the last moments of the mark and of the crew.
     Record {
         session: SessionId,
-        record: Box<StationRecord>,
+        report: Box<StationReport>,
     },
     Poll(Box<Poll>),
     /// The host is to pass it on to the site's station with this number.
     ForStation(u32, Box<PeerStationMessage>),
+}
+
+/// A station's answer to a host. All of the record is synced.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StationReport {
+    pub record: StationRecord,
+    pub start: StartId,
+    /// See [`Initialization::None`](crate::Initialization::None).
+    pub refuses_refills: bool,
+    /// See [`HostRequest::Check`].
+    pub check: Option<u64>,
 }
 
 /// What a station asks and tells each host in its reach, once a second.
@@ -146,12 +169,17 @@ pub enum Wanted {
 pub struct StationAnswer {
     pub records: Vec<(SessionId, StationRecord)>,
     pub coverage: Coverage,
+    pub start: StartId,
 }
+
+/// Drawn at random each time that a station starts. Its disk can have been changed only if this has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartId(pub u64);
 
 /// How far the lack of a record shows that there is no such session. A station cannot tell whether its disk is old.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Coverage {
-    /// It has run since before its site's first session.
+    /// It has run since an operator said that its site had had no session.
     Whole,
     /// It knows the sessions of these processes, which have listed theirs since it started.
     Of(BTreeSet<ProcessId>),

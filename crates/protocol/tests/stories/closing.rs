@@ -117,6 +117,12 @@ fn a_close_waits_for_a_connected_client_to_have_its_outputs_but_not_for_an_absen
 }
 
 /// Its effects may be from another history than the service has seen.
+fn expect_closing_without_a_mark(stage: &mut Stage) {
+    assert_eq!(stage.state(), Some(State::Unmarked { has_stations: true }));
+    let source = stage.source().unwrap();
+    assert!(stage.status(source).unwrap().is_closing);
+}
+
 #[test]
 fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
     for force in [false, true] {
@@ -129,7 +135,7 @@ fn a_recovered_session_does_not_close_by_itself_until_its_log_is_confirmed() {
         stage.await_state(|state| matches!(state, State::Unmarked { .. }));
         stage.close(false);
         stage.run(12_000);
-        assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: true }));
+        expect_closing_without_a_mark(&mut stage);
         if force {
             stage.close(true);
             stage.await_state(|state| *state == State::Closed);
@@ -188,7 +194,7 @@ fn a_close_that_old_disks_hold_proves_nothing_by_itself() {
     stage.sink_away = false;
     let applied = stage.applied.len();
     stage.run(12_000);
-    assert_eq!(stage.state(), Some(State::Closing { clients: vec![], unconfirmed: true }));
+    expect_closing_without_a_mark(&mut stage);
     assert_eq!(stage.applied.len(), applied);
 
     assert_eq!(stage.resume(Resume { accept_loss: true, ..Resume::default() }), Response::Done);
@@ -648,6 +654,45 @@ fn a_closed_session_keeps_its_outputs_through_power_cuts_however_late_a_host_ret
     for host in 0..3 {
         let trace = stage.operate(host, Request::Inspect(stage.spec.id()));
         assert!(matches!(trace, Response::Trace(Trace::Retired(it)) if it.progress.is_some()));
+    }
+}
+
+fn expect_outputs_on_return(stage: &mut Stage, faded: Pid) {
+    stage.processes[faded].cut_off = false;
+    assert_eq!(stage.final_refusal(faded).reason, CLOSED);
+    assert_eq!(stage.processes[faded].outputs.len(), 3 * 16);
+    expect_deletion(stage);
+}
+
+#[test]
+fn a_closed_session_does_not_count_an_outage_against_an_absent_client() {
+    let outages: [fn(&mut Stage, bool); 3] = [
+        |stage, is_on| stage.stations.iter_mut().for_each(|station| station.frozen = is_on),
+        |stage, is_on| stage.hosts.iter_mut().for_each(|host| host.frozen = is_on),
+        |stage, is_on| stage.out_of_range = (0..stage.hosts.len()).filter(|_| is_on).collect(),
+    ];
+    for outage in outages {
+        let (mut stage, [_, faded]) = closed_with_outputs_owed();
+        outage(&mut stage, true);
+        stage.run(20_000);
+        outage(&mut stage, false);
+        stage.run(5000);
+        expect_outputs_on_return(&mut stage, faded);
+    }
+}
+
+#[test]
+fn moves_neither_shorten_nor_lengthen_a_closed_sessions_wait_for_an_absent_client() {
+    for (moves, is_kept) in [(4, true), (6, false)] {
+        let (mut stage, [_, faded]) = closed_with_outputs_owed();
+        for next in 1..=moves {
+            stage.wanted_source = Some(next % 3);
+            stage.run(2000);
+        }
+        assert_eq!(stage.is_deleted(), !is_kept);
+        if is_kept {
+            expect_outputs_on_return(&mut stage, faded);
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use statite_protocol::wire::{MemberMessage, PeerBody};
-use statite_protocol::{App, ClientId, Event, Notice, Position};
+use statite_protocol::{App, ClientId, Event, HostId, Notice, Position};
 
 use crate::stage::{Fate, Stage, Tally};
 
@@ -180,4 +180,43 @@ fn a_dead_hosts_objection_ends_once_a_third_member_has_replayed_the_entry() {
         stage.run(20_000);
         stage.settle(client);
     }
+}
+
+/// The source's state is wrong before it seeds host 3, and no turn shows that until afterwards.
+fn seeded_by_a_wrong_source(wanted: Vec<usize>) -> (Stage, usize) {
+    let (mut stage, client) = at_rest();
+    corrupt_copy(&mut stage, 0);
+    (stage.wanted, stage.upcoming, stage.donors) = (wanted, vec![3], vec![(HostId(3), vec![HostId(0)])]);
+    stage.run(5000);
+    assert!(stage.hosts[3].disk.bases.values().any(|(app, _)| is_corrupt(app)));
+    (stage, client)
+}
+
+#[test]
+fn a_learner_that_a_wrong_source_has_seeded_does_not_outvote_the_other_voters() {
+    let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 2]);
+    await_divergence(&mut stage, client, &[1, 2]);
+    stage.run(100);
+    let acknowledged = stage.processes[client].acknowledged;
+    stage.send(client, "later");
+    stage.run(5000);
+    stage.wanted = vec![0, 3, 4];
+    stage.run(60_000);
+    assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
+    assert!(
+        !stage.hosts[1..3].iter().flat_map(|host| host.disk.bases.values()).any(|(app, _)| is_corrupt(app))
+    );
+}
+
+/// Known issue R1322.
+#[test]
+#[should_panic(expected = "the only right state was replaced")]
+fn nor_does_a_voter_that_it_has_seeded() {
+    let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 3]);
+    await_divergence(&mut stage, client, &[1]);
+    stage.run(5000);
+    assert!(
+        !stage.hosts[1].disk.bases.values().any(|(app, _)| is_corrupt(app)),
+        "the only right state was replaced"
+    );
 }

@@ -1,7 +1,7 @@
 //! Calls to the outside service. The stage's sink checks each one's number and bytes.
 
+use statite_protocol::Seq;
 use statite_protocol::wire::{Reason, Request, Response, Resume};
-use statite_protocol::{Seq, Term};
 
 use crate::stage::Stage;
 
@@ -75,7 +75,7 @@ fn a_sink_that_saw_more_than_was_recovered_suspends_the_session_for_good() {
         stage.refusals.iter().any(|refusal| matches!(refusal.reason, Reason::Disputed { .. }))
     });
     let (source, session) = (stage.source().unwrap(), stage.spec.id());
-    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
+    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true, up_to: None };
     assert!(matches!(stage.operate(source, Request::Resume { session, resume }), Response::Refused(_)));
     stage.expect_no_service_for(15_000);
     assert!((0..3).all(|host| !stage.hosts[host].disk.is_retired()));
@@ -95,9 +95,10 @@ fn a_lost_effect_keeps_its_key_if_an_operator_does_without_the_sink_whenever_the
         stage.restart_with_disks(old);
         (stage.client_away, stage.sink_away) = (false, true);
         stage.calls.clear();
+        let key = *stage.keys.first().unwrap();
         stage.await_being_behind_the_stations();
         stage.run(3000);
-        let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true };
+        let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true, up_to: None };
         assert_eq!(stage.resume(resume.clone()), Response::Done);
         stage.run(delay);
         stage.restart_source();
@@ -106,7 +107,7 @@ fn a_lost_effect_keeps_its_key_if_an_operator_does_without_the_sink_whenever_the
             stage.resume(resume);
         }
         stage.run_until("the sink is called again", |stage| !stage.calls.is_empty());
-        assert_eq!(stage.keys, [(Seq(1), Term(0))].into(), "the source was lost after {delay} ms");
+        assert_eq!(stage.keys, [key].into(), "the source was lost after {delay} ms");
     }
 }
 

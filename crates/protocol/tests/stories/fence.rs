@@ -25,10 +25,10 @@ fn a_planned_handover_delays_no_input_by_two_hops() {
 }
 
 #[test]
-fn a_handover_delays_a_client_without_a_station_no_more_than_one_at_a_station() {
-    let [held, in_passing] = [None, Some(0)].map(|clients_at| {
+fn a_handover_does_not_wait_for_the_ground_even_if_a_station_is_down() {
+    for down in [None, Some(0), Some(1)] {
         let mut stage = Stage::serving();
-        stage.clients_at = clients_at;
+        down.into_iter().for_each(|station| stage.kill_station(station));
         stage.run(500);
         stage.worst_wait = 0;
         stage.run(500);
@@ -36,9 +36,8 @@ fn a_handover_delays_a_client_without_a_station_no_more_than_one_at_a_station() 
         stage.wanted_source = Some(1);
         stage.run_until("host 1 has taken the fence", |stage| took_fence(stage, 1));
         stage.run(500);
-        stage.worst_wait - usual
-    });
-    assert!(held <= in_passing, "{held} ms against {in_passing}");
+        assert!(stage.worst_wait <= usual + HOP + 1, "{} ms against the usual {usual}", stage.worst_wait);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Hosts that a session has left, and that old and empty disks bring together again.
 
 use statite_protocol::wire::{self, PeerBody, Reason, Request, Response, Resume, State, Tombstone};
-use statite_protocol::{Ending, HostId, Input, Notice, Stored, Term};
+use statite_protocol::{Ending, HostId, Input, Notice, Rank, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
@@ -133,11 +133,11 @@ fn a_former_crew_serves_nobody_and_leaves_the_service_alone_while_the_later_one_
 
 /// The first words that would stop it are lost.
 #[test]
-fn without_stations_a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_once_it_can_be_reached() {
-    let mut stage = Stage::founded_with_stations(0);
-    stage.client_away = true;
-    let mut story = moved_on_from(stage);
+fn a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_once_it_can_be_reached() {
+    let mut story = moved_on();
     story.stage.quit(story.present);
+    // The stations' answers would stop it too.
+    story.stage.stations.iter_mut().for_each(|it| it.cut_off_from = REAL.into());
     story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
     story.stage.wanted.clear();
     story.bring_back_the_founders(story.old[2].clone());
@@ -149,7 +149,7 @@ fn without_stations_a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_o
     assert_eq!(stage.operate(founder, Request::Resume { session: stage.spec.id(), resume }), Response::Done);
     stage.run(1000);
 
-    let is_lost = |body: &PeerBody| matches!(body, PeerBody::Contradiction { .. });
+    let is_lost = |body: &PeerBody| matches!(body, PeerBody::Contradiction { .. } | PeerBody::ToStation(..));
     stage.intercept(move |_, _, body| if is_lost(body) { Fate::Lose } else { Fate::Deliver });
     stage.run(6000);
     assert!(REAL.into_iter().any(|host| leads(&mut stage, host)));
@@ -160,7 +160,7 @@ fn without_stations_a_crew_that_an_operator_gave_up_while_it_was_cut_off_stops_o
 }
 
 #[test]
-fn with_stations_it_shows_nothing_more_although_it_is_never_reached() {
+fn it_shows_nothing_more_although_it_is_never_reached() {
     let mut story = moved_on();
     story.stage.processes[story.present].cut_off = true;
     story.stage.intercept(|from, to, _| if (from < 3) == (to < 3) { Fate::Deliver } else { Fate::Lose });
@@ -168,7 +168,9 @@ fn with_stations_it_shows_nothing_more_although_it_is_never_reached() {
     story.bring_back_the_founders(story.old[2].clone());
     let Story { mut stage, present, .. } = story;
     stage.run(3000);
-    let resume = Resume { accept_loss: true, without_service: true, ..Resume::default() };
+    // The other crew's marks are still rising.
+    let up_to = stage.mark(0).map(|mark| Rank { generation: Term(1), ..mark });
+    let resume = Resume { accept_loss: true, without_service: true, up_to, ..Resume::default() };
     assert_eq!(stage.resume(resume), Response::Done);
     stage.await_state(|state| *state == State::Serving);
     stage.processes[present].cut_off = false;
@@ -338,7 +340,10 @@ fn a_recovery_keeps_bases_that_are_newer_than_its_log_until_an_operator_accepts_
     assert!(stage.disks().iter().all(has_newer_base));
 
     let bar = vec![statite_protocol::ClientId(0)];
-    assert_eq!(stage.resume(Resume { accept_loss: true, bar, without_service: false }), Response::Done);
+    assert_eq!(
+        stage.resume(Resume { accept_loss: true, bar, without_service: false, up_to: None }),
+        Response::Done
+    );
     stage.run_until("they are released", |stage| stage.disks().iter().all(Disk::is_retired));
 }
 
@@ -502,6 +507,48 @@ fn one_voters_tombstone_does_not_delete_what_the_others_acknowledged() {
 /// O907.
 #[test]
 fn a_crew_whose_work_is_given_up_saves_it() {
+    give_up_a_crew(|_| ());
+}
+
+/// O1240.
+#[test]
+fn a_crew_whose_work_is_given_up_saves_it_although_the_session_has_closed_since() {
+    give_up_a_crew(|stage| {
+        stage.close(false);
+        stage.run(15_000);
+        assert!(stage.disks().iter().all(Disk::is_retired));
+    });
+}
+
+/// O907.
+#[test]
+fn an_accepted_loss_ends_at_the_mark_that_the_operator_was_shown() {
+    let mut story = moved_on();
+    let shown = story.stage.mark(0).unwrap();
+    story.stage.send(story.present, "after the look");
+    story.stage.settle(story.present);
+    story.stage.quit(story.present);
+    REAL.into_iter().for_each(|host| story.stage.kill(host));
+    story.stage.wanted = vec![0, 1, 2];
+    story.stage.applied.clear();
+    story.bring_back_the_founders(story.old[2].clone());
+    let stage = &mut story.stage;
+    stage.run(5000);
+    stage.await_being_behind_the_stations();
+    let accept = |mark| Resume { accept_loss: true, up_to: Some(mark), ..Resume::default() };
+    assert_eq!(stage.resume(accept(shown)), Response::Done);
+    stage.run(5000);
+    assert!(matches!(stage.state(), Some(State::BehindStations(_))));
+
+    let (source, session) = (stage.source().unwrap(), stage.spec.id());
+    let highest = stage.mark(0).max(stage.mark(1)).unwrap();
+    let show = |mark| stage.operate(source, Request::ShowLoss { session, mark }) == Response::Done;
+    assert_eq!([shown, highest, highest].map(show), [true, false, true]);
+    assert_eq!(stage.resume(accept(highest)), Response::Done);
+    stage.await_state(|state| *state == State::Serving);
+}
+
+fn give_up_a_crew(before_it_returns: fn(&mut Stage)) {
     let mut story = moved_on();
     story.stage.quit(story.present);
     let acknowledged = story.stage.status(3).unwrap().committed;
@@ -513,6 +560,7 @@ fn a_crew_whose_work_is_given_up_saves_it() {
     story.return_and_send();
     let Story { mut stage, away, .. } = story;
     stage.settle(away);
+    before_it_returns(&mut stage);
 
     REAL.into_iter().for_each(|host| stage.start(host));
     stage.run_until("they retire", |stage| REAL.iter().all(|&host| stage.hosts[host].disk.is_retired()));

@@ -4,9 +4,8 @@ use statite_protocol::Notice;
 
 use crate::stage::Stage;
 
-/// Known issue T21: the source runs for 20 ms in every 300, which is enough to keep its lease.
+/// The source runs for 20 ms in every 300, which is enough to keep its lease.
 #[test]
-#[should_panic(expected = "the limping source kept the session")]
 fn a_source_that_limps_is_replaced_within_2_s() {
     let mut stage = Stage::serving();
     for elapsed in 0..2000 {
@@ -18,6 +17,16 @@ fn a_source_that_limps_is_replaced_within_2_s() {
         "the limping source kept the session: waits of {} ms",
         stage.worst_wait
     );
+}
+
+#[test]
+fn a_source_stays_if_every_host_limps() {
+    let mut stage = Stage::serving();
+    for elapsed in 0..4000 {
+        stage.hosts.iter_mut().for_each(|host| host.frozen = elapsed % 300 >= 20);
+        stage.run(1);
+    }
+    assert!(!stage.noticed(0, |notice| matches!(notice, Notice::Fencing { .. })));
 }
 
 /// Known issue T22: on a saturated machine every host is late, and each replacement costs a base that makes them later.

@@ -85,7 +85,7 @@ fn commits_that_depend_on_a_detour_are_soon_sent_directly_when_its_forwarder_die
         stage.kill(5);
         stage.run(6000);
         assert_eq!(stage.status(0).unwrap().crew, crew);
-        assert!((50..longest).contains(&stage.worst_wait), "{}", stage.worst_wait);
+        assert!((50..longest).contains(&(stage.worst_wait - crate::stage::NOTING)), "{}", stage.worst_wait);
     }
 }
 

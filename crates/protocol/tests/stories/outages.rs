@@ -124,7 +124,7 @@ fn a_host_that_wakes_from_a_pause_asks_before_it_says_that_the_session_is_recove
     let (session, now) = (stage.spec.id(), Time::at(Duration::from_millis(stage.now)));
     let (node, mut actions) = (stage.hosts[0].node.as_mut().unwrap(), Vec::new());
     let message = ClientMessage::Hello(Hello::default());
-    node.handle(now, Input::Client { session, client: ClientId(1), message });
+    node.handle(now, Input::Client { site: stage.spec.site, session, client: ClientId(1), message });
     node.poll(now, &mut actions);
     assert!(!actions.iter().any(|it| matches!(it, Action::Reply { .. })), "{actions:?}");
 }

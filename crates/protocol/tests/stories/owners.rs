@@ -81,7 +81,8 @@ fn a_recovered_session_gives_its_state_away_only_while_it_is_disputed() {
         });
         stage.run(1000);
         if is_resumed {
-            let resume = Resume { accept_loss: true, bar: vec![ClientId(1)], without_service: false };
+            let resume =
+                Resume { accept_loss: true, bar: vec![ClientId(1)], without_service: false, up_to: None };
             let (source, session) = (stage.source().unwrap(), stage.spec.id());
             assert_eq!(stage.operate(source, Request::Resume { session, resume }), Response::Done);
         }

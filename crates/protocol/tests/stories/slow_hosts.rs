@@ -269,3 +269,41 @@ fn a_host_whose_own_base_is_very_old_fetches_a_new_one() {
     stage.run(4000);
     assert!(stage.noticed(2, |notice| matches!(notice, Notice::Hot { .. })));
 }
+
+#[test]
+fn a_session_whose_every_turn_takes_400_ms_is_moved_without_a_refusal() {
+    let mut stage = Stage::without_clients();
+    let pid = stage.join(1);
+    stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_millis(400));
+    for count in 0..20 {
+        stage.wanted_source = (count >= 8).then_some(1);
+        stage.send(pid, "a frame");
+        stage.run(450);
+    }
+    assert_eq!((stage.source(), &stage.processes[pid].refusals[..]), (Some(1), &[][..]));
+}
+
+#[test]
+fn a_source_that_sets_during_a_backlog_hands_over_in_time_to_a_slower_successor() {
+    for sets_after in [1200, 3000, 6000] {
+        let mut stage = Stage::without_clients();
+        let pid = stage.join(1);
+        stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_millis(2));
+        stage.hosts[0].turn_cost = Duration::from_millis(1);
+        (stage.wanted_source, stage.notice_period) = (Some(1), Duration::from_secs(1));
+        stage.sets_at = Some((0, stage.now + 500 + sets_after));
+        stage.send_many(pid, "so that the hosts learn what a turn costs", 20);
+        stage.run(500);
+        stage.send_many(pid, "backlog", 10_000);
+        stage.run(sets_after - 700);
+        stage.notice_period = Duration::ZERO;
+        stage.run(700);
+        assert_eq!(
+            stage.source(),
+            Some(1),
+            "the source set {sets_after} ms into the backlog, and still leads"
+        );
+        stage.run(2000);
+        assert_eq!(stage.processes[pid].refusals, []);
+    }
+}

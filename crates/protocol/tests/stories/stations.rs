@@ -1,5 +1,7 @@
 //! Stations note what is shown, and grant recoveries.
 
+use std::time::Duration;
+
 use statite_protocol::wire::{PeerBody, Request, Response, Resume, State};
 use statite_protocol::{ClientId, End, Facts, Notice, SessionId, StationRecord, Term};
 
@@ -42,7 +44,6 @@ fn accepting_loss() -> Resume {
 #[test]
 fn without_a_note_no_client_service_or_operator_is_shown_anything() {
     let mut stage = Stage::serving();
-    stage.clients_at = None;
     stage.run(200);
     (0..2).for_each(|station| stage.kill_station(station));
     stage.payload = "effect";
@@ -86,20 +87,22 @@ fn a_crew_that_has_set_says_what_the_stations_know_of_its_log() {
 }
 
 #[test]
-fn a_creation_is_not_reported_until_a_station_has_synced_its_first_mark() {
+fn a_creation_is_not_reported_until_the_stations_have_synced_its_first_mark() {
     let mut stage = Stage::founded_with_stations(2);
     stage.stations.iter_mut().for_each(|it| it.process.is_disk_stalled = true);
     stage.run(500);
     assert!(!stage.status(0).unwrap().is_noted && stage.acknowledged == 0);
     stage.stations[1].process.is_disk_stalled = false;
     stage.run(100);
-    assert!(stage.status(0).unwrap().is_noted && stage.mark(1).is_some());
+    assert!(!stage.status(0).unwrap().is_noted && stage.mark(1).is_some());
+    stage.stations[0].process.is_disk_stalled = false;
+    stage.run(50);
+    assert!(stage.status(0).unwrap().is_noted && stage.mark(0).is_some());
 }
 
 #[test]
 fn what_was_held_is_not_sent_once_the_lease_has_ended() {
     let mut stage = Stage::serving();
-    stage.clients_at = None;
     stage.run(200);
     stage.stations.iter_mut().for_each(|it| it.frozen = true);
     stage.run(50);
@@ -111,25 +114,30 @@ fn what_was_held_is_not_sent_once_the_lease_has_ended() {
     assert_eq!(stage.emissions.len(), emitted);
 }
 
+/// R901.
 #[test]
-fn only_a_client_that_is_not_at_a_station_waits_for_a_round_trip_to_one() {
-    let wait = |stations, clients_at| {
-        let mut stage = Stage::serving_with_stations(stations);
-        stage.clients_at = clients_at;
-        stage.run(500);
-        stage.worst_wait = 0;
-        stage.run(500);
-        stage.worst_wait
-    };
-    let bare = wait(0, None);
-    assert_eq!([wait(2, Some(0)), wait(2, None)], [bare, bare + 2 * crate::stage::HOP]);
+fn what_is_acknowledged_is_on_the_disk_of_every_station_that_answers() {
+    for slow in 0..2 {
+        let mut stage = Stage::serving();
+        stage.stations[slow].process.sync_time = Duration::from_millis(150);
+        let old_station = stage.station_disks().remove(1 - slow);
+        stage.run(1000);
+        let (old, unacknowledged) = (stage.disks(), stage.acknowledged + stage.backlog() as u64);
+        stage.run_until("more is acknowledged", |stage| stage.acknowledged > unacknowledged);
+        stage.client_away = true;
+        (0..2).for_each(|station| stage.kill_station(station));
+        stage.restart_with_disks(old);
+        stage.run(20);
+        stage.start_station(slow);
+        stage.restart_station_with(1 - slow, old_station);
+        expect_behind(&mut stage, slow);
+    }
 }
 
 #[test]
-fn a_rollback_is_seen_on_either_path_although_only_one_station_was_up() {
-    for (clients_at, down) in [(Some(0), 1), (Some(1), 0), (None, 0), (None, 1)] {
+fn a_rollback_is_seen_although_only_one_station_was_up() {
+    for down in 0..2 {
         let mut stage = Stage::serving();
-        stage.clients_at = clients_at;
         stage.run(200);
         stage.kill_station(down);
         let old = serve_and_leave(&mut stage);
@@ -148,7 +156,7 @@ fn a_rollback_is_seen_on_either_path_although_only_one_station_was_up() {
 }
 
 #[test]
-fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
+fn a_fault_of_one_station_of_two_delays_a_client_once_and_no_handover() {
     let faults: [fn(&mut Stage, usize); 6] = [
         |stage, it| stage.kill_station(it),
         |stage, it| stage.stations[it].frozen = true,
@@ -162,13 +170,14 @@ fn no_fault_of_one_station_of_two_delays_a_client_or_a_handover() {
         },
     ];
     for (number, fault) in faults.into_iter().enumerate() {
-        for (victim, clients_at) in [(0, None), (1, None), (0, Some(1)), (1, Some(0))] {
+        for victim in 0..2 {
             let mut stage = Stage::serving();
-            stage.clients_at = clients_at;
             stage.run(300);
             stage.worst_wait = 0;
             fault(&mut stage, victim);
-            stage.run(1200);
+            stage.run(300);
+            assert!(std::mem::take(&mut stage.worst_wait) < 200 + 60, "fault {number} of station {victim}");
+            stage.run(900);
             stage.move_to(1);
             stage.run(1200);
             assert!(stage.worst_wait < 60, "fault {number} of station {victim}: {} ms", stage.worst_wait);
@@ -234,7 +243,7 @@ fn a_recovery_waits_for_every_station_whatever_an_operator_accepts_until_it_is_r
 
 #[test]
 fn without_any_mark_a_recovery_needs_an_operator_who_need_accept_no_loss() {
-    let mut stage = Stage::serving_with_stations(0);
+    let mut stage = Stage::from_before_stations();
     (0..6).for_each(|host| stage.kill(host));
     (0..2).for_each(|_| stage.add_station());
     (0..6).for_each(|host| stage.start(host));
@@ -268,7 +277,6 @@ fn hosts_with_an_old_configuration_ask_a_station_that_was_added() {
     stage.add_station();
     stage.run(1200);
     stage.kill_station(0);
-    stage.clients_at = Some(1);
     stage.expect_service();
     let old = serve_and_leave(&mut stage);
     stage.station_list = old_list;
@@ -280,11 +288,10 @@ fn hosts_with_an_old_configuration_ask_a_station_that_was_added() {
 
 #[test]
 fn a_station_that_was_added_is_not_relied_on_until_an_earlier_one_lists_it_or_is_revoked() {
-    for (returns, clients_at) in [(true, None), (false, Some(1))] {
+    for returns in [true, false] {
         let mut stage = Stage::serving_with_stations(1);
         stage.kill_station(0);
         stage.add_station();
-        stage.clients_at = clients_at;
         stage.expect_no_service_for(3000);
         if returns {
             stage.start_station(0);
@@ -300,7 +307,6 @@ fn a_station_that_was_added_is_not_relied_on_until_an_earlier_one_lists_it_or_is
 #[test]
 fn a_source_that_no_station_hears_has_its_notes_and_grants_relayed() {
     let mut stage = Stage::serving();
-    stage.clients_at = None;
     stage.stations.iter_mut().for_each(|it| it.cut_off_from = vec![0, 1, 2, 3]);
     stage.run(100);
     stage.expect_service();
@@ -350,14 +356,18 @@ fn a_crew_that_has_set_does_not_skip_the_service_after_a_loss() {
 }
 
 #[test]
-fn without_stations_a_session_is_served_and_its_recovery_needs_an_operator() {
-    let mut stage = Stage::serving_with_stations(0);
-    stage.cut_power();
+fn without_stations_a_session_is_not_served_whatever_an_operator_says() {
+    let mut stage = Stage::founded_with_stations(0);
+    stage.run(3000);
+    assert!(stage.emissions.is_empty());
+    assert_eq!(stage.state(), Some(State::Unnoted(Vec::new())));
+
+    let mut stage = Stage::from_before_stations();
+    stage.expect_no_service_for(6000);
+    assert!(matches!(stage.resume(accepting_loss()), Response::Refused(_)));
+    stage.seed_mark();
     stage.expect_no_service_for(6000);
     assert_eq!(stage.state(), Some(State::Unmarked { has_stations: false }));
-    assert!(matches!(stage.resume(Resume::default()), Response::Refused(_)));
-    assert_eq!(stage.resume(accepting_loss()), Response::Done);
-    stage.expect_service();
 }
 
 #[test]
@@ -439,13 +449,13 @@ fn a_new_source_has_nothing_noted_until_all_that_it_inherited_is_committed() {
 }
 
 #[test]
-fn on_an_operators_word_a_session_is_served_before_its_site_has_stations() {
-    let mut stage = Stage::serving_with_stations(0);
+fn on_an_operators_word_a_session_is_served_once_its_site_has_stations() {
+    let mut stage = Stage::from_before_stations();
     stage.cut_power();
     stage.await_state(|it| matches!(it, State::Unmarked { .. }));
     assert_eq!(stage.seed_mark(), Response::Done);
-    stage.expect_service();
     (0..2).for_each(|_| stage.add_station());
+    stage.expect_service();
     stage.run(1200);
     stage.cut_power();
     expect_reopening(&mut stage);
@@ -528,7 +538,6 @@ fn a_station_that_did_not_grant_a_recovery_stops_it_unless_the_log_holds_its_mar
 fn a_station_that_was_down_does_not_speak_for_one_that_is_emptied_or_revoked() {
     for is_revoked in [false, true] {
         let mut stage = Stage::serving();
-        stage.clients_at = Some(0);
         stage.kill_station(1);
         let old = serve_and_leave(&mut stage);
         stage.restart_with_disks(old);
@@ -587,4 +596,34 @@ fn a_power_cut_needs_nobody_once_a_source_has_heard_of_a_revocation() {
     stage.run(1100);
     stage.cut_power();
     expect_reopening(&mut stage);
+}
+
+/// T1364.
+#[test]
+fn a_source_without_clients_does_not_wait_for_good_for_a_dead_station() {
+    let mut stage = Stage::without_clients();
+    stage.kill_station(1);
+    stage.run(600);
+    stage.kill(0);
+    stage.run(2000);
+    let source = stage.source().unwrap();
+    assert!(stage.status(source).unwrap().is_noted);
+}
+
+/// R1365, which is open.
+#[test]
+#[should_panic = "the rollback went unseen"]
+fn a_recovery_waits_for_a_revoked_station_that_no_record_lists() {
+    let mut stage = Stage::serving();
+    stage.kill_station(1);
+    let before_the_addition = stage.station_disks();
+    stage.add_station();
+    stage.run(3000);
+    let old = serve_and_leave(&mut stage);
+    stage.restart_with_disks(old);
+    stage.run(20);
+    stage.revoke_station(2);
+    stage.restart_stations_with(before_the_addition);
+    stage.run(6000);
+    assert_ne!(stage.state(), Some(State::Serving), "the rollback went unseen");
 }

@@ -46,6 +46,16 @@ fn a_host_that_returns_with_a_longer_log_saves_it_before_it_joins_or_is_released
 /// R220.
 #[test]
 fn a_base_from_beyond_the_logs_is_kept_and_then_saved() {
+    expect_a_stray_base_to_be_saved(Stage::put_stations_back);
+}
+
+/// O907.
+#[test]
+fn a_base_from_beyond_the_logs_is_saved_although_the_loss_is_accepted() {
+    expect_a_stray_base_to_be_saved(Stage::accept_what_the_stations_miss);
+}
+
+fn expect_a_stray_base_to_be_saved(carry_on: fn(&mut Stage)) {
     let mut stage = Stage::without_clients();
     let mut disks = stage.disks();
     let writer = stage.join(1);
@@ -55,7 +65,7 @@ fn a_base_from_beyond_the_logs_is_kept_and_then_saved() {
     disks[0].bases = stage.hosts[0].disk.bases.clone();
     let base = *disks[0].bases.keys().next().unwrap();
     stage.restart_with_disks(disks);
-    stage.put_stations_back();
+    carry_on(&mut stage);
     stage.await_state(|it| *it == State::Serving);
     stage.wanted = vec![3, 4, 5];
     stage.move_to(3);
@@ -94,7 +104,8 @@ fn a_client_that_objects_late_with_a_seal_stops_the_session_until_the_loss_is_ac
         assert!(stage.state().as_ref().is_some_and(is_disputed) && !stage.processes[present].is_saved());
         assert!(matches!(stage.processes[present].reason(), Some(Reason::Disputed { .. })));
 
-        let resume = Resume { accept_loss: true, bar: vec![ClientId(2)], without_service: false };
+        let resume =
+            Resume { accept_loss: true, bar: vec![ClientId(2)], without_service: false, up_to: None };
         assert!(matches!(stage.resume(Resume { bar: Vec::new(), ..resume.clone() }), Response::Refused(_)));
         assert_eq!(stage.resume(resume), Response::Done);
         stage.expect_exact_service(present);

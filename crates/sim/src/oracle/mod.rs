@@ -170,7 +170,6 @@ impl Oracle {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }
             HostMessage::Refused { .. } | HostMessage::Crew { .. } => Ok(()),
-            HostMessage::ToNote { .. } => unreachable!("the simulator has no stations"),
         }
     }
 

@@ -330,12 +330,9 @@ impl World {
             }
         }
         let (session, client, end) = (self.sessions[terminal.session].id, terminal.id, terminal.end());
-        let station = terminal.station.map(|(station, _)| self.station_id(station));
+        let site = self.station_id(0).site;
         self.post(end, End::Host(host), Topic::Other, message, |message| {
-            let input = match station {
-                Some(station) => Input::ClientAtStation { station, session, client, message },
-                None => Input::Client { session, client, message },
-            };
+            let input = Input::Client { site, session, client, message };
             Event::Host { host, boot: None, event: HostEvent::Input(input) }
         });
     }

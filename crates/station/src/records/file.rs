@@ -24,7 +24,8 @@ pub(crate) struct RecordFile {
 
 impl RecordFile {
     /// The file appears with its header or not at all.
-    pub fn create(directory: &Directory, number: u64) -> Result<Self, StationError> {
+    pub fn create(directory: &Directory, last_number: u64) -> Result<Self, StationError> {
+        let number = format::number_after(last_number);
         let path = directory.path.join(format!("{number:016x}.{EXTENSION}"));
         let mut header = format::header(HEADER_BYTES as u64);
         header.resize(HEADER_BYTES, 0);
@@ -42,7 +43,9 @@ impl RecordFile {
         let mut bytes = Vec::new();
         let records = records.into_iter().map(|(&session, record)| Frame::Record(session, record));
         let marks = (!marks.is_empty()).then_some(Frame::Marks(marks));
-        records.chain(marks).for_each(|frame| format::append_frame(&mut bytes, &frame));
+        records
+            .chain(marks)
+            .for_each(|frame| format::append_frame(&mut bytes, self.number, self.length, &frame));
         self.file.write_all_at(&bytes, self.length).map_err(at(&self.path))?;
         self.length += bytes.len() as u64;
         Ok(())

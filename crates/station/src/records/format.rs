@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use statite_protocol::{Rank, SessionId, StationRecord};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MAGIC: &[u8; 8] = b"STATREC\n";
-const VERSION: u64 = 2;
+const VERSION: u64 = 3;
+/// Its checksums cover only the body, and its records lack [`StationRecord::revoked`].
+pub(super) const EARLIER_VERSION: u64 = 2;
 /// The header is rewritten in place, so it has a sector to itself.
 pub(super) const HEADER_BYTES: usize = 4096;
 /// Begins each frame, so that the next one can be found after damage.
@@ -26,6 +28,7 @@ pub(super) enum Frame<R = Box<StationRecord>> {
 #[derive(Default)]
 pub(super) struct Contents {
     pub frames: Vec<Frame>,
+    pub is_of_earlier_version: bool,
     /// If bytes that had been synced are wrong or missing, how many of the frames precede the last of those bytes.
     pub before_damage: Option<usize>,
 }
@@ -41,21 +44,47 @@ pub(super) fn header_of(version: u64, synced: u64) -> Vec<u8> {
     header
 }
 
-pub(super) fn append_frame(bytes: &mut Vec<u8>, frame: &Frame<&StationRecord>) {
+/// The lower half is random, so that a directory which was emptied or put back does not use a number again.
+pub(super) fn number_after(last: u64) -> u64 {
+    (last | u64::from(u32::MAX)) + 1 + u64::from(rand::random::<u32>())
+}
+
+/// After a power cut, the end of a file can hold blocks of a deleted one. So a frame is valid only in its own place.
+fn checksum(body: &[u8], file_number: u64, offset: u64) -> u64 {
+    xxh3_64_with_seed(body, xxh3_64_with_seed(&offset.to_le_bytes(), file_number))
+}
+
+/// `bytes` will be written at `offset` in the file with this number.
+pub(super) fn append_frame(
+    bytes: &mut Vec<u8>,
+    file_number: u64,
+    offset: u64,
+    frame: &Frame<&StationRecord>,
+) {
     let body = postcard::to_stdvec(frame).expect("every sequence in it knows its length");
+    let checksum = checksum(&body, file_number, offset + bytes.len() as u64);
     bytes.extend(MARKER);
     bytes.extend((body.len() as u32).to_le_bytes());
-    bytes.extend(xxh3_64(&body).to_le_bytes());
+    bytes.extend(checksum.to_le_bytes());
     bytes.extend(body);
 }
 
-pub(super) fn parse(file: &[u8]) -> Result<Contents, OtherFormat> {
+pub(super) fn parse(file: &[u8], number: u64) -> Result<Contents, OtherFormat> {
     // Without a header, all that is there may have been synced, and more.
-    let synced = parse_header(file)?.unwrap_or(u64::MAX);
-    let (mut contents, mut offset) = (Contents::default(), HEADER_BYTES);
+    let likely_version = if number > u32::MAX.into() { VERSION } else { EARLIER_VERSION };
+    let (version, synced) = parse_header(file)?.unwrap_or((likely_version, u64::MAX));
+    let is_of_earlier_version = version == EARLIER_VERSION;
+    let (mut contents, mut offset) =
+        (Contents { is_of_earlier_version, ..Contents::default() }, HEADER_BYTES);
     while offset < file.len() {
-        if let Some((body, rest)) = split_frame(&file[offset..]) {
-            contents.frames.push(postcard::from_bytes(body).map_err(|_| OtherFormat)?);
+        let expected =
+            |body| if is_of_earlier_version { xxh3_64(body) } else { checksum(body, number, offset as u64) };
+        if let Some((_, body, rest)) =
+            split_frame(&file[offset..]).filter(|&(found, body, _)| found == expected(body))
+        {
+            // In postcard a zero is an empty set, here for the last field of a record. After any other frame it is ignored.
+            let body = [body, if is_of_earlier_version { &[0] } else { &[] }].concat();
+            contents.frames.push(postcard::from_bytes(&body).map_err(|_| OtherFormat)?);
             offset = file.len() - rest.len();
         } else {
             if (offset as u64) < synced {
@@ -70,19 +99,20 @@ pub(super) fn parse(file: &[u8]) -> Result<Contents, OtherFormat> {
     Ok(contents)
 }
 
-pub(super) fn parse_header(file: &[u8]) -> Result<Option<u64>, OtherFormat> {
+/// The version and the synced length, unless the header is damaged.
+pub(super) fn parse_header(file: &[u8]) -> Result<Option<(u64, u64)>, OtherFormat> {
     let [_, version, synced, ..] = *file.as_chunks().0 else { return Ok(None) };
     let [version, synced] = [version, synced].map(u64::from_le_bytes);
     match file.starts_with(&header_of(version, synced)) {
-        true if version != VERSION => Err(OtherFormat),
-        is_whole => Ok(is_whole.then_some(synced)),
+        true if ![EARLIER_VERSION, VERSION].contains(&version) => Err(OtherFormat),
+        is_whole => Ok(is_whole.then_some((version, synced))),
     }
 }
 
-/// The body of the frame that begins here, and what follows it.
-fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+/// The checksum and the body of the frame that begins here, and what follows it.
+fn split_frame(bytes: &[u8]) -> Option<(u64, &[u8], &[u8])> {
     let (length, rest) = bytes.strip_prefix(MARKER)?.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some((body, rest))
+    Some((u64::from_le_bytes(*checksum), body, rest))
 }

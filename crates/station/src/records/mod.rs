@@ -5,7 +5,7 @@ mod format;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -22,11 +22,15 @@ const EXTENSION: &str = "records";
 pub(crate) type Records = BTreeMap<SessionId, StationRecord>;
 
 /// Reads every file, and replaces them with one new one. What was read may not have been synced, so it is written again.
-pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), StationError> {
+/// `revoked` are the numbers of the site's revoked stations.
+pub(crate) fn open(
+    directory: &Directory,
+    revoked: &BTreeSet<u32>,
+) -> Result<(Records, RecordFile), StationError> {
     let (files, mut records, mut damaged) = (numbered_files(directory)?, Records::new(), Vec::new());
-    for (_, path) in &files {
+    for (number, path) in &files {
         let bytes = read_around_bad_sectors(path).map_err(at(path))?;
-        let contents = format::parse(&bytes).map_err(|_| StationError::OtherFormat(path.clone()))?;
+        let contents = format::parse(&bytes, *number).map_err(|_| StationError::OtherFormat(path.clone()))?;
         let mut found = contents.frames.into_iter();
         if let Some(count) = contents.before_damage {
             // What is lost may have been a later record of any of these.
@@ -35,6 +39,9 @@ pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), Stati
             damaged.push((path.clone(), bytes));
         }
         found.for_each(|frame| apply(&mut records, frame));
+        if contents.is_of_earlier_version {
+            records.values_mut().for_each(|record| infer_revoked(record, revoked));
+        }
     }
     if directory.was_used && files.is_empty() {
         damaged.push((directory.path.join("missing"), Vec::new()));
@@ -49,11 +56,18 @@ pub(crate) fn open(directory: &Directory) -> Result<(Records, RecordFile), Stati
         statite_cluster::replace_file(&kept, &bytes, 0o600)?;
     }
 
-    let mut file = RecordFile::create(directory, files.last().map_or(1, |(number, _)| number + 1))?;
+    let mut file = RecordFile::create(directory, files.last().map_or(0, |&(number, _)| number))?;
     file.append(&records, Vec::new())?;
     file.sync()?;
     remove_before(directory, &file)?;
     Ok((records, file))
+}
+
+/// A source that listed a later station and not this one knew of its revocation, and has noted since.
+fn infer_revoked(record: &mut StationRecord, revoked: &BTreeSet<u32>) {
+    if let Some(&last) = record.stations.last().filter(|_| record.is_relied_on) {
+        record.revoked = revoked.range(..last).copied().filter(|it| !record.stations.contains(it)).collect();
+    }
 }
 
 /// What the disk cannot read comes back as zeros, and so counts as any other damage.
@@ -90,7 +104,7 @@ pub(crate) fn remove_before(directory: &Directory, file: &RecordFile) -> Result<
 
 /// The length up to which a file of records says that it has been synced. `None` for any other file.
 pub fn synced_length(file: &[u8]) -> Option<u64> {
-    format::parse_header(file).ok()?
+    format::parse_header(file).ok()?.map(|(_, synced)| synced)
 }
 
 fn numbered_files(directory: &Directory) -> Result<Vec<(u64, PathBuf)>, StationError> {

@@ -8,6 +8,8 @@ use tempfile::TempDir;
 use super::format::HEADER_BYTES;
 use super::*;
 
+const NUMBER: u64 = 9 << 32;
+
 struct Disk {
     root: TempDir,
     cluster: ClusterFile,
@@ -27,7 +29,7 @@ impl Disk {
     /// Also returns whether damage is reported.
     fn start(&self) -> Result<(Records, RecordFile, bool), StationError> {
         let directory = self.claim("farm/1")?;
-        let (records, file) = open(&directory)?;
+        let (records, file) = open(&directory, &[2, 5].into())?;
         directory.mark()?;
         Ok((records, file, directory.has_kept_damage()))
     }
@@ -50,7 +52,7 @@ fn two_of_three_synced() -> (Vec<u8>, [usize; 3]) {
     let mut bytes = vec![0; HEADER_BYTES];
     let ends = [1, 2, 3].map(|session| {
         let (session, record) = record(session, 7);
-        format::append_frame(&mut bytes, &Frame::Record(session, &record));
+        format::append_frame(&mut bytes, NUMBER, 0, &Frame::Record(session, &record));
         bytes.len()
     });
     let header = format::header(ends[1] as u64);
@@ -65,7 +67,7 @@ fn a_flipped_bit_costs_one_record_and_is_damage_only_if_that_was_synced() {
         for bit in 0..8 {
             let mut bytes = whole.clone();
             bytes[offset] ^= 1 << bit;
-            let contents = format::parse(&bytes).ok().unwrap();
+            let contents = format::parse(&bytes, NUMBER).ok().unwrap();
             assert_eq!(contents.frames.len(), if offset < HEADER_BYTES { 3 } else { 2 });
             assert_eq!(contents.before_damage.is_some(), offset < ends[1], "at {offset}");
         }
@@ -76,7 +78,7 @@ fn a_flipped_bit_costs_one_record_and_is_damage_only_if_that_was_synced() {
 fn a_short_file_is_damaged_only_if_it_lacks_what_was_synced() {
     let (whole, ends) = two_of_three_synced();
     for length in 0..=whole.len() {
-        let contents = format::parse(&whole[..length]).ok().unwrap();
+        let contents = format::parse(&whole[..length], NUMBER).ok().unwrap();
         assert_eq!(contents.frames.len(), ends.iter().filter(|&&end| end <= length).count());
         assert_eq!(contents.before_damage.is_some(), length < ends[1], "at {length}");
     }
@@ -87,7 +89,7 @@ fn damage_is_kept_and_reported_and_only_later_records_are_relied_on() {
     let (disk, (mut bytes, ends)) = (Disk::new(), two_of_three_synced());
     disk.start().unwrap();
     bytes[ends[1] - 1] ^= 1;
-    let path = disk.only_file();
+    let path = disk.root.path().join(format!("{NUMBER:016x}.{EXTENSION}"));
     fs::write(&path, &bytes).unwrap();
     for _restart in 0..2 {
         let (records, _, is_reported) = disk.start().unwrap();
@@ -129,9 +131,9 @@ fn a_mark_that_is_written_alone_raises_its_record_after_a_restart() {
 fn a_later_format_is_refused_and_left_as_it_is() {
     let disk = Disk::new();
     disk.start().unwrap();
-    fs::write(disk.only_file(), format::header_of(3, 0)).unwrap();
+    fs::write(disk.only_file(), format::header_of(4, 0)).unwrap();
     assert!(matches!(disk.start(), Err(StationError::OtherFormat(_))));
-    assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(3, 0));
+    assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(4, 0));
 }
 
 #[test]
@@ -146,4 +148,31 @@ fn a_directory_serves_one_station_of_one_cluster_in_one_process() {
     drop(running);
     disk.cluster = Disk::new().cluster;
     assert!(matches!(disk.claim("farm/1"), Err(StationError::OtherCluster(_))));
+}
+
+/// R1361.
+#[test]
+fn a_frame_from_another_file_or_another_offset_is_not_read() {
+    let (bytes, ends) = two_of_three_synced();
+    let count = |bytes: &[u8], number| format::parse(bytes, number).ok().unwrap().frames.len();
+    assert_eq!(count(&bytes, NUMBER + 1), 0);
+    assert_eq!(count(&[&bytes, &bytes[HEADER_BYTES..ends[0]]].concat(), NUMBER), 3);
+}
+
+/// R1220.
+#[test]
+fn an_earlier_builds_record_makes_up_only_for_revoked_stations_that_its_list_skips() {
+    let (disk, (session, mut record)) = (Disk::new(), record(1, 4));
+    record.stations = [1, 4].into();
+    let mut body = postcard::to_stdvec(&Frame::Record(session, &record)).unwrap();
+    body.pop();
+    let mut bytes = format::header_of(format::EARLIER_VERSION, 0);
+    bytes.resize(HEADER_BYTES, 0);
+    let (length, checksum) = (body.len() as u32, xxhash_rust::xxh3::xxh3_64(&body));
+    bytes.extend([&b"\xF5REC"[..], &length.to_le_bytes(), &checksum.to_le_bytes(), &body].concat());
+    fs::write(disk.root.path().join("0000000000000001.records"), bytes).unwrap();
+    record.revoked = [2].into();
+    for _restart in 0..2 {
+        assert_eq!(disk.start().unwrap().0, [(session, record.clone())].into());
+    }
 }

@@ -29,7 +29,8 @@ impl PendingCalls {
         Arc::new(Watched { inner: disk, calls: self.clone() })
     }
 
-    fn during<T>(&self, call: impl FnOnce() -> T) -> T {
+    /// Counts a call as pending while it lasts.
+    pub fn during<T>(&self, call: impl FnOnce() -> T) -> T {
         let number = {
             let Calls { begun, pending } = &mut *self.0.lock();
             *begun += 1;

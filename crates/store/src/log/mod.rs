@@ -111,7 +111,7 @@ pub enum LogEvent {
 /// The batch was not queued. Submitting a later one instead would leave a gap in the log.
 #[derive(Debug, thiserror::Error)]
 pub enum Refused {
-    #[error("a batch of {0} bytes exceeds the log's limit of {MAX_BATCH_BYTES}; split it")]
+    #[error("one session's batch of {0} bytes exceeds the log's limit of {MAX_BATCH_BYTES}; split it")]
     TooLarge(usize),
     #[error("{0} bytes are waiting for the log's disk; free some space, or replace the disk")]
     Backlog(usize),
@@ -225,8 +225,8 @@ impl Log {
         Ok(Self { shared, reads, reader })
     }
 
-    /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk. The exception
-    /// is that on a full disk, writes that free space go ahead of their batch.
+    /// Queues a batch, which survives a crash whole or not at all. Never waits for the disk. But on a full disk,
+    /// writes that free space go ahead of their batch. And beyond [`MAX_BATCH_BYTES`], only each session's writes stay together.
     ///
     /// Its sync starts within `longest_delay`, or as soon as the disk is free. A sync costs far more than the
     /// bytes in it, so allow as long a delay as possible. An empty batch with a short delay brings the sync of

@@ -70,17 +70,17 @@ impl Queue {
         longest_delay: Duration,
     ) -> Result<(), Refused> {
         let due = Instant::now() + longest_delay;
-        let batch = Batch::new(Some(ticket), writes);
-        let bytes = batch.bytes;
-        if bytes > MAX_BATCH_BYTES {
-            return Err(Refused::TooLarge(bytes));
+        let batches = Batch::new(Some(ticket), writes).split_if_too_large();
+        if let Some(batch) = batches.iter().find(|it| it.bytes > MAX_BATCH_BYTES) {
+            return Err(Refused::TooLarge(batch.bytes));
         }
+        let bytes: usize = batches.iter().map(|it| it.bytes).sum();
         let mut state = self.state.lock();
         if state.bytes + bytes > MAX_BACKLOG_BYTES {
             return Err(Refused::Backlog(state.bytes));
         }
-        state.may_free_space |= batch.frees_space();
-        state.batches.push_back(batch);
+        state.may_free_space |= batches.iter().any(Batch::frees_space);
+        state.batches.extend(batches);
         state.bytes += bytes;
         // Waking a thread costs more than the rest of this function, so the writer is woken only if its
         // deadline moves earlier.

@@ -204,3 +204,17 @@ fn an_oversized_batch_is_refused() {
     let writes = vec![(session(0), Write::Metadata(Bytes::from(vec![0; MAX_BATCH_BYTES])))];
     assert!(matches!(host.store.log.submit(Ticket(1), writes, Duration::ZERO), Err(Refused::TooLarge(_))));
 }
+
+#[test]
+fn a_batch_that_is_oversized_only_with_all_its_sessions_is_written() {
+    let mut host = Host::start_with(MemoryDisk::default(), Settings::default());
+    let large = entry(at(1, 1), MAX_BATCH_BYTES / 16);
+    let writes = |number| {
+        [Write::Metadata(Bytes::from("m")), Write::Append(vec![large.clone()])]
+            .map(|it| (session(number), it))
+    };
+    host.submit((0..17).flat_map(writes).collect(), Duration::ZERO);
+    assert!(host.settle());
+    let host = host.lose_power(1);
+    assert!((0..17).all(|number| host.entries(session(number), 1) == std::slice::from_ref(&large)));
+}

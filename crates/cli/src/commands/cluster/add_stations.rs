@@ -1,6 +1,6 @@
 //! `statite cluster add-stations`: for a new site, a cluster from before stations, or in place of a revoked one.
 //!
-//! A station is listed only once it runs. Otherwise a site's sessions would stop until somebody had started its first.
+//! A station is listed only once it runs. Otherwise recoveries and new sessions would wait until somebody had started it.
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -14,7 +14,7 @@ use statite_sky::{FarHandovers, StationId};
 
 use super::apply::apply;
 use super::change::{catch_up, connect};
-use super::reopen::reopen;
+use super::reopen::{Reopening, reopen, report};
 use crate::cluster_files::{choose_site, signing_key};
 use crate::exit;
 use crate::lifetime::Lifetime;
@@ -26,7 +26,7 @@ use crate::output::list;
 #[command(after_help = "Examples:
   statite cluster add-stations
   statite cluster add-stations --disks-are-current
-  statite cluster revoke station farm/2 && statite cluster add-stations --site farm")]
+  statite cluster add-stations --site farm --stations 3 && statite cluster revoke station farm/2")]
 #[group(id = "add-stations")]
 pub struct Args {
     /// The only site that gets any [default: every site]
@@ -43,7 +43,7 @@ pub struct Args {
     wait: Duration,
     // It reopens sessions that no station can vouch for. There is no gain to measure. It is off because only the operator
     // knows whether disks were put back. Give it after an upgrade from a build without stations. See journal/stations.md.
-    /// First reopen the sessions whose record some station lacks. This is your word that no host has been put back on
+    /// Also reopen the sessions whose record some station lacks. This is your word that no host has been put back on
     /// an older disk. If one has, acknowledged inputs may be lost
     #[arg(long)]
     disks_are_current: bool,
@@ -62,7 +62,8 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
         None => sky.sites().filter_map(|site| sky.stable_name(site)).collect(),
     };
     let mut new = new_stations::missing(file, sites, args.stations)?;
-    let are_all_open = !args.disks_are_current || reopen(out, &mut operator, REOPENING_TIME)?;
+    let mut reopening = args.disks_are_current.then(Reopening::default);
+    reopening.iter_mut().try_for_each(|it| reopen(&mut operator, REOPENING_TIME, it))?;
     for &station in &new {
         let (expires, directory) = (args.expires.end(operator.time()), out.cluster_path().with_file_name(""));
         let path = new_stations::issue(station, &key, expires, &directory)?;
@@ -73,30 +74,33 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
         ));
     }
 
-    let silent = operator.await_stations(&new, args.wait);
+    let silent = operator.init_new_stations(&new, args.wait);
     new.retain(|station| silent.iter().all(|it| it.site != station.site));
-    if silent.is_empty() {
-        let listed = list_stations(out, key_path, &mut operator, new)?;
-        return Ok(if are_all_open { listed } else { exit::verdict(false) });
-    }
     let advice = format!(
         "These do not answer, so their sites are left as they are: {}. Start them, and repeat the command",
         list(&silent)
     );
-    if new.is_empty() {
-        out.print(json!({ "silent_stations": silent }), &advice);
-    } else {
-        list_stations(out, key_path, &mut operator, new)?;
+    let (adds_any, mut verdict) = (!new.is_empty(), exit::verdict(false));
+    if silent.is_empty() {
+        verdict = list_stations(out, key_path, &mut operator, &new)?;
+    } else if adds_any {
+        list_stations(out, key_path, &mut operator, &new)?;
         eprintln!("{advice}");
+    } else {
+        out.print(json!({ "silent_stations": silent }), &advice);
     }
-    Ok(exit::verdict(false))
+    if adds_any {
+        reopening.iter_mut().try_for_each(|it| reopen(&mut operator, REOPENING_TIME, it))?;
+        operator.await_readiness(&new);
+    }
+    Ok(if reopening.is_none_or(|it| report(out, it)) { verdict } else { exit::verdict(false) })
 }
 
 fn list_stations(
     out: &OperatorArgs,
     key: Option<&Path>,
     operator: &mut Operator,
-    new: Vec<StationId>,
+    new: &[StationId],
 ) -> Result<ExitCode> {
     // Another operator may have made a change during the wait.
     catch_up(operator)?;

@@ -9,9 +9,12 @@ use statite_admin::{Operator, forgotten};
 use statite_cluster::{Cluster, ClusterFile, Configuration};
 use statite_net::{CellId, Plane, ProcessId};
 
+use statite_sky::StationId;
+
 use super::change::{Change, catch_up, connect};
 use super::difference::differences;
 use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE};
+use super::revoke::DIALLING_TIME;
 use crate::cluster_files::warn_of;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -141,6 +144,14 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
             list(hosts)
         ));
     }
+    // A site's stations note nothing until they have copied every one that is listed.
+    let joins_others = |it: &StationId| {
+        !old.file.book.stations.contains(it) && old.file.stations_at(it.site).next().is_some()
+    };
+    let added: Vec<StationId> = new.file.stations().filter(joins_others).collect();
+    for station in operator.await_stations(&added, DIALLING_TIME) {
+        mistakes.push(format!("station {station} does not answer; start it before you list it"));
+    }
     Ok(Review {
         mistakes,
         stranded: operator.stranded_after_closes(&survey, &in_force, &new),
@@ -174,6 +185,7 @@ fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster, has_los
     if new.trust().authorities != old.trust().authorities {
         mistakes.push("authorities are changed by `statite cluster authority`".into());
     }
+    mistakes.extend(new.book.duplicate(&new.revoked.hosts));
     let hosts = new.book.host_ids();
     if let Some(host) = hosts.iter().find(|host| host.0 >= sky.host_count()) {
         mistakes.push(format!("{host} has an address and is not in the sky; add it there"));
@@ -184,8 +196,8 @@ fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster, has_los
             mistakes.push(format!("{host} has no address in cell {cell}; every host needs one in each"));
         }
     }
-    for station in old.stations().filter(|it| !new.book.stations.contains(it)) {
-        if sky.site_named(&station.site).is_some() && !new.revoked.stations.contains(&station) {
+    for station in old.stations().filter(|&it| new.stations().all(|kept| kept != it)) {
+        if sky.site_named(&station.site).is_some() {
             mistakes.push(format!("sessions may rely on station {station}; run `statite cluster revoke station {station}` before you take it out"));
         }
     }

@@ -1,5 +1,6 @@
 //! `statite cluster authority`: both keys are trusted until every credential has been renewed under the new one.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -102,11 +103,12 @@ fn retire(
     out: &OperatorArgs,
 ) -> Result<Outcome> {
     let (mut file, new) = (change.current(), change.key.authority());
-    // An earlier run may have changed only the cluster file.
+    // An earlier run may have changed only the cluster file, or too few hosts.
     let has_retired = file.next_authority.is_none() && !file.revoked.authorities.is_empty();
-    if has_retired && change.operator.is_ahead() != Some(false) {
-        out.say("The cluster file has one key already, and no host is known to have that version. It is sent again");
-        return Ok(change.repeat());
+    if has_retired && (change.operator.is_ahead() != Some(false) || unconfirmed_mark(out).exists()) {
+        out.say("The cluster file has one key already, and that version is not known to be confirmed. It is sent again");
+        let outcome = change.repeat();
+        return Ok(confirm_retirement(change, outcome, out));
     }
     ensure!(
         file.next_authority.is_some(),
@@ -146,14 +148,13 @@ fn retire(
     let others = file.trust().authorities.into_iter().filter(|it| *it != new);
     file.revoked.authorities.extend(others.map(|it| it.fingerprint()));
     change.drops_former_hosts = too_few.is_some();
-    let mut outcome = change.commit(ClusterFile {
+    let outcome = change.commit(ClusterFile {
         authority: new,
         next_authority: None,
         rival_authorities: Vec::new(),
         ..file
     })?;
-    // They tell hosts that have missed it.
-    change.operator.spread_through_stations(outcome.some_takers());
+    let mut outcome = confirm_retirement(change, outcome, out);
     if let Some(few) = too_few {
         outcome.add_problem(format!(
             "{few} were asked, so a change that only the others have no longer counts. Make any such change again"
@@ -164,6 +165,28 @@ fn retire(
         );
     }
     Ok(outcome)
+}
+
+fn confirm_retirement(change: &mut Change, mut outcome: Outcome, out: &OperatorArgs) -> Outcome {
+    outcome.require_majority(&change.operator);
+    if outcome.is_success() {
+        change.tell_stations_if_confirmed(&mut outcome);
+    } else {
+        // Hosts that have missed it accept the old key, so stations pass on even one that is not confirmed.
+        change.operator.spread_through_stations(outcome.some_takers());
+    }
+    // Without the mark, `apply` still confirms it.
+    let _ = if outcome.is_success() {
+        fs::remove_file(unconfirmed_mark(out))
+    } else {
+        fs::write(unconfirmed_mark(out), "")
+    };
+    outcome
+}
+
+/// An empty file, which tells the repeat of a retirement from one that has no key to retire.
+fn unconfirmed_mark(out: &OperatorArgs) -> PathBuf {
+    out.cluster_path().with_added_extension("retiring")
 }
 
 fn chosen_file(change: &Change, choice: Option<OtherChanges>) -> Result<ClusterFile> {

@@ -46,6 +46,8 @@ pub struct Outcome {
     takers: Vec<ProcessId>,
     confirmed: Vec<ProcessId>,
     silent: Vec<ProcessId>,
+    /// Why hosts could not store it. Like silent ones, they neither count towards a majority nor against it.
+    disk_errors: Vec<String>,
     problems: Vec<String>,
 }
 
@@ -364,7 +366,7 @@ impl<'a> Change<'a> {
     pub fn tell_stations_if_confirmed(&mut self, outcome: &mut Outcome) {
         if outcome.is_success()
             && !self.operator.spread_through_stations(outcome.some_takers())
-            && self.operator.needs_stations_beside(&self.operator.quorum(), &outcome.takers)
+            && self.operator.is_bare_majority(&outcome.takers)
         {
             outcome.add_problem(
                 "it is not confirmed: only a bare majority of the hosts and no station has it, so one lost disk could \
@@ -417,6 +419,7 @@ impl Outcome {
             takers: takers(&told),
             confirmed: Vec::new(),
             silent: Vec::new(),
+            disk_errors: Vec::new(),
             problems: Vec::new(),
         };
         for (host, result) in told.into_iter().filter(|&(host, _)| file.is_usable(host)) {
@@ -425,6 +428,7 @@ impl Outcome {
                 Err(OperatorError::Unreachable(_) | OperatorError::OutOfTouch(_)) => {
                     outcome.silent.push(host)
                 }
+                Err(error @ OperatorError::NotStored { .. }) => outcome.disk_errors.push(error.to_string()),
                 Err(error) => outcome.problems.push(error.to_string()),
             }
         }
@@ -435,12 +439,13 @@ impl Outcome {
         outcome
     }
 
-    /// A key's retirement asks a majority, and drops whatever that key has signed and those lack.
+    /// A key's retirement asks a majority, and drops whatever that key has signed and those lack. And a majority that lacks
+    /// the retirement goes on confirming what that key signs.
     pub fn require_majority(&mut self, operator: &Operator) {
         self.problems.extend(operator.check_majority(&operator.quorum(), &self.takers).err().map(|few| {
             format!(
-                "it is not confirmed: {few} have it, so retiring this key could drop it. Run the command again when a \
-                 majority answers"
+                "it is not confirmed: {few} have it, and the others could confirm a change without it. Run the command \
+                 again when a majority answers"
             )
         }));
     }
@@ -459,7 +464,13 @@ impl Outcome {
 
     pub fn json(&self) -> serde_json::Value {
         let silent: Vec<_> = self.silent.iter().map(ToString::to_string).collect();
-        json!({ "version": self.version, "confirmed": self.confirmed.len(), "silent": silent, "problems": self.problems })
+        json!({
+            "version": self.version,
+            "confirmed": self.confirmed.len(),
+            "silent": silent,
+            "disk_errors": self.disk_errors,
+            "problems": self.problems,
+        })
     }
 
     pub fn text(&self) -> String {
@@ -471,6 +482,7 @@ impl Outcome {
         if !self.silent.is_empty() {
             lines.push(format!("These do not answer, and will get it from a peer: {}", list(&self.silent)));
         }
+        lines.extend(self.disk_errors.iter().map(|error| format!("Not counted, because {error}")));
         lines.extend(self.problems.iter().map(|problem| format!("But {problem}")));
         lines.join("\n")
     }

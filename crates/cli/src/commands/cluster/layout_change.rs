@@ -125,8 +125,8 @@ pub fn require_stations(operator: &mut Operator, hosts: &[ProcessId]) -> Result<
     ensure!(
         silent.is_empty(),
         "nothing was changed, because only a bare majority of the hosts answers, and these silent stations may have a \
-         confirmed change that those lack: {}. Try again when they answer, or one more host does. Revoke any that is \
-         gone for good",
+         confirmed change that those lack: {}. Try again when they answer and have passed on their configuration, or \
+         when one more host answers. Revoke any that is gone for good",
         list(&silent)
     );
     Ok(())

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use statite_admin::{Call, Operator, OperatorError, SessionSurvey};
+use statite_protocol::SessionId;
 use statite_protocol::wire::{Request, State};
+use statite_sky::ProcessId;
 
 use crate::commands::session::describe;
 use crate::operator_args::OperatorArgs;
@@ -14,15 +16,22 @@ use crate::output::{count, list};
 /// This many silent processes could be the whole crew of a session that nobody else knows.
 const CREW: usize = 3;
 
-/// Returns whether it is sure that no session is left unconfirmed.
-pub fn reopen(out: &OperatorArgs, operator: &mut Operator, wait: Duration) -> Result<bool> {
-    let (mut left, mut seeded) = (operator.survey().into_diagnostic()?.sessions(), BTreeSet::new());
-    let mut silent = Vec::new();
+#[derive(Default)]
+pub struct Reopening {
+    seeded: BTreeSet<SessionId>,
+    left: Vec<SessionSurvey>,
+    silent: Vec<ProcessId>,
+}
+
+/// It does not wait for the sessions of a site without stations. Call it again once those are listed.
+pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -> Result<()> {
+    let Reopening { seeded, left, silent } = so_far;
+    *left = operator.survey().into_diagnostic()?.sessions();
     // A request is lost if its source fails, so it is repeated for as long as the session waits for it.
     let outcome = operator.within(wait, |operator| {
         let survey = operator.survey().ok()?;
-        silent = survey.hosts.iter().filter(|(_, status)| status.is_err()).map(|&(it, _)| it).collect();
-        left = survey.sessions();
+        *silent = survey.hosts.iter().filter(|(_, status)| status.is_err()).map(|&(it, _)| it).collect();
+        *left = survey.sessions();
         left.retain(has_yet_to_reopen);
         for session in left.iter().filter(|it| matches!(it.state(), Some(State::Unmarked { .. }))) {
             match operator.ensure_source_lists_stations(session) {
@@ -38,9 +47,16 @@ pub fn reopen(out: &OperatorArgs, operator: &mut Operator, wait: Duration) -> Re
                 seeded.insert(session.id());
             }
         }
-        (silent.len() < CREW && left.iter().all(is_stopped)).then_some(Ok(()))
+        let lacks_stations = |it: &SessionSurvey| {
+            seeded.contains(&it.id()) && operator.ensure_site_has_stations(it.status().site).is_err()
+        };
+        (silent.len() < CREW && left.iter().all(|it| is_stopped(it) || lacks_stations(it))).then_some(Ok(()))
     });
-    outcome.transpose().into_diagnostic()?;
+    outcome.unwrap_or(Ok(())).into_diagnostic()
+}
+
+/// Returns whether it is sure that no session is left unconfirmed.
+pub fn report(out: &OperatorArgs, Reopening { seeded, left, silent }: Reopening) -> bool {
     out.say(&format!("Took your word for {}", count(seeded.len() as u64, "session")));
     if !left.is_empty() {
         eprintln!("Some sessions have not reopened.{}", describe::waiting(&left, &[]));
@@ -51,7 +67,7 @@ pub fn reopen(out: &OperatorArgs, operator: &mut Operator, wait: Duration) -> Re
             list(&silent)
         );
     }
-    Ok(left.is_empty() && silent.len() < CREW)
+    left.is_empty() && silent.len() < CREW
 }
 
 fn has_yet_to_reopen(session: &SessionSurvey) -> bool {

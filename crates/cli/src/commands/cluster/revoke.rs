@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, ensure};
 use statite_admin::{Call, Operator, Reply};
-use statite_cluster::{Revoked, RevokedClient};
-use statite_net::{Fingerprint, StationId};
+use statite_cluster::{Cluster, Revoked, RevokedClient};
+use statite_net::{Fingerprint, StationId, Trust};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{ClientId, HostId, SessionId};
 
@@ -19,6 +19,7 @@ use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
 
 const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const DIALLING_TIME: Duration = Duration::from_secs(3);
 const COPYING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
@@ -35,15 +36,29 @@ pub enum Target {
         host: HostId,
     },
     /// A station that is gone for good. Recoveries no longer wait for it, and its number cannot be used again
-    Station {
-        /// Its site and number, such as farm/2
-        station: StationId,
-    },
+    Station(StationArgs),
     /// One credential or token, and its renewals
     Credential {
         /// Its file, or the fingerprint that `statite cluster show` prints
         file_or_fingerprint: String,
     },
+}
+
+#[derive(clap::Args)]
+pub struct StationArgs {
+    /// Its site and number, such as farm/2
+    station: StationId,
+    // It revokes a station that cannot be reached. There is no gain to measure. It is off because that station could hide
+    // a rollback. Use it once its disk is known to be gone. See journal/bugs/o1221-revoke-drops-the-only-records.md.
+    /// Revoke it although it does not answer. This is your word that it is stopped, and will never start on that disk again
+    #[arg(long)]
+    will_never_run: bool,
+    // It revokes a station whose records may be the only ones. There is no gain to measure. It is off because a closed
+    // session could serve again. Use it if they cannot be had. See journal/bugs/o1221-revoke-drops-the-only-records.md.
+    /// Revoke it although no other station is known to have its records. A session that was closed or restored while its
+    /// hosts were out of reach may then serve again
+    #[arg(long)]
+    discard_records: bool,
 }
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<ExitCode> {
@@ -56,20 +71,23 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
             revoked.clients.insert(RevokedClient { session: session.0, client: number });
             barred = Some((session, ClientId(number)));
         }
-        Target::Host { host } => _ = revoked.hosts.insert(host),
-        Target::Station { station } => {
+        Target::Host { host } => {
+            ensure_host_exists(&change.operator, host)?;
+            revoked.hosts.insert(host);
+        }
+        Target::Station(args @ StationArgs { station, .. }) => {
             let file = change.current();
             ensure!(
                 file.book.stations.contains(&station) || file.revoked.stations.contains(&station),
                 "the cluster has no station {station}; `statite status` lists its stations"
             );
             if !file.revoked.stations.contains(&station) {
-                ensure_records_outlast(&mut change.operator, station)?;
+                ensure_station_may_go(&mut change.operator, &args)?;
             }
             revoked.stations.insert(station);
         }
         Target::Credential { file_or_fingerprint: it } => {
-            revoked.credentials = fingerprints(&it, &change.current().revoked.credentials)?
+            revoked.credentials = fingerprints(&it, &change.current().trust())?
         }
     }
     // While a key is being replaced, the old key alone may have signed it, so it is always signed again.
@@ -95,29 +113,52 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
 }
 
 /// Stations alone know of a close by force or a takeover while the session's crew is out of reach.
-fn ensure_records_outlast(operator: &mut Operator, station: StationId) -> Result<()> {
+fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<()> {
+    let station = args.station;
     ensure!(
         operator.stations_at(station.site) != [station],
         "{station} is its site's last station, and nothing would be served without one. Run `statite cluster \
          add-stations` first. To shut it out at once, revoke its credential"
     );
     ensure!(
-        operator.within(COPYING_TIME, |it| (!it.is_being_copied(station)).then_some(())).is_some(),
-        "no other station has finished copying the records of {station}; repeat the command later. To shut it out at \
-         once, revoke its credential"
+        args.will_never_run || operator.await_stations(&[station], DIALLING_TIME).is_empty(),
+        "nothing was changed, because {station} does not answer, and may be running out of reach. Start it; or \
+         make sure that it never starts on its disk again, and give --will-never-run. To shut it out at once, revoke its \
+         credential"
+    );
+    ensure!(
+        args.discard_records
+            || operator.within(COPYING_TIME, |it| it.is_copied(station).then_some(())).is_some(),
+        "nothing was changed, because no other station that answers has finished copying the records of {station}. \
+         Without them a closed session could serve again. Start the site's stations and repeat the command; or give \
+         --discard-records if those records are gone. To shut it out at once, revoke its credential"
     );
     Ok(())
 }
 
-fn fingerprints(text: &str, revoked: &BTreeSet<Fingerprint>) -> Result<BTreeSet<Fingerprint>> {
+/// A mistyped number would leave the intended host trusted, and could never be used.
+fn ensure_host_exists(operator: &Operator, host: HostId) -> Result<()> {
+    let Cluster { file, sky, .. } = operator.cluster();
+    ensure!(
+        host.0 < sky.host_count()
+            || file.revoked.hosts.contains(&host)
+            || operator.removed_hosts().contains(&host.into()),
+        "the cluster has no host {0}; `statite cluster show` lists its hosts. To revoke one that has left the sky, add {0} \
+         to `revoked.hosts` in the cluster file, and run `statite cluster apply`",
+        host.0
+    );
+    Ok(())
+}
+
+fn fingerprints(text: &str, trust: &Trust) -> Result<BTreeSet<Fingerprint>> {
     if let Ok(fingerprint) = text.parse() {
         return Ok([fingerprint].into());
     }
     let credential = read_credential(Path::new(text))?;
     let own = credential.certificate().fingerprint;
     // A token of an earlier release does not share the fingerprint of its renewals. A repeat must spare its replacement.
-    let grant = credential.grant().filter(|_| !revoked.contains(&own));
-    Ok(grant.map(|it| Fingerprint::of_tokens(it, revoked)).into_iter().chain([own]).collect())
+    let grant = credential.grant().filter(|_| !trust.has_revoked(credential.certificate()));
+    Ok(grant.map(|it| Fingerprint::of_tokens(it, &trust.revoked_keys)).into_iter().chain([own]).collect())
 }
 
 pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {

@@ -9,7 +9,7 @@ use serde_json::json;
 use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State, Wanted};
-use statite_protocol::{End, Facts, HostId, Index, Saving, SessionId};
+use statite_protocol::{End, HostId, Index, Saving, SessionId, StationId};
 
 use super::condition::waits_for;
 use super::restore::explain_doubt;
@@ -18,6 +18,7 @@ use super::unlogged_save::UnloggedSave;
 use super::{doubtful_bases, forced_close};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
+use crate::output::list;
 
 /// How long a forced close waits for a source to log it, before it tells each host directly.
 const SOURCE_TIME: Duration = Duration::from_secs(3);
@@ -69,11 +70,12 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         true => operator.survey_for(&args.session).map(|survey| (survey, args.wait)),
         false => operator.survey_within(&args.session, args.wait),
     };
-    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(&args.session)?, survey, wait)));
-    let (mut session, survey);
-    (session, survey, args.wait) = match found {
+    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(&args.session)?, wait)));
+    let mut session;
+    (session, args.wait) = match found {
         Ok(found) => found,
         Err(OperatorError::Name(NameError::Unheld(session))) if args.force => {
+            operator.ensure_site_has_stations(session.site).into_diagnostic()?;
             return Ok(forced_close::of_unheld(&session, operator, out));
         }
         // A closed session is soon deleted, and its tombstones know it only by its id.
@@ -85,6 +87,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
                 .filter(|&id| is_deleted(operator, id))
                 .ok_or(error)
                 .into_diagnostic()?;
+            let silent = record_close_of_deleted(operator, id);
             if args.force
                 && let Some(verdict) = forced_close::of_deleted(id, operator, out)?
             {
@@ -92,11 +95,17 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             }
             let is_saved = archive.is_none_or(|archive| archive.last_save_of(id).is_some());
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
-            let json = json!({ "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null });
-            out.print(json, &format!("{id} is closed"));
-            return Ok(ExitCode::SUCCESS);
+            let json = json!({
+                "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null, "silent_stations": silent,
+            });
+            out.print(
+                json,
+                &if silent.is_empty() { format!("{id} is closed") } else { unrecorded_close(id, &silent) },
+            );
+            return Ok(exit::verdict(silent.is_empty()));
         }
     };
+    operator.ensure_site_has_stations(session.status().site).into_diagnostic()?;
     operator.set_cell(session.cell);
     if args.force && !args.discard_unsaved {
         doubtful_bases::ensure_all_are_kept(&session, out.cluster_path())?;
@@ -134,13 +143,9 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         // Nothing is known to be saved by it.
         None => (is_remembered || unlogged.exists()).then_some(Saving::Through(Index(0))),
     };
-    let would_discard = saved.is_none() && saving.is_none() && !args.discard_unsaved;
-    let gap = operator
-        .gap_hiding_a_save(&survey, &session)
-        .filter(|_| would_discard && session.is_open() && !has_stopped(&session));
     let may_close = match saving {
         Some(saving) => operator.log_saving(&mut session, saving, args.wait),
-        None => saved.is_none() && gap.is_none(),
+        None => saved.is_none(),
     };
     let mut is_closed = may_close && closer.close(operator, &mut session);
     // Only once its turns have stopped: if this command were cut short, the note would also give up later inputs.
@@ -156,13 +161,15 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         unlogged.forget();
     }
 
+    let silent = match is_closed {
+        true => operator.record_end(session.status().site, session.id(), End::Closed).silent(),
+        false => Vec::new(),
+    };
+
     let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
+        _ if !silent.is_empty() => unrecorded_close(session.id(), &silent),
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
-        _ if let Some(gap) = gap => format!(
-            "{name} has not begun to close, because a silent host may have given a save that lacks its last inputs: \
-             {gap}; or close it with --save DIRECTORY, or with --discard-unsaved if no save will be restored"
-        ),
         Some(error) if !matches!(error, CallError::Unlogged) && closer.has_asked => {
             format!("{name} is not closed: {}\n{MAY_STILL_CLOSE}.", explain_doubt(error))
         }
@@ -179,15 +186,32 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     }
     let state = if is_closed { "closed" } else { session.state_name() };
     let waiting = waits_for(&session).filter(|_| !is_closed);
-    out.print(
-        json!({ "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved }),
-        &text,
-    );
-    Ok(exit::verdict(is_closed))
+    let json = json!({
+        "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved, "silent_stations": silent,
+    });
+    out.print(json, &text);
+    Ok(exit::verdict(is_closed && silent.is_empty()))
+}
+
+pub fn unrecorded_close(id: SessionId, silent: &[StationId]) -> String {
+    format!(
+        "{id} has ended, but {} did not record that, so old disks could bring it back. Run `statite session close {id}` \
+         when every station answers or is revoked",
+        list(silent)
+    )
+}
+
+/// Returns the stations that may lack it. If none that answers knows the session's site, that is every silent one.
+fn record_close_of_deleted(operator: &mut Operator, id: SessionId) -> Vec<StationId> {
+    let records = operator.read_records(Wanted::Sessions(vec![id]));
+    match records.get(id).and_then(|facts| facts.label) {
+        Some(label) => operator.record_end(label.site, id, End::Closed).silent(),
+        None => records.silent(),
+    }
 }
 
 fn has_stopped(session: &SessionSurvey) -> bool {
-    matches!(session.state(), Some(State::Unsaved | State::Closing { .. }))
+    session.source().is_some() && session.status().is_closing
 }
 
 /// `None` if the session does not stop in time. Its hosts keep it until they are told of the save, so nothing is lost if
@@ -229,6 +253,9 @@ fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {
         }
         Some(State::Closing { .. }) => "It will close by itself then",
         Some(State::Disputed(_)) => "It can deliver what it owes once `session resume` has settled that",
+        Some(state) if state.is_unconfirmed() && has_stopped(session) => {
+            "It will close by itself once its recovered log is confirmed. `session show` says what that needs"
+        }
         _ if has_asked => MAY_STILL_CLOSE,
         _ => "It has not begun to close, unless an earlier command has asked for that. Try again",
     };
@@ -310,17 +337,8 @@ impl Closer {
 /// That no host reports the session does not prove that it closed. Its stations or its tombstones must say so.
 fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
     let Some(survey) = operator.survey().ok().filter(|survey| survey.get(id).is_none()) else { return false };
-    let mut records = operator.read_records(Wanted::Sessions(vec![id]));
-    if records.is_closed_for_good(id) && operator.are_tombstones_stored(&survey, id) {
-        return true;
-    }
-    if !(matches!(operator.liveness(&survey, id), Liveness::Stopped(_))
-        && operator.is_close_stored(&survey, id))
-    {
-        return false;
-    }
-    // Its stations may have been down, and its hosts have set since.
-    let Some(label) = records.get(id).and_then(|facts| facts.label) else { return true };
-    records = operator.record(label.site, id, Facts { end: End::Closed, ..Facts::default() });
-    records.has_any_answer()
+    let records = operator.read_records(Wanted::Sessions(vec![id]));
+    (records.is_closed_for_good(id) && operator.are_tombstones_stored(&survey, id))
+        || (matches!(operator.liveness(&survey, id), Liveness::Stopped(_))
+            && operator.is_close_stored(&survey, id))
 }

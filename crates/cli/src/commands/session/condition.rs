@@ -28,6 +28,9 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
                 objections(dispute).join("; ")
             )
         }
+        Some(State::Unconfirmed { .. } | State::AwaitsStations(_)) if session.status().is_out_of_range => {
+            format!("a host in range of {} to take it over, and to hear from the site", session.status().site)
+        }
         Some(State::Unconfirmed { awaits_service: true, .. }) => {
             "the outside service to say how many effects it has applied".into()
         }
@@ -49,13 +52,13 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
              revoked. If no host's disk was put back, run `statite cluster add-stations --disks-are-current`".into()
         }
         Some(State::Unmarked { has_stations: false }) => {
-            format!("an operator, because {} has no station to say how far it had got", session.status().site)
+            format!("an operator, because {} has no station. Run `statite cluster add-stations`", session.status().site)
         }
         Some(State::Unnoted(stations)) if stations.is_empty() => {
-            "`statite cluster add-stations`, since every station of its site has been revoked".into()
+            "`statite cluster add-stations`, since its site has no station".into()
         }
         Some(State::Unnoted(stations)) => {
-            format!("{} to answer, since nothing is shown until a station has noted it", named(stations))
+            format!("{} to answer, since nothing is shown until a station has noted it. `statite status` says what each needs", named(stations))
         }
         Some(State::AwaitsHosts { ahead, .. }) => {
             format!(

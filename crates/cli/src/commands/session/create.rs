@@ -118,31 +118,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         error => miette!("{error}"),
     })?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
-    ensure_no_namesake(operator, &survey, &args.name, id, &abandoned)?;
     let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
     out.print(
         json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "cell": cell, "crew": crew }),
         &text,
     );
     Ok(ExitCode::SUCCESS)
-}
-
-/// Without stations, two commands can both find the name free, and the later one sees the other's session now. Its own is
-/// not deleted, since a client may have opened it by that name already.
-fn ensure_no_namesake(
-    operator: &mut Operator,
-    before: &Survey,
-    name: &str,
-    id: SessionId,
-    abandoned: &[SessionId],
-) -> Result<()> {
-    match namesakes(operator, before, name, abandoned).find(|it| it.id() != id) {
-        Some(other) => bail!(
-            "this command created {id}, but {} has been given the name `{name}` meanwhile. Close one of them by its id",
-            other.id()
-        ),
-        None => Ok(()),
-    }
 }
 
 /// The open sessions with this name, on the hosts that answered `before`. The `abandoned` ones have been closed since.

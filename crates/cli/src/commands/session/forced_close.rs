@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::{CrewReached, Discarded, ForcedClose, Operator, SessionSurvey, Unheld};
+use statite_admin::{Discarded, ForcedClose, Operator, SessionSurvey, Unheld};
 use statite_protocol::SessionId;
 use statite_protocol::wire::State;
 
@@ -54,13 +54,13 @@ fn report(outcome: &ForcedClose, name: &str, id: SessionId, discarded: &str, out
         (&outcome.hosts, outcome.stations.silent(), outcome.is_closed());
     let (hosts, again) = (list(unreached), format!("`statite session close --force {id}`"));
     let mut text = match (is_closed, may_serve) {
-        (false, _) if outcome.crew == CrewReached::None => format!(
+        (false, _) if !outcome.was_held => format!(
             "{name} is not closed. No host that answers holds it, so every station of its site must record the close. \
                  Start those that are silent, or revoke any that is gone for good, and run {again}"
         ),
         (false, false) if outcome.stations.has_any_answer() => format!(
-            "{name} is deleted on the hosts that answer, but may not be closed. Their disks may be old, and silent hosts \
-                 may be serving it through a silent station. Run {again} when those hosts or every station answers"
+            "{name} is deleted on the hosts that answer, but may not be closed. Not every station has recorded that, so silent \
+                 hosts or old disks could still serve it. Run {again} when every station answers"
         ),
         (false, true) => format!(
             "{name} is deleted on the hosts that answer, but may not be closed. {hosts} did not answer or could not \

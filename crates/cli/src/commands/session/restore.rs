@@ -13,9 +13,10 @@ use statite_admin::{
 };
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
-use statite_protocol::wire::{Request, State};
-use statite_protocol::{ClientId, End, Facts, MemberId, Position, Progress, Seq, SessionId};
+use statite_protocol::wire::{Request, SessionStatus, State};
+use statite_protocol::{ClientId, End, MemberId, Position, Progress, Seq, SessionId};
 
+use super::close::unrecorded_close;
 use super::create::{NameCheck, namesakes, site_in_force};
 use super::doubtful_bases;
 use super::later_owners::LaterOwner;
@@ -79,11 +80,11 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
     let original = &state.saved.spec.clone();
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
+    operator.ensure_site_has_stations(site_name).into_diagnostic()?;
     if let Liveness::Alive(session) = operator.liveness(&survey, original.id()) {
         bail!("the original, {}", still_runs(&session));
     }
     let lineage: Vec<_> = original.ancestors.iter().map(|it| it.session).chain([original.id()]).collect();
-    ensure_no_other_copy_runs(&survey, original.id(), lineage[0])?;
     let is_earlier_attempt = |it: &SessionSurvey| {
         let status = it.status();
         status.name == args.name && status.restored_from == lineage && it.state() == Some(&State::Restoring)
@@ -98,6 +99,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let name_check = args.name_check.run(operator, &mut survey, &args.name, |survey, id| {
         attempts.contains(&id) || vouched_for(survey).iter().any(|it| it.id == id)
     });
+    let stopped = [&[original.id()], name_check.as_deref().unwrap_or_default()].concat();
+    ensure_no_other_copy_runs(&survey, &stopped, lineage[0])?;
     let silent_namesakes = vouched_for(&survey);
     let search = Search {
         survey: &survey,
@@ -137,7 +140,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     if durable {
         attempts.iter().for_each(|&attempt| delete_if_unstarted(operator, attempt));
         for namesake in silent_namesakes {
-            operator.record(namesake.site, namesake.id, Facts { end: End::Closed, ..Facts::default() });
+            let silent = operator.record_end(namesake.site, namesake.id, End::Closed).silent();
+            if !silent.is_empty() {
+                eprintln!("{}", unrecorded_close(namesake.id, &silent));
+            }
         }
     }
 
@@ -167,7 +173,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let json = json!({
         "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
-        "last_inputs": saved.clients.iter().copied().collect::<BTreeMap<_, _>>(),
+        "last_inputs": state.ledger.clients.last_inputs_in_state(),
         "unanswered_effects": repeated, "rejected_effects": state.unanswered_effects() - repeated,
         "after_the_save": missing.filter(|_| later_owners.is_empty()), "later_owners": later_owners,
         "short_of": state.saved.short_of.map(|end| end.index),
@@ -176,13 +182,24 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(durable))
 }
 
-/// An earlier attempt that was cut short may still be loading, and until it has, nobody can tell that it runs nothing.
+/// Until an earlier attempt that was cut short has settled, nobody can tell that it runs nothing.
 fn survey_once_settled(operator: &mut Operator, args: &Args) -> Result<Survey> {
+    let is_settled = |survey: &Survey| {
+        let is_attempt = |it: &SessionStatus| it.name == args.name && !it.restored_from.is_empty();
+        !survey.sessions().iter().any(|it| is_attempt(it.status()) && is_unsettled(it.state()))
+    };
     let survey = operator.survey().into_diagnostic()?;
-    let is_unsettled = |it: &SessionSurvey| it.state().is_none() && !it.status().restored_from.is_empty();
-    let Some(attempt) = survey.find(&args.name).ok().filter(is_unsettled) else { return Ok(survey) };
-    operator.within(args.wait, |operator| operator.follow(&attempt).filter(|it| !is_unsettled(it)));
-    operator.survey().into_diagnostic()
+    if is_settled(&survey) {
+        return Ok(survey);
+    }
+    let settled = operator.within(args.wait, |operator| operator.survey().ok().filter(is_settled));
+    settled.map_or_else(|| operator.survey().into_diagnostic(), Ok)
+}
+
+/// Whether a session that is loading or being recovered may yet turn out to be `restoring`. One that has shown as that
+/// goes back to waiting for its stations when it asks for their grants.
+fn is_unsettled(state: Option<&State>) -> bool {
+    matches!(state, None | Some(State::Recovering { .. } | State::AwaitsStations(_)))
 }
 
 /// Of two commands that both found the name free, the later one sees the other's session now. Copies of one state may
@@ -194,8 +211,9 @@ fn ensure_name_is_still_free(
     id: SessionId,
     abandoned: &[SessionId],
 ) -> Result<()> {
-    let has_started =
-        |it: &SessionSurvey| it.id() != id && it.state().is_some_and(|it| *it != State::Restoring);
+    let has_started = |it: &SessionSurvey| {
+        it.id() != id && !is_unsettled(it.state()) && it.state() != Some(&State::Restoring)
+    };
     let other = namesakes(operator, search.survey, name, abandoned)
         .find(|it| it.origin() != search.lineage[0] || has_started(it));
     let Some(other) = other else { return Ok(()) };
@@ -222,7 +240,7 @@ fn take_over(operator: &mut Operator, search: &Search, id: SessionId) -> Result<
 fn delete_if_unstarted(operator: &mut Operator, session: SessionId) {
     operator.within(DELETING_TIME, |operator| {
         let (source, status) = operator.source_of(session).ok()?;
-        if status.state? != State::Restoring {
+        if status.state.filter(|it| !is_unsettled(Some(it)))? != State::Restoring {
             return Some(());
         }
         let _ = operator.call(source, &Call::Node(Request::Close { session, force: true }));
@@ -270,8 +288,8 @@ pub fn explain_doubt(error: CallError) -> Report {
 
 /// Restores can leave several sessions with one `origin`, and only one of them may run. Hosts enforce that, but can be
 /// misled by old disks or by an operator's wrong assertion, so it is checked here too.
-pub fn ensure_no_other_copy_runs(survey: &Survey, session: SessionId, origin: SessionId) -> Result<()> {
-    for other in survey.sessions().iter().filter(|it| it.origin() == origin && it.id() != session) {
+pub fn ensure_no_other_copy_runs(survey: &Survey, except: &[SessionId], origin: SessionId) -> Result<()> {
+    for other in survey.sessions().iter().filter(|it| it.origin() == origin && !except.contains(&it.id())) {
         ensure!(!other.may_run(), "another session with this state, {}", still_runs(other));
     }
     Ok(())

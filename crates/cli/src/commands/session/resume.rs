@@ -7,7 +7,7 @@ use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
 use statite_admin::{Call, Liveness, Operator, OperatorError, Search, SessionSurvey, Survey};
 use statite_protocol::wire::{Request, Resume, State, Trace};
-use statite_protocol::{ClientId, Dispute};
+use statite_protocol::{ClientId, Dispute, Rank};
 
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
@@ -17,6 +17,9 @@ use crate::commands::cluster::revoke::await_logging;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
+
+/// A recovery that needs no operator is confirmed within this time.
+const CONFIRMING_TIME: Duration = Duration::from_secs(5);
 
 /// Let a suspended session carry on
 #[derive(clap::Args)]
@@ -41,9 +44,9 @@ pub struct Args {
     #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
     bar: Vec<u32>,
     // It resumes although the service is silent or disagrees. There is no gain to measure. It is off because
-    // effects could then be skipped. Use it after comparing the service's record by hand. See
+    // the service may have applied effects that the app has forgotten. Use it after comparing the service's record by hand. See
     // journal/bugs/r16-rejected-effect-disputes-a-recovery.md.
-    /// Do not ask the outside service how many effects it has applied. New effects may then reuse keys that it has seen
+    /// Do not ask the outside service how many effects it has applied. New effects may then reuse numbers that it has seen
     #[arg(long, requires = "accept_loss")]
     without_service: bool,
     // It resumes without waiting for the copy's hosts. There is no gain to measure. It is off because the
@@ -58,6 +61,11 @@ pub struct Args {
     /// Call its unanswered effects although another session with its state may have had them rejected
     #[arg(long)]
     accept_doubtful_effects: bool,
+    // It gets a session past an event that its app cannot handle. There is no gain to measure. It is off because the
+    // app is never told. Use it when the app cannot be mended. See journal/bugs/o929-resume-drops-the-failed-event.md.
+    /// Drop the timer, answer or joining on which the app failed, instead of trying it again
+    #[arg(long, conflicts_with = "accept_loss")]
+    drop_event: bool,
     /// How long to wait for it to serve
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
@@ -67,9 +75,11 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let (survey, wait) = operator.survey_within(&args.session, args.wait).into_diagnostic()?;
     operator.end_after(wait);
     let (name, mut session) = (&args.session, survey.find(&args.session).into_diagnostic()?);
+    operator.ensure_site_has_stations(session.status().site).into_diagnostic()?;
     operator.set_cell(session.cell);
     let bar = args.bar.iter().copied().map(ClientId).collect();
-    let resume = Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service };
+    let mut resume =
+        Resume { accept_loss: args.accept_loss, bar, without_service: args.without_service, up_to: None };
     // A source that has just taken over may have yet to learn why the session stopped.
     operator.within(args.wait, |operator| {
         if session.state().is_none() {
@@ -77,10 +87,19 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         }
         session.state().map(drop)
     });
+    // Otherwise the operator would be asked to accept a loss that is about to be ruled out.
+    operator.within(CONFIRMING_TIME.min(wait / 2), |operator| {
+        if !args.accept_loss && may_confirm_itself(&session) {
+            session = operator.follow(&session)?;
+        }
+        (args.accept_loss || !may_confirm_itself(&session)).then_some(())
+    });
 
     let (mut risks, mut needs, mut loss) = (Vec::new(), None, None);
     if awaits_confirmation(&session) {
         operator.ensure_source_lists_stations(&session).into_diagnostic()?;
+        let highest = operator.highest_mark(session.id());
+        resume.up_to = Some(highest.unwrap_or_default());
         let is_behind = matches!(
             session.state(),
             Some(State::BehindStations(_) | State::AwaitsHosts { .. } | State::Disputed(_))
@@ -96,9 +115,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             risks.join("\n  ")
         ));
         needs = missing_flags(&session, &resume)?;
-        let mark = if is_behind { operator.mark_of_another_crew(&session) } else { None };
+        let mark = highest.filter(|it| is_behind && it.generation != session.status().crew.reformed);
         loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path()));
-        let has_changed = loss.as_ref().is_some_and(ShownLoss::has_changed);
+        let has_changed = mark.is_some_and(|mark| source_has_shown_another(operator, &session, mark))
+            || loss.as_ref().is_some_and(ShownLoss::has_changed);
         loss.iter().for_each(ShownLoss::record);
         ensure!(
             needs.is_some() || !has_changed,
@@ -120,9 +140,14 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             "clients can be barred only after a recovery, and {name} is not in one"
         );
         if let Some(State::Suspended { event, .. }) = session.state() {
-            out.say(&format!(
-                "{name} failed on {event}. A timer, an answer or a joining is tried once more, and is dropped if it fails again"
-            ));
+            let fate = match args.drop_event {
+                true => "is dropped",
+                false => {
+                    "is tried again, unless the app fails the inputs that waited for it instead. If it suspends the \
+                          session again, upgrade the app or give --drop-event"
+                }
+            };
+            out.say(&format!("{name} failed on {event}. A timer, an answer or a joining {fate}"));
         }
     } else if session.state() != Some(&State::Serving) {
         bail!("{name} cannot be resumed: {}", describe(&session));
@@ -132,8 +157,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         operator.call(source, &Call::Node(request)).into_diagnostic()?;
     }
     if needs.is_none() {
-        if !matches!(session.state(), Some(State::Serving | State::Closing { .. })) {
-            ensure_no_other_copy_runs(&survey, session.id(), session.origin())?;
+        if session.state() != Some(&State::Serving) && !session.status().is_closing {
+            ensure_no_other_copy_runs(&survey, &[session.id()], session.origin())?;
             // First, since the state may be taken over although this command fails, and then a repeat finds none.
             let owners = later_owners(operator, &survey, &session).into_iter().map(|it| it.to_string());
             for line in owners.chain(since_the_save(operator, &survey, &session)) {
@@ -142,7 +167,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             }
             take_over(operator, &survey, &session, &args)?;
         }
-        session = ask_until_changed(operator, session, &resume, args.wait)?;
+        session = ask_until_changed(operator, session, &resume, &args)?;
     }
 
     // Only the confirmation of a recovery bars them by itself, and that may have come before this command's request.
@@ -184,6 +209,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(is_running))
 }
 
+/// The loss may have been shown on another machine. A new source has forgotten that, so [`ShownLoss`] is kept too.
+fn source_has_shown_another(operator: &mut Operator, session: &SessionSurvey, mark: Rank) -> bool {
+    let call = Call::Node(Request::ShowLoss { session: session.id(), mark });
+    session.source().is_some_and(|it| matches!(operator.call(it, &call), Err(OperatorError::Refused { .. })))
+}
+
 /// Those that have had the state since this session gave it up.
 fn later_owners(operator: &mut Operator, survey: &Survey, session: &SessionSurvey) -> Vec<LaterOwner> {
     let id = session.id();
@@ -218,6 +249,13 @@ fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, 
     operator
         .take_ownership(&search, session.id())
         .map_err(|error| explain_refusal(error, "--copy-will-never-run"))
+}
+
+fn may_confirm_itself(session: &SessionSurvey) -> bool {
+    matches!(
+        session.state(),
+        None | Some(State::Recovering { .. } | State::Unconfirmed { .. } | State::AwaitsStations(_))
+    )
 }
 
 fn awaits_confirmation(session: &SessionSurvey) -> bool {
@@ -257,9 +295,6 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
             list(stations)
         ));
     }
-    if session.state() == Some(&State::Unmarked { has_stations: false }) {
-        risks.push("If the session is running on hosts that did not answer, it will run twice.".into());
-    }
     let held = match session.source().map(|source| operator.inspect(source, session.id())) {
         Some(Ok(Trace::Held { progress: Some(progress), .. })) if !progress.clients.is_empty() => {
             let each = progress.clients.iter().map(|(client, last)| format!("{last} of client {}", client.0));
@@ -276,8 +311,8 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
     }
     if resume.without_service {
         risks.push(
-            "New effects may reuse keys that the outside service has seen, and it will not apply those. If an \
-             earlier recovery is among what is lost, the keys differ, and it may apply an effect twice."
+            "New effects may reuse numbers that the outside service has seen. One that repeats a lost effect exactly has \
+             its key, unless an earlier release sent that. The service applies any other as well as the lost one."
                 .into(),
         );
     }
@@ -289,7 +324,7 @@ fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<Strin
     let mut objectors = Vec::new();
     match session.state() {
         Some(State::Disputed(Dispute { service: Some((applied, held)), .. })) if applied > held => {
-            bail!("carrying on would reuse keys that the outside service has seen: {}", describe(session))
+            bail!("carrying on would reuse numbers that the outside service has seen: {}", describe(session))
         }
         Some(State::Disputed(dispute)) => objectors.extend(dispute.clients.keys().copied()),
         _ => {}
@@ -312,7 +347,7 @@ fn ask_until_changed(
     operator: &mut Operator,
     mut session: SessionSurvey,
     resume: &Resume,
-    wait: Duration,
+    args: &Args,
 ) -> Result<SessionSurvey> {
     let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
     let is_same_halt = |now: &SessionSurvey| match was_unconfirmed {
@@ -320,9 +355,12 @@ fn ask_until_changed(
         false => now.state() == first.as_ref() && !matches!(first, Some(State::Serving | State::Restoring)),
     };
     let (mut agreed_in, mut refusal) = (None, None);
-    let changed = operator.within(wait, |operator| {
-        let (term, request) =
-            (session.status().term, Request::Resume { session: session.id(), resume: resume.clone() });
+    let changed = operator.within(args.wait, |operator| {
+        let term = session.status().term;
+        let request = match args.drop_event {
+            true => Request::ResumeWithoutEvent(session.id()),
+            false => Request::Resume { session: session.id(), resume: resume.clone() },
+        };
         if let Some(source) = session.source().filter(|_| is_same_halt(&session) && agreed_in != Some(term)) {
             let outcome = operator.call(source, &Call::Node(request));
             agreed_in = outcome.is_ok().then_some(term);

@@ -6,6 +6,7 @@ use serde::Serialize;
 use statite_admin::{Operator, StationInfo};
 use statite_cluster::Cluster;
 use statite_net::{Certificate, SiteName, StationId};
+use statite_protocol::StationReadiness;
 
 use crate::commands::cluster::versions::EXPIRES_SOON;
 use crate::output::list;
@@ -27,10 +28,13 @@ pub struct Row {
 }
 
 #[derive(PartialEq, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 enum State {
     Up,
     Damaged,
+    Refilling,
+    CatchingUp,
+    Uninitialized,
     Lagging,
     Duplicated,
     Silent,
@@ -67,13 +71,16 @@ impl Stations {
             line("Start or revoke these silent stations, which recoveries and new sessions need", &|row| row.state == State::Silent),
             line("These stations are lagging, and note nothing until their disks sync", &|row| row.state == State::Lagging),
             line("Stop the second process of each of these stations, which grant no recovery until then", &|row| row.state == State::Duplicated),
+            line("These stations started on an empty directory. Stop each, and either mount its disk or run `statite station --init`", &|row| row.state == State::Uninitialized),
+            line("These stations note nothing until they have copied their site's others. Start any that is silent, or run `statite cluster revoke station` for it", &|row| row.state == State::CatchingUp),
+            line("Keep the others running until sessions have refilled these stations", &|row| row.state == State::Refilling),
             line("Check the disks of these stations, and then delete their .damaged files", &|row| row.state == State::Damaged),
             line("Stations with an earlier version of the configuration", &|row| row.version.is_some_and(|it| it < version)),
             line("Stations with a credential that expires within 30 days", &|row| row.expires_soon),
             (!without.is_empty()).then(|| {
                 format!(
-                    "\nRun `statite cluster add-stations` for these sites, which have no station, so that their recoveries \
-                     wait for an operator: {}\nAfter an upgrade, `statite cluster add-stations --disks-are-current` also reopens \
+                    "\nRun `statite cluster add-stations` for these sites, which have no station, and so serve \
+                     nothing: {}\nAfter an upgrade, `statite cluster add-stations --disks-are-current` also reopens \
                      their sessions",
                     list(without)
                 )
@@ -94,8 +101,13 @@ impl Row {
                 None => State::Silent,
                 Some(info) if info.is_duplicated => State::Duplicated,
                 Some(info) if info.is_disk_stalled => State::Lagging,
-                Some(info) if info.has_kept_damage => State::Damaged,
-                Some(_) => State::Up,
+                Some(info) => match info.readiness {
+                    StationReadiness::Uninitialized => State::Uninitialized,
+                    StationReadiness::CatchingUp => State::CatchingUp,
+                    StationReadiness::Refilling => State::Refilling,
+                    StationReadiness::Ready if info.has_kept_damage => State::Damaged,
+                    StationReadiness::Ready => State::Up,
+                },
             },
             version: info.map(|it| it.stamp.version),
             sessions: info.map(|it| it.sessions),

@@ -46,11 +46,7 @@ fn service_answering(answers: &[(&str, &str)]) -> (ServiceClient, Receiver<Strin
 }
 
 fn effect(path: &str) -> Call {
-    Call::Effect {
-        number: Seq(7),
-        generation: Term(0),
-        effect: Effect { path: path.into(), body: "bolt".into() },
-    }
+    Call::Effect { number: Seq(7), suffix: None, effect: Effect { path: path.into(), body: "bolt".into() } }
 }
 
 fn call(service: &ServiceClient, call: &Call) -> Result<ServiceAnswer, Unanswered> {

@@ -45,6 +45,8 @@ impl Ground {
         for place in places.iter().filter(|place| place.machine == cluster_spec.fleet.place.this) {
             let StationPlace { id, site, .. } = *place;
             let directory = testbed.scratch.directory().join(format!("station-{}-{}", site.0, id.number));
+            Station::init(&testbed.cluster, &testbed.key.station(id), &directory, true)
+                .doing(format_args!("start station {id}"))?;
             if place.is_separate {
                 processes.push(StationProcess::launch(place.clone(), &directory, testbed, cluster_spec)?);
             } else {

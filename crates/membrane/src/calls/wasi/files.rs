@@ -11,7 +11,7 @@ use crate::{
     access::{Caller, reading, write_part},
     limits,
     membrane::Membrane,
-    state::OpenFile,
+    state::{CANNOT_CLOSE, OpenFile},
     tape::Revision,
 };
 
@@ -226,7 +226,12 @@ fn path_open(
 
 fn fd_close(mut caller: Caller, fd: u32) -> Result<i32> {
     let membrane = caller.data_mut();
-    if fd <= ROOT && Node::open_as(membrane, fd).is_some() && membrane.tape.has(Revision::Descriptors)? {
+    let may_close = membrane.tape.is_replaying() || membrane.state.closed & CANNOT_CLOSE == 0;
+    if fd <= ROOT
+        && may_close
+        && Node::open_as(membrane, fd).is_some()
+        && membrane.tape.has(Revision::Descriptors)?
+    {
         membrane.state.closed |= 1 << fd;
         return Ok(errno::SUCCESS);
     }

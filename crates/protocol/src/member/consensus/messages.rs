@@ -44,6 +44,10 @@ impl Consensus {
         }
         // A message that a later one has overtaken does not show that its leader is still alive.
         let is_overtaken = is_from_leader(kind) && stamp.is_some() && stamp < self.lease.echo(term);
+        // Raft would end the pre-vote for it. This member would then grant a rival's, and the two would split the vote.
+        if is_overtaken && self.raft.state == raft::StateRole::PreCandidate {
+            return;
+        }
         let silence = self.raft.election_elapsed;
         self.step_raft(ctx, message);
         if is_overtaken {

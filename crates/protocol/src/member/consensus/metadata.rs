@@ -90,9 +90,21 @@ impl Consensus {
     }
 
     pub fn drop_outvoted_objections(&mut self, ctx: &mut Context, hot: &[HostId]) {
-        if self.divergences.drop_outvoted(ctx.now, hot) {
+        if self.divergences.drop_outvoted(ctx.now, &self.voting(hot)) {
             self.record_divergences(ctx);
         }
+    }
+
+    /// Whether no disagreement keeps this host's state from being copied. `hot` have got to the log's end.
+    pub fn allows_donor(&self, host: HostId, hot: &[HostId]) -> bool {
+        self.divergences.is_empty()
+            || (!self.voting(&[host]).is_empty()
+                && self.divergences.allow_donor(host, self.voting(hot).len()))
+    }
+
+    /// A learner has only just been given its state, perhaps by the host that is objected to. So it settles nothing.
+    fn voting(&self, hosts: &[HostId]) -> Vec<HostId> {
+        hosts.iter().copied().filter(|&host| self.crew().electors().any(|it| it.host() == host)).collect()
     }
 
     pub fn knows_closed(&self) -> bool {

@@ -30,6 +30,8 @@ impl Consensus {
     /// Whether too much of the log is waiting for a sync or a commit to let it out of memory.
     pub fn is_backed_up(&self, ctx: &Context) -> bool {
         self.log().recent_bytes > ctx.host.settings.log_cache_bytes + UNSYNCED_LIMIT
+            // However large the cache is, one session's writes must fit in one of the store's batches.
+            || self.unsynced_bytes > 2 * UNSYNCED_LIMIT
             || ctx.host.sync_times.is_backed_up()
     }
 
@@ -96,11 +98,15 @@ impl Consensus {
             // Raft would take a change that names no member for the end of a joint crew.
             let change = translate::conf_change(self.crew(), &crew);
             let has_same_members = change.changes.is_empty() && !self.crew().is_joint() && !crew.is_joint();
-            if has_same_members || self.raft.apply_conf_change(&change).is_ok() {
+            if self.crew().can_become(&crew)
+                && (has_same_members || self.raft.apply_conf_change(&change).is_ok())
+            {
                 self.lease.keep_only(&crew);
                 self.log_mut().crew = crew.clone();
                 self.write_metadata(ctx);
                 ctx.notice(Notice::CrewChanged(crew));
+            } else {
+                self.has_lost_its_crew = true;
             }
         }
         // The `raft` crate lets a leader that has removed itself go on leading, and later panics.

@@ -39,6 +39,23 @@ fn a_heartbeat_that_was_overtaken_does_not_put_off_an_election() {
 }
 
 #[test]
+fn nor_does_it_end_a_pre_vote() {
+    let mut group = Group::led();
+    group.heartbeat(0);
+    let late = group.take(0, 2).remove(0);
+    group.now += 50;
+    group.heartbeat(0);
+    group.deliver(0, 2);
+    for _ in 0..17 {
+        group.tick(1, Duty::Follower);
+        group.tick(2, Duty::Standby);
+    }
+    group.tell(0, 2, late);
+    group.settle(&[1, 2]);
+    assert!(group.of(2).is_leader());
+}
+
+#[test]
 fn a_member_on_its_way_out_stands_last() {
     let mut group = Group::led();
     group.on(0, |it, ctx| it.propose_crew(ctx, joint_crew(at(0, 0))));

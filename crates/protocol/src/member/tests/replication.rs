@@ -195,3 +195,15 @@ fn raft_buffers_no_more_than_one_append_however_far_the_disk_is_behind() {
         assert!(group.of(host).raft.raft_log.unstable.entries.capacity() <= 8);
     }
 }
+
+#[test]
+fn a_member_does_not_carry_on_past_a_committed_crew_that_raft_rejects() {
+    let mut group = Group::led();
+    group.on(0, |leader, ctx| {
+        let strangers = super::crew(leader.next_position(), &[0, 4, 5]);
+        assert!(!leader.crew().can_become(&strangers));
+        leader.propose(ctx, crate::EntryKind::Crew, crate::wire::encode(&strangers));
+    });
+    group.settle(EVERYONE);
+    assert!(group.of(0).has_lost_its_crew);
+}

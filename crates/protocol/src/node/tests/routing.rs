@@ -41,7 +41,7 @@ fn holding(alone: &mut Alone, about: Position) -> Holding {
 
 fn refusal(alone: &mut Alone) -> Option<Reason> {
     let message = ClientMessage::Hello(Hello::default());
-    alone.handle(Input::Client { session: spec().id(), client: ClientId(0), message });
+    alone.handle(Input::Client { site: spec().site, session: spec().id(), client: ClientId(0), message });
     alone.actions.iter().find_map(|action| match action {
         Action::Reply { message: HostMessage::Refused { refusal, .. }, .. } => Some(refusal.reason.clone()),
         _ => None,

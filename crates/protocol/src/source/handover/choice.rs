@@ -43,8 +43,11 @@ impl Handover {
         let can_lead = |&(successor, follower): &(MemberId, &Follower)| {
             let knows_crew =
                 follower.current(now).is_some_and(|report| report.crew == consensus.crew().since);
+            // To a source that limps, every follower's log seems late.
+            let seems_late =
+                member.stalls.is_limping() && follower.is_streaming(now) && follower.has_hot_copy();
             knows_crew
-                && follower.is_hot(now)
+                && (follower.is_hot(now) || seems_late)
                 && !consensus.crew().is_joint()
                 && consensus.can_fence_with(successor)
         };
@@ -140,6 +143,18 @@ impl Handover {
             })?;
             return Some((best, MoveCause::Unfit));
         }
+        if member.stalls.is_limping() {
+            // If every host stalls, a move would only add to their load.
+            let steady = lasting.clone().filter(|&&(it, follower)| {
+                follower
+                    .current(now)
+                    .is_some_and(|it| !it.has_stalled && !it.is_paused && !it.is_disk_stalled)
+                    && self.would_serve(now, member, it, follower)
+            });
+            if let Some(&(next, _)) = steady.max_by_key(|(it, _)| window(*it)) {
+                return Some((next, placement.early_cause(ctx).unwrap_or(MoveCause::TooSlow)));
+            }
+        }
         if pipeline
             .zip(member.ledger())
             .is_some_and(|(it, ledger)| it.unanswered_for(ledger) > LONGEST_UNANSWERED)
@@ -167,6 +182,9 @@ impl Handover {
     fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
         let is_heard = |client| follower.current(now).is_some_and(|report| report.hears(client));
         let is_avoided = self.avoided.is_some_and(|(host, until)| host == candidate.host() && now < until);
-        !is_avoided && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
+        let is_limping = follower.current(now).is_some_and(|report| report.is_limping);
+        !is_avoided
+            && !is_limping
+            && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
     }
 }

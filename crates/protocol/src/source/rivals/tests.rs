@@ -141,9 +141,7 @@ fn only_a_client_that_could_confirm_the_log_is_compared_with() {
         let mut ledger = Ledger::default();
         known.iter().for_each(|&client| ledger.then(Step::Joined(ClientId(client))));
         let mut member = Recovered::with(ledger).member;
-        [1, 2]
-            .into_iter()
-            .for_each(|client| member.on_hello(ms(0), ClientId(client), Hello::default(), None));
+        [1, 2].into_iter().for_each(|client| member.on_hello(ms(0), ClientId(client), Hello::default()));
         Vec::from_iter(hellos_of_known_clients(&member).map(|(client, _)| client.0))
     };
     assert_eq!([compared(&[2]), compared(&[])], [vec![2], vec![1, 2]]);

@@ -7,9 +7,11 @@ use crate::wire::Refill;
 use crate::{Facts, StationRecord};
 
 impl Stations {
-    /// Any one station's note is enough for a client, so the others cannot speak for it.
+    /// Any one station may have noted alone, so the others cannot speak for it until a source has told them more.
     pub(super) fn has_lost_a_record(&self) -> bool {
-        !self.in_records().all(|number| self.is_whole(number))
+        let is_made_up_for =
+            |number| self.records().any(|(_, it)| it.is_some_and(|it| it.makes_up_for(number)));
+        !self.in_records().all(|number| self.is_whole(number) || is_made_up_for(number))
     }
 
     /// Whether another station's refill waits for an answer from this one.
@@ -43,8 +45,10 @@ impl Stations {
             .filter_map(|(_, record)| record)
             .for_each(|it| facts.merge(it.facts.for_another_station()));
         Some(Refill {
+            start: link.start,
             rank,
             last_effect: self.committed_effects,
+            known: self.links.keys().copied().collect(),
             stations: self.list_for(link.id.number),
             revoked,
             is_relied_on: self.relied_on.contains(&link.id.number),

@@ -3,12 +3,11 @@
 use super::*;
 use crate::context::Host;
 use crate::fixtures::{at, member_with, ms, recovered_crew, spec};
-use crate::member::LocalClient;
 use crate::source::confirmation::Confirmation;
 use crate::source::rivals::Rivals;
 use crate::source::unnoted::Unnoted;
-use crate::wire::{Hello, Reason, Refusal, Request, Shown};
-use crate::{Action, ClientId, Holder, Ledger};
+use crate::wire::{Request, StartId};
+use crate::{Action, ClientId, Ledger};
 
 const RECOVERY: Term = Term::FIRST_GENERATION;
 
@@ -47,10 +46,23 @@ impl Site {
     }
 
     fn hear(&mut self, from: StationId, record: StationRecord) {
-        self.stations.on_answer(&self.host.at(ms(0), spec().id()), from, record, None);
+        self.hear_report(from, StationReport { record, ..<_>::default() });
     }
 
+    fn hear_report(&mut self, from: StationId, report: StationReport) {
+        let heard = report.record.facts.clone();
+        self.stations.on_answer(&self.host.at(ms(0), spec().id()), from, report, None, &heard);
+        self.stations.count_notes(ms(0));
+    }
+
+    /// The stations answer a check at once.
     fn is_confirmed_at(&mut self, now: u64, awaits_service: bool) -> bool {
+        self.review(now, awaits_service);
+        self.stations.links.values_mut().for_each(|link| link.check = self.stations.check);
+        self.review(now, awaits_service)
+    }
+
+    fn review(&mut self, now: u64, awaits_service: bool) -> bool {
         let (ctx, (ledger, clients)) = (&mut self.host.at(ms(now), spec().id()), Default::default());
         self.confirmation.read_marks(&self.stations);
         self.confirmation.review(ctx, &ledger, &clients, &mut self.stations, awaits_service);
@@ -91,24 +103,26 @@ fn a_mark_counts_only_if_it_is_of_this_site_and_this_generation() {
     assert!(!is_noted(id(1), StationRecord { mark, ..granted(RECOVERY) }));
 }
 
-/// No recovery would ask any other station.
 #[test]
-fn only_a_station_that_the_source_lists_is_left_to_note_a_message() {
-    let is_sent = |station| {
+fn one_stations_note_is_enough_only_once_the_other_is_late_and_never_if_that_refuses() {
+    let closed = StationRecord { facts: Facts { end: End::Discarded, ..Facts::default() }, ..noted(4) };
+    for (other, expected) in [
+        (noted(5), [true; 2]),
+        (noted(4), [false, true]),
+        (granted(RECOVERY), [false; 2]),
+        (closed, [false; 2]),
+    ] {
         let mut site = Site::new();
         site.stations.committed = Some(rank(5));
-        let (hello, station) = (Hello::default(), Some(station));
-        let client =
-            LocalClient { hello, at: ms(0), station, answered: false, warned: false, complaint: None };
-        let refusal = Refusal { reason: Reason::Overloaded, saved_through: Seq(1) };
-        let ctx = &mut site.host.at(ms(0), spec().id());
-        ctx.shown.push((ClientId(1), Shown::Refused { term: Term(1), holder: Holder::default(), refusal }));
-        let clients = [(ClientId(1), client)].into();
-        Unnoted::default().send_messages(ctx, &mut site.stations, &clients, Some(Time::NEVER), |_, _, _| {});
-        site.actions().iter().any(|it| matches!(it, Action::Reply { .. }))
-    };
-    let elsewhere = StationId { site: "other".parse().unwrap(), number: 1 };
-    assert_eq!([id(1), id(3), elsewhere].map(is_sent), [true, false, false]);
+        site.stations.await_note(rank(5));
+        site.hear(id(1), StationRecord { stations: [1, 2].into(), ..noted(5) });
+        site.hear(id(2), other);
+        let is_noted = [199, 200].map(|now| {
+            site.stations.count_notes(ms(now));
+            site.stations.is_noted(rank(5))
+        });
+        assert_eq!(is_noted, expected);
+    }
 }
 
 #[test]
@@ -211,4 +225,16 @@ fn a_source_that_takes_over_late_in_a_recovery_still_listens_for_half_a_second()
     let mut site = Site::new();
     [1, 2].into_iter().for_each(|number| site.hear(id(number), granted(RECOVERY)));
     assert_eq!([5000, 5499, 5500].map(|now| site.is_confirmed_at(now, false)), [false, false, true]);
+}
+
+#[test]
+fn grants_count_only_once_every_station_has_confirmed_that_none_has_restarted_since() {
+    let mut site = Site::unopposed([RECOVERY; 2].map(granted));
+    assert!(!site.review(5000, false));
+    let is_confirmed = [(1, 0), (2, 1), (2, 1), (1, 0)].map(|(number, start)| {
+        let (record, start, check) = (granted(RECOVERY), StartId(start), site.stations.check);
+        site.hear_report(id(number), StationReport { record, start, check, ..<_>::default() });
+        site.review(5000, false)
+    });
+    assert_eq!(is_confirmed, [false, false, false, true]);
 }

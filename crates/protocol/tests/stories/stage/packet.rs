@@ -5,6 +5,8 @@ use statite_protocol::wire::{ClientMessage, FromStation, HostMessage, PeerMessag
 
 /// Every link takes this many milliseconds, unless the [`Mesh`](super::Mesh) says otherwise.
 pub const HOP: u64 = 4;
+/// The round trip from a source to its stations.
+pub const NOTING: u64 = 2 * HOP;
 
 pub(super) enum Packet {
     Peer(usize, usize, PeerMessage),

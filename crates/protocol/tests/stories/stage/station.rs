@@ -77,7 +77,8 @@ impl Stage {
     fn configure_station(&mut self, station: usize) {
         let (now, own) = (self.time(), self.station_id(station).number);
         let listed = self.station_list.at(self.spec.site).collect();
-        self.stations[station].process.handle(now, StationInput::Site { own, listed });
+        let revoked = self.station_list.revoked.iter().map(|it| it.number).collect();
+        self.stations[station].process.handle(now, StationInput::Site { own, listed, revoked });
     }
 
     pub fn restart_station_with(&mut self, station: usize, disk: StationDisk) {
@@ -150,20 +151,6 @@ impl Stage {
         if self.reaches(from, station) {
             self.stations[station].inbox.push_back(StationInput::Host { from, message });
         }
-    }
-
-    pub(super) fn client_input(&self, session: SessionId, client: ClientId, message: ClientMessage) -> Input {
-        match self.clients_at.map(|station| self.station_id(station)) {
-            Some(station) => Input::ClientAtStation { station, session, client, message },
-            None => Input::Client { session, client, message },
-        }
-    }
-
-    /// What a client gets of a host's message.
-    pub(super) fn pass(&mut self, session: SessionId, message: HostMessage) -> Option<HostMessage> {
-        let (now, Some(station)) = (self.time(), self.clients_at) else { return Some(message) };
-        let ground = &mut self.stations[station];
-        if ground.frozen { None } else { ground.process.pass(now, session, message) }
     }
 
     pub(super) fn step_stations(&mut self) {

@@ -104,9 +104,7 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn reply(&mut self, (_, client): (SessionId, ClientId), message: HostMessage, not_after: Time) -> Done {
         let (stage, from) = (&mut *self.stage, self.number);
-        if let HostMessage::Emit(Emit { term, .. })
-        | HostMessage::ToNote { message: Shown::Emit(Emit { term, .. }), .. } = message
-        {
+        if let HostMessage::Emit(Emit { term, .. }) = message {
             assert!(!stage.hosts[from].disk.is_retired(), "host {from} emits after deleting its log");
             let is_sole = |&(_, host, last): &(_, _, Term)| term > last || (term == last && host == from);
             assert!(stage.emissions.last().is_none_or(is_sole), "host {from} emitted in old term {term}");

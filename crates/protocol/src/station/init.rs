@@ -1,0 +1,98 @@
+//! Whether a station that started on an empty directory may be relied on.
+//!
+//! The directory may be a mount point without its disk. If the station were refilled there, the real disk would return
+//! without all that had been noted since, and nothing would show that.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Station, StationRecord};
+use crate::wire::Coverage;
+use crate::{End, Facts, SessionId, Time};
+
+/// What an operator has said of a station's directory.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Initialization {
+    /// Nothing, so the station takes no refill. Only the sessions that are announced to it rely on it, and its other disk
+    /// has no record of those.
+    None,
+    /// The station has no other disk to return to.
+    Done,
+    /// That, and its site had had no session when it started.
+    OfNewSite,
+}
+
+/// Whether a station could serve its site alone, and if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StationReadiness {
+    Ready,
+    /// Its directory was empty, and its site is not new.
+    Uninitialized,
+    /// It has yet to copy another station's records.
+    CatchingUp,
+    /// Some session's source has yet to make its record whole.
+    Refilling,
+}
+
+impl<P: Clone> Station<P> {
+    pub fn initialization(&self) -> Initialization {
+        self.initialization
+    }
+
+    pub(super) fn is_initialized(&self) -> bool {
+        self.initialization != Initialization::None
+    }
+
+    /// Whether its real disk could return without these facts, and with a record that seems whole.
+    pub(super) fn could_lose(&self, session: &SessionId, facts: &Facts) -> bool {
+        let must_last = facts.end != End::Open || facts.owner.is_some() || facts.is_saved;
+        must_last && !self.is_initialized() && !self.is_whole(session)
+    }
+
+    /// Call it after every input. The announcement of a site's first session initialises its stations.
+    pub(super) fn review_initialization(&mut self) {
+        while self
+            .refill
+            .unaccounted
+            .first()
+            .is_some_and(|session| self.is_whole(session) || self.was_withdrawn(session))
+        {
+            self.refill.unaccounted.pop_first();
+        }
+        if !self.is_initialized() && self.refill.sample.is_some() && self.has_missed_no_founding() {
+            self.initialization = Initialization::Done;
+        }
+    }
+
+    /// Emptied stations beside silent crews look like a new site's, so only an operator can say which they are.
+    pub(super) fn coverage(&self) -> Coverage {
+        let is_whole = self.initialization == Initialization::OfNewSite && self.has_missed_no_founding();
+        if is_whole { Coverage::Whole } else { Coverage::Of(self.refill.listed()) }
+    }
+
+    pub fn readiness(&self, now: Time) -> StationReadiness {
+        match () {
+            () if !self.is_initialized() && !self.refill.unaccounted.is_empty() => {
+                StationReadiness::Uninitialized
+            }
+            () if !self.site.is_current() => StationReadiness::CatchingUp,
+            () if !self.refill.live(now).all(|session| self.is_whole(session)) => StationReadiness::Refilling,
+            () => StationReadiness::Ready,
+        }
+    }
+
+    /// Every other station, and every host in reach, must have had the chance to tell of one.
+    fn has_missed_no_founding(&self) -> bool {
+        self.refill.unaccounted.is_empty() && self.site.is_current() && self.refill.covers_all_in_reach()
+    }
+
+    /// Of two creations with one name, the loser is announced only to the first station.
+    fn was_withdrawn(&self, session: &SessionId) -> bool {
+        self.records
+            .get(session)
+            .is_some_and(|it| it.facts.end != End::Open && it.mark.is_none() && it.facts.crew.is_none())
+    }
+
+    pub(super) fn is_whole(&self, session: &SessionId) -> bool {
+        self.records.get(session).is_some_and(StationRecord::is_whole)
+    }
+}

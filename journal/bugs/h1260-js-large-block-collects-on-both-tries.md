@@ -1,0 +1,17 @@
+Open. **H1260: a JavaScript input that takes over half as much memory as the heap has is given a collection on both tries, so it can never succeed.**
+
+**Promise.** `docs/javascript.md`: a turn that runs out of time is tried once more after garbage has been collected. H1172's case demands that "the input that makes the buffer must not be given a collection on both of its tries". This is a form that its fix missed.
+
+**Trigger.** No fault. A collection outlasts `turn_time`, and one input makes a buffer of over half the heap's size. The case has H1172's app, with 80 MiB of readings, no garbage, a buffer of 48 MiB, a limit of 256 MiB and 250 ms.
+
+**Harm.** The input fails each time that it is sent, with "a turn ran for over 250ms … (in JS_RunGC < JS_NewObjectFromShape …". Its client is told.
+
+**Cause.** `collect` in `sdk/js/jobs.c` sets the threshold to one and a half times the heap. The second try passes that with its own buffer, so QuickJS collects again at the next object, although `statite_collect` has only just run.
+
+**What was tried.** Lifting the threshold for that turn passed this case, and caused [O1432](o1432-js-second-try-never-collects.md), which needs no lowered limit. So it was undone. A fix must know whether the first try lacked time or memory, and `statite_collect` is not told.
+
+**Runs.** Every run. The same buffer is made beside 130 MiB of readings.
+
+Found by the tester of apps and connectors.
+
+    audit/cases/run js_large_block_collects_on_both_tries

@@ -1,0 +1,11 @@
+Open. **O1427: restoring a suspended session still drops its kept answer if the app was holding its inputs for it.**
+
+- **Promise.** docs/app-interface.md: such an event is given to an upgrade's new version, and nothing runs until an operator resumes the session. O1173 is claimed fixed.
+- **Trigger.** An app with `statite_retry` calls `hold_inputs`, and traps on the answer. Then `close --save`, `restore`, `upgrade` and `resume`.
+- **Harm.** The service has applied the effect, and the mended app never gets the answer. No command says so. Without the restore it gets it.
+- **Cause,** from reading. `keep_for_next_version` sets `failures = 1`. A restored session is not suspended, so its first turn is `Retry::GiveUp`. O1173's fix relies on the retry failing again.
+- **Runs.** It failed 3 of 3, and its control passed each time. `662efd6b` drops the answer even without the restore.
+
+Found by the tester of effects and apps.
+
+    audit/cases/run restore_drops_an_awaited_answer
