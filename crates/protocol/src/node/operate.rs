@@ -31,11 +31,9 @@ impl Node {
     /// An operator is shown a commit only once a station has noted it, which only the source can have done. A crew that is
     /// not confirmed has nothing noted, and promises nothing of its log.
     fn may_report_commit(&mut self, now: Time, session: SessionId, request: Request) -> bool {
-        let needs_note = self
-            .replicas
-            .get(&session)
-            .map(|it| &it.member.consensus)
-            .is_some_and(|it| it.crew().is_confirmed());
+        let needs_note = self.replicas.get(&session).map(|it| &it.member.consensus).is_some_and(|it| {
+            it.crew().is_confirmed() && self.host.stations.at(it.spec.site).next().is_some()
+        });
         !needs_note || self.source(now, session).is_ok_and(|source| source.may_report_commit(now, request))
     }
 
