@@ -39,8 +39,11 @@ impl Operator {
 
     /// Has every station that answers pass the operator's configuration on to hosts that lack it, now or later. One that has
     /// more gives that to `hosts`, and the operator learns it from them. Returns whether any has stored it.
+    ///
+    /// A bare majority needs a station, so it gives those that have only just started a moment to connect.
     pub fn spread_through_stations(&mut self, hosts: &[ProcessId]) -> bool {
         let (mut stations, mut is_stored) = (Vec::from_iter(self.cluster.file.stations()), false);
+        let needs_station = self.is_bare_majority(hosts);
         self.within(CATCHING_UP_TIME, |operator| {
             let (own, infos) = (
                 operator.cluster.configuration.stamp,
@@ -51,7 +54,10 @@ impl Operator {
             }
             is_stored |= infos.iter().flatten().any(|it| it.stamp == own);
             let mut infos = infos.into_iter();
-            stations.retain(|_| infos.next().is_some_and(|it| it.is_ok_and(|it| it.stamp != own)));
+            stations.retain(|_| match infos.next() {
+                Some(Ok(info)) => info.stamp != own,
+                _ => needs_station && !is_stored,
+            });
             stations.is_empty().then_some(())
         });
         is_stored
