@@ -1,0 +1,17 @@
+Fixed. **T1450: a change of configuration just after a site's start exited with 1, although its stations were running.**
+
+## How it showed
+Found by the lead, in a run of CI: `revocation_on_a_bare_mount_point:after_an_upgrade` failed in its set-up, with "only a bare majority of the hosts and no station has it".
+
+## Cause
+[S901's fix](s901-confirmed-change-is-dropped.md) lets a bare majority confirm a change only with a station. A host that is still catching up does not count, so three hosts that have just started can be a bare majority.
+`spread_through_stations` gave up on a station at its first look, before that had connected to any host. That run's logs were not kept, so the first half of this comes from reading.
+
+## Fix
+While a bare majority has no station, the command goes on asking for 2 s.
+
+## Cost
+With all stations down, such a command takes up to 2 s longer to fail.
+
+## Test
+`audit/cases/run T1450` failed three times of three without the fix, with the same message.
