@@ -1,8 +1,11 @@
 // Preloaded, this records how to undo each write at an offset, until its file is next synced. The records are in the
 // directory $UNSYNCED, in a file named by the inode: the offset, the file's size and a length, and then the bytes that
 // were overwritten. A sync takes 2 ms, so that a power cut can fall within one.
+//
+// A directory's record is `names-INODE`, with a line for the inode and name of each entry that it had at its last sync.
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdint.h>
@@ -43,12 +46,28 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     return written;
 }
 
+static void record_names(int file) {
+    char link[40], draft[PATH_BYTES], path[PATH_BYTES];
+    struct stat status;
+    if (fstat(file, &status)) abort();
+    if (!S_ISDIR(status.st_mode)) return;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    snprintf(draft, sizeof draft, "%s/draft-%d", getenv("UNSYNCED"), getpid());
+    snprintf(path, sizeof path, "%s/names-%lu", getenv("UNSYNCED"), status.st_ino);
+    DIR *directory = opendir(link);
+    FILE *record = fopen(draft, "we");
+    if (!directory || !record) abort();
+    for (struct dirent *entry; (entry = readdir(directory));) fprintf(record, "%lu %s\n", entry->d_ino, entry->d_name);
+    if (closedir(directory) || fclose(record) || rename(draft, path)) abort();
+}
+
 int fdatasync(int file) {
     char path[PATH_BYTES];
     usleep(2000);
     pthread_mutex_lock(&lock);
     find_undo(file, path);
     unlink(path);
+    record_names(file);
     pthread_mutex_unlock(&lock);
     return 0;
 }
