@@ -1,4 +1,4 @@
-"""Two hosts of three take a revocation a moment before the stations connect, as just after a site's start."""
+"""A revocation comes a moment before the stations connect, or before the third host counts, as just after a site's start."""
 
 from harness import Cluster, case, changes, demand, wait, wait_for
 
@@ -17,3 +17,14 @@ def of_a_bare_majority():
     wait(lambda: command.poll() is not None, 0.3)
     cluster.stations.start(*cluster.stations.names)
     demand(command.wait() == 0, f"it did not wait for a station: {cluster.log('operator')}")
+
+
+@case("T1450", cores=2)
+def beside_a_host_that_is_catching_up():
+    cluster = Cluster(start=False, has_network=True, stations=0)
+    cluster.part(2)
+    cluster.start(*cluster.hosts)
+    command = cluster.operate_in_background("cluster", "revoke", "credential", f"{1:032x}")
+    wait(lambda: command.poll() is not None, 0.3)
+    cluster.lose(0)
+    demand(command.wait() == 0, f"it did not wait for the host: {cluster.log('operator')}")

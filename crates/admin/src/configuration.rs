@@ -23,16 +23,18 @@ impl Operator {
         infos
     }
 
-    /// Gives hosts with empty disks a moment to catch up, if `answering` are a majority only with them.
+    /// Gives hosts with empty disks a moment to catch up, if without them `answering` are too few, or a bare majority.
     pub fn await_catching_up(&mut self, answering: &[ProcessId]) {
         let quorum = self.quorum();
-        if self.check_majority(&quorum, answering).is_err()
-            && quorum.check(answering, &BTreeSet::new()).is_ok()
-        {
+        let verdicts = |hosts: &[ProcessId], left_out: &BTreeSet<_>| {
+            (quorum.check(hosts, left_out).is_ok(), quorum.overlaps_twice(hosts, left_out))
+        };
+        let with_all = verdicts(answering, &BTreeSet::new());
+        if verdicts(answering, &self.catching_up) != with_all {
             self.within(CATCHING_UP_TIME, |operator| {
                 operator.catching_up.clear();
                 let seen = operator.collect_from(answering);
-                operator.check_majority(&quorum, &seen).ok()
+                (verdicts(&seen, &operator.catching_up) == with_all).then_some(())
             });
         }
     }
