@@ -1,5 +1,6 @@
 """The audit's client, on a thread of its own, so that it carries on while a case runs commands and faults."""
 
+import math
 import random
 import threading
 import time
@@ -31,6 +32,8 @@ class Client(audit.Client):
         super().__init__(number, token, terminal, Record())
         self.lock, self.is_away, self.draw = threading.RLock(), is_away, random.Random(number)
         self.rate, self.payload, self.due = 0, None, 0
+        # A stream leaves out the inputs that fall due while so many are unacknowledged.
+        self.most_waiting = math.inf
         threading.Thread(target=self.keep_stepping, daemon=True).start()
 
     def keep_stepping(self):
@@ -39,7 +42,8 @@ class Client(audit.Client):
                 is_active = not self.is_away and not self.ending
                 if is_active:
                     while self.rate and self.due < time.time():
-                        self.offer(self.payload or self.draw.randbytes(80), self.due)
+                        if self.offered - self.acknowledged < self.most_waiting:
+                            self.offer(self.payload or self.draw.randbytes(80), self.due)
                         self.due += 1 / self.rate
                     self.step()
             time.sleep(STEP_S if is_active else 0.05)

@@ -1,0 +1,16 @@
+Fixed. **K1451: the cases of T905 and T906 failed by chance, in their set-ups.**
+
+## How it showed
+Found by the lead. Each control failed in one full run of CI. In T905's logs the source found itself too slow, and moved the session to the host that the case was about to kill. T906's logs were not kept, and its message fits the same cause.
+
+## Cause
+Their load is 45% of a core, at the best speed that the case has measured. The machine is virtual, and lost about 8% of its busy time to its hypervisor in that run. A core that falls to half its speed makes this load an overload, and moving away is then right.
+
+## Fix
+Until its fault, each case leaves out the inputs that fall due while three are unacknowledged. On a steady core that is the same load. The faults and demands have not changed.
+
+## Cost
+None. The cases of T901 and T907 have loads of 56% and 60%, and so the same weakness. They have not been seen to fail, and their loads are part of their demands.
+
+## Test
+`audit/cases/run T905 T906`. With `193c9407` both still break their demands.
