@@ -10,6 +10,7 @@ mod later_owners;
 mod restore;
 mod resume;
 mod save;
+mod shortfall;
 mod shown_loss;
 mod unlogged_save;
 mod upgrade;

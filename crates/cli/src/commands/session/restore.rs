@@ -1,12 +1,10 @@
 //! `statite session restore`.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Report, Result, bail, ensure, miette};
-use serde::Serialize;
 use serde_json::json;
 use statite_admin::{
     Awaited, Call, CallError, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey,
@@ -14,13 +12,13 @@ use statite_admin::{
 use statite_host::archive::{Archive, SavedState};
 use statite_membrane::Engine;
 use statite_protocol::wire::{Request, SessionStatus, State};
-use statite_protocol::{ClientId, End, MemberId, Position, Progress, Seq, SessionId};
+use statite_protocol::{End, MemberId, Position, Progress, SessionId};
 
 use super::close::unrecorded_close;
 use super::create::{NameCheck, namesakes, site_in_force};
 use super::doubtful_bases;
-use super::later_owners::LaterOwner;
 use super::save::{UNCONFIRMED, left_out};
+use super::shortfall::Shortfall;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
@@ -135,6 +133,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // Take ownership only once the new session is durable. An owner that never came to exist could never give the state
     // up again.
     let has_committed = operator.within(args.wait, has_committed).is_some();
+    // Once the copy has started, this command may die before its report, and a repeat would be refused.
+    let warnings = Shortfall::find(operator, &survey, &search.lineage, &state, id).warnings();
+    warnings.iter().for_each(|line| eprintln!("Warning: {line}"));
     ensure_name_is_still_free(operator, &search, &args.name, id, &abandoned)?;
     let durable = has_committed && take_over(operator, &search, id)?;
     if durable {
@@ -149,18 +150,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 
     // Until it gave up the state, the original or another copy could have been resumed.
     let survey = operator.survey_of(&survey.answering_in(None));
-    let reached = match operator.liveness(&survey, original.id()) {
-        Liveness::Stopped(progress) => progress,
-        Liveness::Alive(_) | Liveness::Unknown => None,
-    };
+    let shortfall = Shortfall::find(operator, &survey, &search.lineage, &state, id);
     let rejected = operator.callers(&survey, search.lineage[0]).rejections(&awaited).len();
-    let later_owners =
-        LaterOwner::all(operator, &survey, &search.lineage, state.ledger.ownership.recorded, id);
     let repeated = (state.effects_to_call().len() - rejected) as u64;
-    let saved = Progress::of(&state.ledger);
-    // What the save has and the original never committed would hide as much that the original did commit.
-    let is_committed = state.saved.confirmed || state.saved.committed >= state.saved.through.index;
-    let missing = reached.filter(|_| is_committed).map(|reached| Missing::between(&saved, &reached));
     let mut text = match durable {
         true => format!("Restored {} as {id}, on {}\n", args.name, list(crew.map(|host| host.in_cell(cell)))),
         false => format!(
@@ -168,8 +160,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             args.name
         ),
     };
-    later_owners.iter().for_each(|owner| text += &format!("{owner}\n"));
-    text += &explain(&state, &saved, missing.as_ref(), repeated);
+    shortfall.later_owners.iter().for_each(|owner| text += &format!("{owner}\n"));
+    text += &explain(&state, &shortfall, repeated);
+    let Shortfall { missing, later_owners } = shortfall;
     let json = json!({
         "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
@@ -306,43 +299,10 @@ fn still_runs(session: &SessionSurvey) -> String {
     format!("{name} ({id}), is {state} and can still emit. {first}")
 }
 
-/// What the original committed after it was saved.
-#[derive(Serialize)]
-struct Missing {
-    inputs: u64,
-    effects: u64,
-    /// Each client's first and last such input, where the original still tells clients apart.
-    clients: BTreeMap<ClientId, (Seq, Seq)>,
-}
-
-impl Missing {
-    fn between(saved: &Progress, reached: &Progress) -> Self {
-        let saved_inputs: BTreeMap<_, _> = saved.clients.iter().copied().collect();
-        let range = |&(client, last): &(ClientId, Seq)| {
-            let first = saved_inputs.get(&client).copied().unwrap_or_default().next();
-            (first <= last).then_some((client, (first, last)))
-        };
-        Self {
-            inputs: reached.inputs.saturating_sub(saved.inputs),
-            effects: reached.effects.beyond(saved.effects),
-            clients: reached.clients.iter().filter_map(range).collect(),
-        }
-    }
-}
-
-fn explain(state: &SavedState, saved: &Progress, missing: Option<&Missing>, repeated: u64) -> String {
-    let mut lines = vec![match missing {
-        None => "What the original acknowledged after the save cannot be known.".into(),
-        Some(Missing { inputs: 0, effects: 0, .. }) => {
-            "The original acknowledged nothing after the save.".into()
-        }
-        Some(Missing { inputs, effects, .. }) => format!(
-            "After the save, the original acknowledged {} and made {}. This session lacks them.",
-            count(*inputs, "input"),
-            count(*effects, "effect")
-        ),
-    }];
-    for (client, (first, last)) in missing.iter().flat_map(|missing| &missing.clients) {
+fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
+    let saved = Progress::of(&state.ledger);
+    let mut lines = vec![shortfall.of_original()];
+    for (client, (first, last)) in shortfall.missing.iter().flat_map(|missing| &missing.clients) {
         lines.push(format!("  client {}: inputs {first} to {last}", client.0));
     }
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));

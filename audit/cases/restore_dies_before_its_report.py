@@ -1,0 +1,19 @@
+"""An older save is restored, and the command's report never arrives. The operator must have been told what the copy lacks."""
+
+import subprocess
+
+from harness import Cluster, apps, case, demand, machine, need
+
+
+@case("O1452")
+def from_an_older_save():
+    cluster = Cluster()
+    session, client = cluster.serve("job", apps.notes())
+    cluster.operate("session", "save", session, "--out", cluster.directory / "older")
+    client.must_be_served(apps.note("one"), apps.note("two"))
+    cluster.operate("session", "close", session, "--save", cluster.directory / "newer")
+    words = ["session", "restore", "job", "--from", cluster.directory / "older", "--cluster", cluster.file]
+    with open("/dev/full", "w") as lost:
+        told = subprocess.run([machine.statite(), *words], stdout=lost, stderr=subprocess.PIPE, text=True, check=False).stderr
+    need(apps.note_count(cluster.client("job").must_be_answered(b"hello")) == 0, "the copy lacks nothing")
+    demand("acknowledged 2 inputs" in told, f"the copy serves without two inputs, and the operator was told only: {told}")
