@@ -9,7 +9,7 @@ Each such token has a fingerprint of its own, which its renewals do not share.
 `revoke credential FILE` already revokes the first fingerprint of its client's series. From then on, a token of that client is accepted only if its fingerprint is a later one of the series (`Fingerprint::predates_revocation`). Every replacement has such a one. No format changes.
 
 ## Limits
-A revocation that an earlier release made, or that was given only an old token's fingerprint, does not say whose token it was, and covers that token alone. Under an earlier release, a replacement also looks exactly like a token from before the revocation.
+A revocation that an earlier release made, or that was given only an old token's fingerprint, does not say whose token it was, and covers that token alone, until [it is repeated with the token's file](s1586-repeated-revocation-spares-an-earlier-renewal.md). Under an earlier release, a replacement also looks exactly like a token from before the revocation.
 A program that issues tokens itself must use `ClusterKey::next_token` for a replacement.
 
 ## Test

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use miette::{IntoDiagnostic, Result, miette};
 use statite_cluster::{ClusterFile, read_secret, write_secret};
-use statite_net::{ClusterKey, Credential, Identity, SiteName, StationId};
+use statite_net::{ClusterKey, Credential, Identity, SiteName, StationId, Trust};
 
 /// With two, a site is served while one is down.
 pub const STATIONS_PER_SITE: u8 = 2;
@@ -33,17 +33,20 @@ pub fn missing(
 }
 
 /// Writes a station's credential into `directory`, and returns its path. One that an earlier attempt wrote may
-/// be in use, so it is renewed, and revoking either revokes both.
+/// be in use, so it is renewed unless it is revoked, and revoking either revokes both.
 pub fn issue(
     station: StationId,
     key: &ClusterKey,
+    trust: &Trust,
     expires: Option<SystemTime>,
     directory: &Path,
 ) -> Result<PathBuf> {
     let site = station.site.replace('%', "%25").replace('/', "%2F");
     let path = directory.join(format!("station-{site}-{}.credential", station.number));
     let identity = Identity::Station(station);
-    let earlier = read_secret::<Credential>(&path).ok().filter(|it| it.identity() == identity);
+    let earlier = read_secret::<Credential>(&path)
+        .ok()
+        .filter(|it| it.identity() == identity && !trust.has_revoked(it.certificate()));
     let credential = earlier.map_or_else(|| key.issue(identity, expires), |it| key.renew(&it, expires));
     write_secret(&path, &credential).into_diagnostic()?;
     Ok(path)

@@ -202,8 +202,10 @@ fn create_anew(path: &Path, mode: u32) -> io::Result<fs::File> {
     fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)
 }
 
+/// Without the byte-order mark and the carriage returns that an editor may have added.
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|cause| FileError::Read { path: path.to_owned(), cause })
+    let text = fs::read_to_string(path).map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
+    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n"))
 }
 
 pub(crate) fn wrong(path: &Path, problem: impl Display) -> FileError {

@@ -22,10 +22,12 @@ pub(crate) fn split(text: &str) -> (String, Option<SignedPart>) {
     let Some((line, below)) = text[start..].split_once('\n') else { return (text.into(), None) };
     let signature = line.split('"').nth(1).and_then(|it| BASE64.decode(it.as_bytes()).ok());
     let version = line.split_once(VERSION).and_then(|(_, it)| it.trim().parse().ok());
+    // What was signed has one line end after its last line, whatever an editor has left there.
+    let signed = format!("{}\n", below.trim_end());
     // The empty line keeps the line numbers in errors right.
     (
         format!("{}\n{below}", &text[..start]),
-        signature.map(|signature| SignedPart { text: below.into(), signature, version }),
+        signature.map(|signature| SignedPart { text: signed, signature, version }),
     )
 }
 

@@ -190,7 +190,7 @@ fn new(
     let mut file = ClusterFile { version: 1, ..ClusterFile::new(key.authority(), epoch, book, sky) };
     let sites = built.sites().filter_map(|site| built.stable_name(site));
     for station in new_stations::missing(&file, sites, stations)? {
-        new_stations::issue(station, &key, expires, directory)?;
+        new_stations::issue(station, &key, &file.trust(), expires, directory)?;
         file.book.stations.insert(station);
     }
     Signed::new(&file, &key).save(&directory.join(CLUSTER_FILE), &file).into_diagnostic()?;

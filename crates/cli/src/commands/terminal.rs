@@ -113,6 +113,11 @@ impl GroundArgs {
         let path = self.cluster.clone();
         let reload = move || -> Result<u64> {
             let file = Configuration::load(&path).into_diagnostic()?;
+            if file.stamp.is_unsigned && file.stamp != cluster.newest().configuration.stamp {
+                tracing::warn!(
+                    "the cluster file is not signed, so it is ignored; use `statite cluster apply`"
+                );
+            }
             let reload =
                 |known: &Configuration| Ok(known.reload(&file)?.with_installed(file.file.newest_authority()));
             cluster.update(reload).into_diagnostic()?;

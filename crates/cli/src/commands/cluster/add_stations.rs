@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
 use statite_admin::Operator;
 use statite_cluster::{Cluster, ClusterFile};
@@ -66,7 +66,7 @@ pub fn run(out: &OperatorArgs, key_path: Option<&Path>, args: Args) -> Result<Ex
     reopening.iter_mut().try_for_each(|it| reopen(&mut operator, REOPENING_TIME, it))?;
     for &station in &new {
         let (expires, directory) = (args.expires.end(operator.time()), out.cluster_path().with_file_name(""));
-        let path = new_stations::issue(station, &key, expires, &directory)?;
+        let path = new_stations::issue(station, &key, &operator.cluster().file.trust(), expires, &directory)?;
         let path = path.to_string_lossy();
         out.say(&format!(
             "Start station {station} with: statite station {}",
@@ -105,6 +105,16 @@ fn list_stations(
     // Another operator may have made a change during the wait.
     catch_up(operator)?;
     let mut file = ClusterFile::clone(&operator.cluster().file);
+    if file.next_authority.is_some() {
+        // Whoever holds the old key may have made changes. `authority retire` can list only those that the cluster file lacks.
+        let own = ClusterFile::load(out.cluster_path()).into_diagnostic()?;
+        ensure!(
+            own.has_layout_of(&file),
+            "no station was added, because a key is being replaced, and the hosts' sky or addresses are not the cluster \
+             file's. Run `statite cluster authority retire` first, or `statite cluster pull` if you trust that change"
+        );
+        file.revoked = own.revoked;
+    }
     let has_had_none = file.book.stations.is_empty() && file.revoked.stations.is_empty();
     if has_had_none && file.sky.far_handovers == FarHandovers::Plain {
         file.sky.far_handovers = FarHandovers::Forwarded;

@@ -13,7 +13,7 @@ use statite_sky::StationId;
 
 use super::change::{Change, catch_up, connect};
 use super::difference::differences;
-use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE};
+use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE, require_stations};
 use super::revoke::DIALLING_TIME;
 use crate::cluster_files::warn_of;
 use crate::exit;
@@ -41,11 +41,11 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
     catch_up(&mut operator)?;
     let Review { file, changes, mut mistakes, stranded, answering, only_merges, .. } =
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
-    let old = &operator.cluster().file;
-    if let (false, Err(few)) =
-        (only_merges || file.has_layout_of(old), operator.check_majority(&operator.quorum(), &answering))
-    {
-        mistakes.push(format!("{few} answer. {MAJORITY_ADVICE}"));
+    if !only_merges && !file.has_layout_of(&operator.cluster().file) {
+        mistakes.extend(match operator.check_majority(&operator.quorum(), &answering) {
+            Ok(()) => require_stations(&mut operator, &answering).err().map(|silent| silent.to_string()),
+            Err(few) => Some(format!("{few} answer. {MAJORITY_ADVICE}")),
+        });
     }
     let (version, refusals) = (operator.cluster().file.version, [mistakes, stranded].concat());
     let mut text = match () {

@@ -8,7 +8,7 @@ use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
 use statite_admin::{Operator, OperatorError, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, replace_file};
-use statite_net::{Authority, ClusterKey, Plane, ProcessId};
+use statite_net::{Authority, ClusterKey, Plane, ProcessId, Rejection};
 
 use super::difference::differences;
 use super::layout_change::{LayoutChange, RIVAL};
@@ -46,8 +46,8 @@ pub struct Outcome {
     takers: Vec<ProcessId>,
     confirmed: Vec<ProcessId>,
     silent: Vec<ProcessId>,
-    /// Why hosts could not store it. Like silent ones, they neither count towards a majority nor against it.
-    disk_errors: Vec<String>,
+    /// Why hosts could not take it, through a fault of their own. Like silent ones, they neither count towards a majority nor against it.
+    host_faults: Vec<String>,
     problems: Vec<String>,
 }
 
@@ -419,7 +419,7 @@ impl Outcome {
             takers: takers(&told),
             confirmed: Vec::new(),
             silent: Vec::new(),
-            disk_errors: Vec::new(),
+            host_faults: Vec::new(),
             problems: Vec::new(),
         };
         for (host, result) in told.into_iter().filter(|&(host, _)| file.is_usable(host)) {
@@ -428,7 +428,13 @@ impl Outcome {
                 Err(OperatorError::Unreachable(_) | OperatorError::OutOfTouch(_)) => {
                     outcome.silent.push(host)
                 }
-                Err(error @ OperatorError::NotStored { .. }) => outcome.disk_errors.push(error.to_string()),
+                Err(
+                    error @ (OperatorError::NotStored { .. }
+                    | OperatorError::Rejected {
+                        reason: Rejection::PeerCredential(_) | Rejection::Version { .. },
+                        ..
+                    }),
+                ) => outcome.host_faults.push(error.to_string()),
                 Err(error) => outcome.problems.push(error.to_string()),
             }
         }
@@ -468,7 +474,7 @@ impl Outcome {
             "version": self.version,
             "confirmed": self.confirmed.len(),
             "silent": silent,
-            "disk_errors": self.disk_errors,
+            "host_faults": self.host_faults,
             "problems": self.problems,
         })
     }
@@ -482,7 +488,7 @@ impl Outcome {
         if !self.silent.is_empty() {
             lines.push(format!("These do not answer, and will get it from a peer: {}", list(&self.silent)));
         }
-        lines.extend(self.disk_errors.iter().map(|error| format!("Not counted, because {error}")));
+        lines.extend(self.host_faults.iter().map(|error| format!("Not counted, because {error}")));
         lines.extend(self.problems.iter().map(|problem| format!("But {problem}")));
         lines.join("\n")
     }

@@ -156,9 +156,11 @@ fn fingerprints(text: &str, trust: &Trust) -> Result<BTreeSet<Fingerprint>> {
     }
     let credential = read_credential(Path::new(text))?;
     let own = credential.certificate().fingerprint;
-    // A token of an earlier release does not share the fingerprint of its renewals. A repeat must spare its replacement.
-    let grant = credential.grant().filter(|_| !trust.has_revoked(credential.certificate()));
-    Ok(grant.map(|it| Fingerprint::of_tokens(it, &trust.revoked_keys)).into_iter().chain([own]).collect())
+    // A token of an earlier release does not share the fingerprint of its renewals, which the first of the client's series
+    // covers. A repeat must spare the replacement, which has a later one.
+    let passed =
+        if trust.has_revoked(credential.certificate()) { &BTreeSet::new() } else { &trust.revoked_keys };
+    Ok(credential.grant().map(|it| Fingerprint::of_tokens(it, passed)).into_iter().chain([own]).collect())
 }
 
 pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
