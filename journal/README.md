@@ -106,11 +106,12 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 
 | Decision | Outcome |
 |---|---|
-| [What the fixes cost](cost-of-the-fixes.md) | About 1 ms more pause on the farm |
+| [What the fixes cost](cost-of-the-fixes.md) | About 9 ms more latency on the farm, and a longer pause |
 | [The time that CI takes](ci-time.md) | Its steps overlap, and cases start by what they use |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
 | [Simulating stations](simulating-stations.md) | The simulator runs the real station, and draws its faults with the hosts' |
+| [Racing commands](racing-commands.md) | A seed races, pauses and kills the real commands, under faults of hosts and stations |
 | [Replaced tests](replaced-tests.md) | An independent check that each is as strict as the one before |
 | [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |
 | [Simulating clients and operators](simulating-incidents.md) | Half of the seeds add their actions, judged by an independent replay of the log |

@@ -8,6 +8,7 @@ The command reported that only at its end, after the copy had started. A repeat 
 
 ## Fix
 It also warns on standard error before it takes the state over, as `session resume` already did on its output. The report has not changed, and still covers what the original did in between.
+With `--json` there is still only the report, as for every command. A first version warned there too, and broke ten tests that read both streams as one.
 
 ## Cost
 One more round of questions to hosts. A terminal shows the loss twice.

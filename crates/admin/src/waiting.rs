@@ -89,7 +89,10 @@ impl Operator {
         let call = Call::Node(Request::LogSaving { session: session.id(), saving });
         let is_logged = |operator: &mut Self| {
             let reply = session.source().map(|source| operator.call(source.in_cell(session.cell), &call));
-            *session = operator.follow(session)?;
+            // A closed session may be deleted at any moment.
+            if let Some(now) = operator.follow(session) {
+                *session = now;
+            }
             (matches!(reply, Some(Ok(Reply::Node(Response::Done)))) || !session.is_open()).then_some(())
         };
         self.within(time, is_logged).is_some()

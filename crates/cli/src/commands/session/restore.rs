@@ -134,8 +134,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     // up again.
     let has_committed = operator.within(args.wait, has_committed).is_some();
     // Once the copy has started, this command may die before its report, and a repeat would be refused.
-    let warnings = Shortfall::find(operator, &survey, &search.lineage, &state, id).warnings();
-    warnings.iter().for_each(|line| eprintln!("Warning: {line}"));
+    for warning in Shortfall::find(operator, &survey, &search.lineage, &state, id).warnings() {
+        out.warn(&warning);
+    }
     ensure_name_is_still_free(operator, &search, &args.name, id, &abandoned)?;
     let durable = has_committed && take_over(operator, &search, id)?;
     if durable {
