@@ -1,4 +1,4 @@
-Open. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. That is fixed, and so are a lone host that missed the retirement, and a confirmed revocation that it dropped. Hosts that missed it together, and reach no other host and no station, still accept the old key.
+Partly fixed. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. Hosts that missed both steps of the key's replacement together, and reach no other host, still accept the old key although a station is in reach. The other forms are fixed, or are beyond any design.
 
 ## How it showed
 
@@ -105,13 +105,21 @@ Found by a review of the code and the journal. Two hosts were down during `retir
 A host that knows the stamp's key as an added one then serves nobody until it has a new credential. Sending the whole configuration would be simpler, but would give it to the retired key's holder.
 Serving the older key's operators only after hearing from a majority or a station was rejected: the holder can pose as a station, and most hosts of a large constellation hear from neither.
 
-**Left,** by reading: a host that missed `add` too cannot recognise the station. A station that began with an empty disk and the new cluster file has only the old key's fingerprint, and cannot make the call. A host that restarts forgets, until the next call.
+**Two more forms** were found by reading, and then reproduced and fixed.
+- A station whose disk was newer than the retirement had only the old key's fingerprint, and could not make the call. It now calls whoever *claims* a retired key, unchecked. That endpoint sends only the stamp, and believes nothing.
+- A host that had been told forgot it at a restart, and served the old key while the stations were down. It now stores it.
 
-**Cost.** Up to two more handshakes a second from each station, for each such host in range. While two keys are trusted, one station can shut out the hosts in its range that have not been renewed.
+**Cost.** Up to two more handshakes a second from each station, for each such host in range. While two keys are trusted, one station can shut out the hosts in its range that have not been renewed, and a restart no longer undoes that.
 
-**Test.** `audit/cases/run retired_key_reads_a_session`.
+**Test.** `audit/cases/run retired_key_reads_a_session`. Each form saved the session without its fix.
 
 ## What is beyond any design
 A host cannot refuse a retired key while nobody whom it reaches has seen the retirement, and it has to serve in the same state if there was none. That is the table above. Only a time limit on the key would end it, at the price of every long partition.
 
-The three points under **Left** are not of that kind, since a station that knows better is in reach. None has been reproduced or tried. The station could send the version in which the old key added the new, and the host could store that.
+## Still open: hosts that missed `add` too
+A station that knows better is in reach, so this is not of that kind. `from_hosts_that_missed_the_new_key_too` shows it, and is expected to fail.
+
+Such a host knows only the old key, and the station has nothing left that lets it through the handshake. These were considered, and none was built:
+- A host that believed a handshake which it has refused could be shut out by anybody.
+- A station could keep its old credential for this call. That puts a secret in its data directory, and does nothing for a station that is new or emptied.
+- `add` could have the old key sign the new one, in a few bytes that every later cluster file and the station's handshake carry. That covers every station, and changes the cluster file, the handshake and `retire`. It is the one to try.

@@ -127,11 +127,6 @@ impl Configuration {
         self.known.authorities.added.iter().any(|it| it.fingerprint() == other.authority)
     }
 
-    /// Those whose retirement this process has followed. They sign nothing that counts.
-    pub fn retired_authorities(&self) -> Vec<Authority> {
-        self.known.successions.iter().map(|it| it.signer.clone()).collect()
-    }
-
     /// Adds the versions that a trusted authority has signed. Fails if the newest offered version is unusable
     /// and the others change nothing.
     pub fn merge(&self, offer: &[Signed]) -> Result<Self, Unusable> {

@@ -105,6 +105,7 @@ impl ClusterFile {
             revoked_stations: self.revoked.stations.clone(),
             revoked_keys: self.revoked.credentials.clone(),
             retired: self.revoked.authorities.clone(),
+            dials_only_retired: false,
         }
     }
 

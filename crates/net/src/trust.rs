@@ -20,6 +20,9 @@ pub struct Trust {
     pub revoked_keys: BTreeSet<Fingerprint>,
     /// These grant nothing. They tell a credential that is dead for good from one of a key that is not known yet.
     pub retired: BTreeSet<Fingerprint>,
+    /// The endpoint dials only hosts whose certificates claim a retired authority. A fingerprint cannot check that claim,
+    /// so such an endpoint must send nothing secret, and believe nothing.
+    pub dials_only_retired: bool,
 }
 
 /// Why a credential is refused. It reads as the end of a sentence about that credential.
@@ -45,7 +48,15 @@ impl Invalid {
 impl From<Authority> for Trust {
     fn from(authority: Authority) -> Self {
         let (revoked_hosts, revoked_stations, revoked_keys, retired) = <_>::default();
-        Self { authorities: vec![authority], revoked_hosts, revoked_stations, revoked_keys, retired }
+        let authorities = vec![authority];
+        Self {
+            authorities,
+            revoked_hosts,
+            revoked_stations,
+            revoked_keys,
+            retired,
+            dials_only_retired: false,
+        }
     }
 }
 

@@ -1,4 +1,5 @@
-//! TLS's check of a peer's certificate. It accepts just what the standard check does.
+//! TLS's check of a peer's certificate. It accepts just what the standard check does, unless the endpoint
+//! [dials only hosts of a retired authority](Trust::dials_only_retired).
 //!
 //! It adds a reason to one kind of failure: a certificate of a retired authority gets the alert for a revoked one. So
 //! its holder can tell that it will never be accepted from meeting a host that has yet to hear of a new key.
@@ -25,8 +26,12 @@ impl<V: ?Sized> Verifier<V> {
         Arc::new(Self { standard, trust: trust.clone() })
     }
 
+    fn check_issuer(&self, certificate: &CertificateDer<'_>) -> Option<Result<(), Invalid>> {
+        Certificate::parse(certificate).map(|it| self.trust.check_issuer(&it))
+    }
+
     fn explain(&self, error: Error, certificate: &CertificateDer<'_>) -> Error {
-        match Certificate::parse(certificate).map(|it| self.trust.check_issuer(&it)) {
+        match self.check_issuer(certificate) {
             Some(Err(Invalid::Retired)) => CertificateError::Revoked.into(),
             // Every authority has the same name, so the standard check reports only a bad signature.
             Some(Err(_)) => CertificateError::UnknownIssuer.into(),
@@ -68,6 +73,12 @@ impl ServerCertVerifier for Verifier<WebPkiServerVerifier> {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        if self.trust.dials_only_retired {
+            return match self.check_issuer(own) {
+                Some(Err(Invalid::Retired)) => Ok(ServerCertVerified::assertion()),
+                _ => Err(CertificateError::UnknownIssuer.into()),
+            };
+        }
         self.standard
             .verify_server_cert(own, chain, name, ocsp, now)
             .map_err(|error| self.explain(error, own))

@@ -1,7 +1,8 @@
 //! Tells hosts in range that the key of their credentials has been retired.
 //!
 //! The station refuses such a host during the handshake, before it has shown who it is, so the host cannot believe that.
-//! It therefore calls again from a second endpoint, which accepts only retired keys. That one sends the stamp of the
+//! It therefore calls again from a second endpoint, which accepts whoever claims a retired key. A station whose disk is newer
+//! than the retirement has only that key's fingerprint, and so could not check more. That endpoint sends the stamp of the
 //! configuration and nothing else, and takes nothing from the host.
 
 use std::collections::BTreeMap;
@@ -32,12 +33,11 @@ impl RetirementNotices {
         bind: Option<SocketAddr>,
     ) {
         self.calls.retain(|_, call| !call.is_finished());
-        let authorities = cluster.configuration.retired_authorities();
-        if authorities.is_empty() || self.calls.contains_key(&to) {
+        if self.calls.contains_key(&to) {
             return;
         }
         let config = Config {
-            trust: Trust { authorities, ..cluster.file.trust() }.into(),
+            trust: Trust { dials_only_retired: true, ..cluster.file.trust() }.into(),
             cell: to.cell,
             ..cluster.caller(bind.map(|it| SocketAddr::new(it.ip(), 0)), credential.clone())
         };

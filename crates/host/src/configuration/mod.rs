@@ -246,6 +246,18 @@ impl Configurator {
         self.credential.lock().issuer().is_none_or(|issuer| issuer == key)
     }
 
+    fn was_reported_retired(&self, key: &Authority) -> bool {
+        self.notices.lock().retired == Some(key.fingerprint())
+    }
+
+    fn store_reported_retirement(&self, key: &Authority) {
+        if !self.was_reported_retired(key)
+            && let Err(error) = self.note(|notices| notices.retired = Some(key.fingerprint()))
+        {
+            tracing::warn!(%error, "cannot record that the key of this host's credential is retired");
+        }
+    }
+
     fn lasting_key(&self) -> LastingKey {
         LastingKey::of(&self.credential.lock())
     }

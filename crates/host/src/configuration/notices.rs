@@ -1,4 +1,5 @@
 //! What operators have told this host about changes that take several steps. It is stored before they are answered.
+//! A station's word that a key is retired is kept with it.
 
 use serde::{Deserialize, Serialize};
 use statite_admin::Removal;
@@ -14,6 +15,8 @@ pub(crate) struct Notices {
     /// A layout that is known to be confirmed, so that the hosts before it no longer count.
     pub confirmed: Option<LayoutOrigin>,
     removals: Vec<AnnouncedRemoval>,
+    /// The key that a station has said is retired.
+    pub retired: Option<Fingerprint>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

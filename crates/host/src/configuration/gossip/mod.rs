@@ -105,7 +105,8 @@ impl Gossip {
             hosts: cluster.file.book.host_ids().len(),
             needs_contact: needs_contact(&cluster, own),
             credential_problem: configurator.own_credential_problem(),
-            reported_retired: None,
+            reported_retired: Some(cluster.file.authority.clone())
+                .filter(|it| configurator.was_reported_retired(it)),
             holds_bulk: true,
             logged_need: None,
             to_notify: neighbours.unwrap_or_default(),
@@ -234,7 +235,10 @@ impl Gossip {
             // A station is not waited for, as a host is.
             (Message::Have(stamp), None) if is_station && self.stamp().may_lack(&stamp) => {
                 if self.cluster.configuration.is_retired_at(&stamp) {
-                    self.reported_retired = Some(self.cluster.file.authority.clone());
+                    let (configurator, key) =
+                        (self.configurator.clone(), self.cluster.file.authority.clone());
+                    self.reported_retired = Some(key.clone());
+                    self.worker.run(move || configurator.store_reported_retirement(&key));
                 }
                 let _ = endpoint.send(from, LANE, Message::Want.encode());
             }
