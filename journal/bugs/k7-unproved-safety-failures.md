@@ -1,4 +1,4 @@
-Open. **K7: some runs failed a safety check, and the explanations were never proved.** Each has been run again, and no bug of the product was found. The failures of the long haul and the audit did not recur, and remain unexplained.
+Partly fixed. **K7: some runs failed a safety check, and the explanations were never proved.** Each has been run again, and no bug of the product was found. The failures of the long haul and the audit did not recur, and remain unexplained.
 
 ## How it showed
 Found by the independent review of `171906a`.
@@ -22,7 +22,9 @@ The records of those runs are gone, so their causes cannot be proved. [The new r
 On one machine the lab waits for a session until that has had no receipt for 45 s, so it gives up on one that another's backlog is starving. The new runs used `941a3cf`, which waited while any session was being served.
 That has been undone, because a tester showed that it put no limit on one session's starvation.
 
-**Still open:** a fleet's wait is fixed. A run whose hosts or relay stay starved still ends with inputs that it cannot account for. It calls promise 4 broken, and not unchecked, if a refused client has had an acknowledgement since.
+The checker called promise 4 broken if a record ended between the acknowledgement that ends a refusal and the first receipt. It now calls it not tested, but only if that acknowledgement came in the record's last 2 s.
+
+**Still open:** the four failures that did not recur. Without their records nobody can prove a cause. And a run whose hosts or relay stay starved still ends with inputs that it cannot account for, and does not call promise 4 kept.
 
 ## Cost
 A run with a backlog lasts until that is served.
@@ -35,7 +37,7 @@ depends on the machine. At `171906a` promise 6 was reported as broken, with "the
 that a backlog is enough to give that failure, and not that nothing else did. With the wait it ran twice, on a very busy machine. In one run all 1,439,845 inputs were served, the last 158 s late, and
 promises 4 and 6 were kept. In the other, promise 4 was left unchecked, and why was not traced.
 
-`a_record_that_ends_between_an_acknowledgement_and_its_receipts_leaves_them_unchecked` shows the false verdict that is left, and is expected to fail.
+`a_record_that_ends_between_an_acknowledgement_and_its_receipts_leaves_them_unchecked` failed without the checker's fix, and `receipts_that_do_not_follow_a_reopening_within_two_seconds_are_lost` has its bound.
 No test can show a failure that does not recur.
 
 ## Attacks

@@ -3,6 +3,8 @@
 //! A client sees that history as receipts. Replication is tested by destroying the source and its disk: the receipt for
 //! every acknowledged input must still arrive, and later receipts must be consistent with it.
 
+use std::time::Duration;
+
 use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Ending, Removal, Seq};
 use statite_sky::SkyTime;
@@ -11,12 +13,28 @@ use super::end_state::EndState;
 use crate::violation::{Check, require};
 use crate::{Coverage, Promise};
 
+/// How far the acknowledgement that ends a refusal may be ahead of the first receipt. A client that has no service for so
+/// long must be refused again.
+const FIRST_RECEIPT_WITHIN: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Kept {
     offered: Seq,
     acknowledged: Seq,
     receipts: Seq,
     last_receipt_at: SkyTime,
+    since_receipt: SinceReceipt,
+}
+
+/// What the client has been told since its last receipt.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum SinceReceipt {
+    #[default]
+    NoRefusal,
+    /// One that can end.
+    Refusal,
+    /// A refusal, and then at this time the first new acknowledgement.
+    Reopening(SkyTime),
 }
 
 impl Kept {
@@ -30,14 +48,17 @@ impl Kept {
         Ok(())
     }
 
-    pub fn acknowledged(&mut self, through: Seq) -> Check {
+    pub fn acknowledged(&mut self, at: SkyTime, through: Seq) -> Check {
         require!(through <= self.offered, "input {through} was acknowledged before it was offered");
+        if through > self.acknowledged && self.since_receipt == SinceReceipt::Refusal {
+            self.since_receipt = SinceReceipt::Reopening(at);
+        }
         self.acknowledged = self.acknowledged.max(through);
         Ok(())
     }
 
     pub fn receipt(&mut self, at: SkyTime, input: Seq) -> Check {
-        self.last_receipt_at = at;
+        (self.last_receipt_at, self.since_receipt) = (at, SinceReceipt::NoRefusal);
         let last = std::mem::replace(&mut self.receipts, input);
         require!(input == last.next(), "the session ran input {input} after input {last}");
         require!(input <= self.offered, "the session ran input {input} before it was offered");
@@ -45,6 +66,8 @@ impl Kept {
     }
 
     pub fn refused(&mut self, refusal: &Refusal, data_destroyed: bool) -> Check {
+        self.since_receipt =
+            if refusal.can_reopen() { SinceReceipt::Refusal } else { SinceReceipt::NoRefusal };
         let is_disputed =
             matches!(refusal.reason, Reason::Disputed { .. } | Reason::Removed(Removal::Barred));
         let lost = refusal.reason == Reason::Ended(Ending::Lost)
@@ -59,9 +82,14 @@ impl Kept {
     }
 
     /// An acknowledgement can overtake its receipts, so a record that ends during a backlog fails here too. The message
-    /// includes the figures that distinguish a backlog from receipts that had stopped.
+    /// includes the figures that distinguish a backlog from receipts that had stopped. A record that ends just as its
+    /// session reopens shows nothing.
     pub fn finish(&self, end: SkyTime, end_state: EndState, coverage: &mut Coverage) -> Check {
         let Self { acknowledged, receipts, .. } = *self;
+        let end_state = match self.since_receipt {
+            SinceReceipt::Reopening(at) if end.saturating_sub(at) < FIRST_RECEIPT_WITHIN => EndState::Refused,
+            _ => end_state,
+        };
         coverage.sampled(Promise::AcknowledgedMeansKept, acknowledged.min(receipts).0);
         end_state.judge_missing(Promise::AcknowledgedMeansKept, acknowledged.beyond(receipts), coverage, || {
             format!(

@@ -82,7 +82,7 @@ impl<O: Oracle> Safety<O> {
                 let client = self.clients.entry(client).or_default();
                 self.coverage.sampled(Promise::OneEmitter, 1);
                 note(Promise::OneEmitter, self.emitter.arrived(at, sent, host, term, &self.faults));
-                note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(acknowledged));
+                note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(at, acknowledged));
                 for (offset, output) in (0..).zip(outputs) {
                     self.coverage.sampled(Promise::OneValue, client.values.remembers(first + offset).into());
                     note(Promise::OneValue, client.values.arrived("output", first + offset, output));
@@ -90,7 +90,7 @@ impl<O: Oracle> Safety<O> {
             }
             Event::Acknowledged { client, through } => {
                 let client = self.clients.entry(client).or_default();
-                note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(through));
+                note(Promise::AcknowledgedMeansKept, client.kept.acknowledged(at, through));
                 note(Promise::HonestRefusal, client.refusal.acknowledged(through));
             }
             Event::Delivered { client, output, ref payload, receipt_for } => {

@@ -147,23 +147,32 @@ fn a_disputed_log_may_lack_acknowledged_inputs_only_if_every_copy_was_destroyed(
     assert_breaks(&broken(Severity::Fatal, 900), &[]);
 }
 
-/// Known issue K7: the acknowledgement has only overtaken its receipts, as it does behind a starved host's backlog.
-#[test]
-#[should_panic(expected = "a backlog is reported as a loss")]
-fn a_record_that_ends_between_an_acknowledgement_and_its_receipts_leaves_them_unchecked() {
+/// A refused client has 100 more inputs acknowledged, and never a receipt for them.
+fn reopens_without_receipts(reopens: u64) -> Verdict {
     let story =
         Story::new().hit(10_020..31_000, Severity::Outage).refused(10_500, Reason::Unreachable, 1_000);
-    let story = story.with(29_990, Event::Acknowledged { client: CLIENT, through: Seq(1_100) });
-    let verdict = story.tampered(|at, event| {
+    let story = story.with(reopens, Event::Acknowledged { client: CLIENT, through: Seq(1_100) });
+    story.tampered(|at, event| {
         at < ms(10_020)
             || outlasts_service(event)
-            || matches!(event, Event::Acknowledged { through: Seq(1_100), .. } if at == ms(29_990))
-    });
+            || matches!(event, Event::Acknowledged { through: Seq(1_100), .. } if at == ms(reopens))
+    })
+}
+
+/// K7: the acknowledgement has only overtaken its receipts, as it does behind a starved host's backlog.
+#[test]
+fn a_record_that_ends_between_an_acknowledgement_and_its_receipts_leaves_them_unchecked() {
+    let verdict = reopens_without_receipts(29_990);
     assert!(
         verdict.violations.iter().all(|it| it.promise != AcknowledgedMeansKept),
         "a backlog is reported as a loss"
     );
     assert!(verdict.untested.contains(&AcknowledgedMeansKept));
+}
+
+#[test]
+fn receipts_that_do_not_follow_a_reopening_within_two_seconds_are_lost() {
+    assert!(reopens_without_receipts(27_900).violations.iter().any(|it| it.promise == AcknowledgedMeansKept));
 }
 
 #[test]
