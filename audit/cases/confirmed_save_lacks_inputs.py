@@ -5,6 +5,7 @@ operator, who can reach only it, saves the session.
 """
 
 import json
+import signal
 import threading
 import time
 
@@ -27,7 +28,11 @@ def from_a_deposed_source():
 
     cluster.freeze(*(host for host in cluster.hosts if host != deposed))
     threading.Timer(0.2, cluster.thaw, [deposed]).start()
-    save = cluster.attempt("session", "save", "turbine", "--out", cluster.directory / "saved", "--json")
+    command = "session", "save", "turbine", "--out", cluster.directory / "saved", "--json"
+    save = cluster.attempt(*command)
+    if "reaches no host" in save.text:
+        cluster.signal(signal.SIGHUP, deposed)
+        save = cluster.attempt(*command)
     if save.status:
         return f"the save failed: {save.text}"
     # Two of the turns are the start and the client's joining.

@@ -1,5 +1,7 @@
 """`status` must fail while an open session is not serving, even if its whole crew is down."""
 
+import signal
+
 from harness import Cluster, apps, case, changes, demand, need, say
 
 
@@ -25,6 +27,8 @@ def two_are_down_and_one_is_empty():
     cluster.serve("job", apps.probe())
     cluster.kill(0, 1)
     cluster.restart(2, emptied=True)
+    demand(cluster.attempt("status").status, "status succeeds through a host that reaches no other")
+    cluster.signal(signal.SIGHUP, 2)
     status = cluster.attempt("status")
     demand(status.status == 1, f"nobody serves the session, and status exits with {status.status}")
 

@@ -224,13 +224,7 @@ class Cluster:
         return sum(float(line.split()[-1]) for line in page.splitlines() if line.startswith(prefix))
 
     def attempt(self, *words, file=None):
-        """Without `file` this is the cluster's own operator, who sends SIGHUP to a lone host that asks for it."""
-        command = (*words, "--cluster", file or self.file)
-        result = machine.attempt(*command)
-        if file is None and (alone := re.search(r"host (\S+) reaches no host", result.text)):
-            self.signal(signal.SIGHUP, *(name for name in self.processes if str(name) == alone[1]))
-            return machine.attempt(*command)
-        return result
+        return machine.attempt(*words, "--cluster", file or self.file)
 
     def operate(self, *words, file=None):
         result = self.attempt(*words, file=file)
