@@ -10,7 +10,7 @@ import shutil
 import threading
 import time
 
-from harness import Cluster, advisory, apps, case, demand, disks, machine, say, wait
+from harness import Cluster, apps, case, demand, disks, machine, say, wait
 
 STEPS = 60
 
@@ -94,6 +94,5 @@ def check(seed):
 
 
 @case("H10", seconds=80, memory_gib=4)
-@advisory("one seed does not fix the timing of its faults")
 def amid_kills():
     return check(int(os.environ.get("SEED", 1)))

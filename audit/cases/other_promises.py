@@ -10,9 +10,7 @@ import struct
 import subprocess
 import time
 
-from harness import Cluster, Service, Witness, advisory, apps, case, changes, demand, machine, mixed_cluster, need, wait, wait_for
-
-REFUSALS = "a starved machine refuses clients too"
+from harness import Cluster, Service, Witness, apps, case, changes, demand, machine, mixed_cluster, need, wait, wait_for
 
 
 def fill_log(cluster, session, client, inputs=60):
@@ -70,8 +68,7 @@ def nothing_reads_the_hosts_logs():
     demand(client.is_served(10), f"the hosts wait for their logs: {client}")
 
 
-@case("P73", seconds=30)
-@advisory(REFUSALS)
+@case("P73", seconds=30, cores=2)
 def a_host_is_removed_and_added():
     cluster = mixed_cluster(4)
     witness = Witness(cluster)
@@ -91,8 +88,7 @@ def a_host_is_removed_and_added():
     demand(wait(lambda: witness.source == host, 30) and is_undisturbed(witness), "the added host is not used, or a client was refused")
 
 
-@case("P79")
-@advisory(REFUSALS)
+@case("P79", cores=2)
 def bad_files_at_sighup():
     cluster = mixed_cluster()
     witness = Witness(cluster)
@@ -106,8 +102,7 @@ def bad_files_at_sighup():
     demand(is_undisturbed(witness), "a bad file disturbed the session")
 
 
-@case("P85", seconds=40)
-@advisory(REFUSALS)
+@case("P85", seconds=40, cores=2)
 def rolling_restart():
     cluster = mixed_cluster(4)
     witness = Witness(cluster)

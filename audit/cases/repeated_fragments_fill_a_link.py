@@ -32,7 +32,6 @@ def with_a_long_queue():
     fade(0.3, 20, 0.2)
 
 
-@case("H21", seconds=10)
-@advisory("a busy machine that stalls has the same effect as the loss")
+@case("H21", seconds=10, cores=2)
 def control():
     fade(0, 20, 0.2)

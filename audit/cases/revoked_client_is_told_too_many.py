@@ -3,7 +3,8 @@
 import shutil
 import time
 
-from harness import Cluster, advisory, apps, case, demand, wait_for
+from forwarder import FIRST_HOST, FIRST_TERMINAL
+from harness import Cluster, apps, case, demand, wait_for
 
 
 @case("O123")
@@ -46,11 +47,15 @@ def a_host_that_does_not_serve_the_session_names_no_inputs():
 
 
 @case("O123")
-@advisory("on a busy machine, the source may take so long that another host answers first")
 def the_source_names_the_inputs_that_are_saved():
-    cluster = Cluster()
+    """The terminal hears only the source, since any other host that answered first would name none."""
+    cluster = Cluster(has_network=True, start=False)
+    cluster.start(*cluster.hosts)
+    listen, bind = "{}:{}".format(*cluster.address("t0")), f"127.{cluster.net}.0.{FIRST_TERMINAL}"
+    cluster.spawn("t0", "terminal", "--cluster", cluster.file, "--listen", listen, "--bind", bind)
     session, client = cluster.serve("job", apps.notes())
     client.must_be_answered(*[apps.note("kept")] * 3)
+    cluster.network.impose([(FIRST_HOST + host, FIRST_TERMINAL) for host in cluster.hosts if host != client.source], loss=1)
     cluster.operate("cluster", "revoke", "client", session, 0)
     wait_for(lambda: client.ending, "the refusal")
     told = client.record.of("refused")[-1][-1]
