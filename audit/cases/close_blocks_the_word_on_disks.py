@@ -1,7 +1,5 @@
 """After a power cut that empties one station, `add-stations --disks-are-current` must confirm a session that is closing too."""
 
-import shutil
-
 from harness import Cluster, apps, case, demand, need, wait_for
 
 
@@ -10,9 +8,7 @@ def vouch(closes_first):
     session, client = cluster.serve("job", apps.echo())
     client.must_be_served()
     cluster.kill(*cluster.hosts)
-    cluster.stations.kill("farm/1")
-    shutil.rmtree(cluster.stations.data("farm/1"))
-    cluster.stations.start("farm/1")
+    cluster.stations.restart("farm/1", emptied=True)
     cluster.start(*cluster.hosts)
     wait_for(lambda: "--disks-are-current" in (cluster.show(session).get("waits_for") or ""), "the session to ask", 0.3)
     if closes_first:

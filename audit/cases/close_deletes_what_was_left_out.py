@@ -4,33 +4,22 @@ The real crew's disks are the only ones with an acknowledged note. When they ret
 as they do if the session is still open.
 """
 
-import shutil
-
-from harness import Cluster, apps, case, demand, disks, say, wait, wait_for
+from harness import Cluster, apps, case, demand, disks, histories, say, wait, wait_for
 
 OLD, REAL = (0, 1, 2), (3, 4, 5)
 
 
 def come_back(is_closed):
     cluster = Cluster(6)
-    drain = lambda hosts, *flags: [cluster.operate("host", "drain", host, *flags) for host in hosts]
-    drain(REAL)
+    histories.drain(cluster, REAL)
     session, client = cluster.serve("job", apps.notes())
     client.must_be_answered(apps.note("first"))
-    cluster.freeze(*OLD)
-    for host in OLD:
-        shutil.copytree(cluster.data(host), cluster.directory / f"backup-{host}")
-    cluster.thaw(*OLD)
-    drain(REAL, "--undo")
-    drain(OLD)
-    wait_for(lambda: sorted(cluster.members(session)) == cluster.with_a_base(session) == list(REAL), "the move", 0.3)
+    histories.back_up_and_move(cluster, session, REAL)
     client.must_be_answered(apps.note("second"))
     client.leave()
 
     cluster.kill(*cluster.hosts)
-    for host in OLD:
-        cluster.empty(host)
-        (cluster.directory / f"backup-{host}").rename(cluster.data(host))
+    disks.put_back(cluster, *OLD)
     cluster.start(*OLD)
     wait_for(lambda: "an operator" in (cluster.show(session).get("waits_for") or ""), "the old crew to stop", 0.3)
     cluster.operate("session", "resume", session, "--accept-loss")

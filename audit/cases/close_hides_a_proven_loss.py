@@ -5,10 +5,9 @@ refuse while another crew is serving the session.
 """
 
 import itertools
-import shutil
 
-from forwarder import FIRST_HOST, FIRST_STATION, OPERATOR
-from harness import Cluster, apps, case, demand, disks, need, say, wait, wait_for
+from forwarder import FIRST_HOST, OPERATOR
+from harness import Cluster, apps, case, demand, disks, histories, need, say, wait, wait_for
 
 OLD, REAL = (0, 1, 2), (3, 4, 5)
 LATER = "a note that only the real crew has"
@@ -16,30 +15,20 @@ LATER = "a note that only the real crew has"
 
 def accept(closes_first):
     cluster = Cluster(6, start=False, has_network=True)
-    for index, name in enumerate(cluster.stations.names):
-        cluster.stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    cluster.stations.join_network()
     cluster.start(*cluster.hosts, "t0")
-    drain = lambda hosts, *flags: [cluster.operate("host", "drain", host, *flags) for host in hosts]
-    drain(REAL)
+    histories.drain(cluster, REAL)
     session = cluster.create("job", apps.notes())
     headset = cluster.client(session, terminal="farm/1")
     headset.must_be_answered(apps.note("first"))
     cluster.wait_until_whole(session)
-    cluster.freeze(*OLD)
-    for host in OLD:
-        shutil.copytree(cluster.data(host), cluster.directory / f"backup-{host}")
-    cluster.thaw(*OLD)
-    drain(REAL, "--undo")
-    drain(OLD)
-    wait_for(lambda: sorted(cluster.members(session)) == cluster.with_a_base(session) == list(REAL), "the move", 0.3)
+    histories.back_up_and_move(cluster, session, REAL)
 
     cluster.kill(*OLD)
     near, far = [OPERATOR, *(FIRST_HOST + host for host in OLD)], [FIRST_HOST + host for host in REAL]
     links = [*itertools.product(near, far), *itertools.product(far, near)]
     cluster.network.impose(links, loss=1)
-    for host in OLD:
-        cluster.empty(host)
-        (cluster.directory / f"backup-{host}").rename(cluster.data(host))
+    disks.put_back(cluster, *OLD)
     cluster.start(*OLD)
     headset.stream(20, apps.note(LATER))
     wait_for(lambda: "an operator" in (cluster.show(session).get("waits_for") or ""), "the old crew to stop", 0.3)

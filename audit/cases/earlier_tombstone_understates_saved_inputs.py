@@ -33,9 +33,7 @@ def close_and_stop():
     cluster.operate("session", "close", "job", "--save", data / "saved")
     wait_for(lambda: all("Retired" in cluster.log(host) for host in cluster.hosts), "the session to be deleted", every=0.2)
     cluster.kill(*cluster.processes)
-    for name in cluster.stations.names:
-        cluster.stations.kill(name)
-        shutil.copytree(cluster.stations.data(name), data / "stations" / name)
+    releases.keep_station_disks(cluster, data)
     (data / "id").write_text(session)
     return data
 

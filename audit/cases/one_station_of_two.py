@@ -20,8 +20,7 @@ def check(fault):
     cluster = mixed_cluster(start=False, has_network=True)
     stations = cluster.stations
     stations.environment["LD_PRELOAD"] = machine.library("hung_disk")
-    for index, name in enumerate(stations.names):
-        stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    stations.join_network()
     cluster.start(*cluster.hosts, "t0")
     witness = Witness(cluster, clients=1, keeps_position=False)
     cluster.freeze(*cluster.hosts)

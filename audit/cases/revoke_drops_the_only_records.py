@@ -1,24 +1,17 @@
 """`revoke station` must refuse a station that answers and whose records no other station has. Here the other one is down, to have
 its disk replaced. A session that both had recorded as closed by force must not serve again."""
 
-import json
 import shutil
 import time
 
-from harness import Cluster, Service, apps, case, demand, need, say, wait
+from harness import Cluster, apps, case, demand, need, originals, say
 
 
 def check(is_back_first):
     cluster = Cluster(9)
-    stations, service, saved = cluster.stations, Service(cluster), cluster.directory / "saved"
-    session, client = cluster.serve("job", apps.probe(service.url))
-    client.must_be_served(b"before the save")
-    cluster.operate("session", "save", session, "--out", saved)
-    crew, token = list(cluster.members(session)), cluster.token(session, 1)
-    cluster.freeze(*crew)
-    closed = cluster.attempt("session", "close", session, "--force", "--json")
-    need(json.loads(closed.output)["closed"], closed.text)
-    copys_client = cluster.client(json.loads(cluster.operate("session", "restore", "job", "--from", saved, "--json"))["id"])
+    stations, original = cluster.stations, originals.FrozenOriginal(cluster)
+    originals.close_by_force(cluster, original.session)
+    copys_client = originals.restore(cluster, "job")
 
     stations.kill("farm/1")
     shutil.rmtree(stations.data("farm/1"))
@@ -31,15 +24,8 @@ def check(is_back_first):
     # Hosts repeat a station's word of a close for 3 s.
     time.sleep(4)
 
-    cluster.thaw(*crew)
-    other = cluster.client(session, 1, token=token)
-    other.stream(20, b"E")
-    wait(lambda: other.acknowledged and service.applied(session), 12)
-    copys_client.must_be_served(b"E")
-    demand(
-        not other.acknowledged and not service.applied(session),
-        f"the closed session serves beside its copy, and has made {service.applied(session)} effects: {other}",
-    )
+    cluster.thaw(*original.crew)
+    original.must_not_serve_beside(copys_client, 12)
 
 
 @case("O1221", seconds=45)

@@ -12,8 +12,7 @@ from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wa
 def restore(is_revoked):
     cluster, applied, rejected, is_up = Cluster(7, start=False, has_network=True), [], [], threading.Event()
     stations, saved = cluster.stations, cluster.directory / "saved"
-    for index, name in enumerate(stations.names):
-        stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    stations.join_network()
     cluster.start(*cluster.hosts, "t0")
 
     class Service(BaseHTTPRequestHandler):

@@ -9,8 +9,7 @@ from harness import Cluster, apps, case, changes, demand, expected_to_fail, need
 def revoke_both(at_once):
     cluster = Cluster(7, start=False, has_network=True)
     stations = cluster.stations
-    for index, name in enumerate(stations.names):
-        stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    stations.join_network()
     cluster.start(*cluster.hosts, "t0")
     session, client = cluster.serve("job", apps.notes())
     client.must_be_answered(apps.note("before the close"))

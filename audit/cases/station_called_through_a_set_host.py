@@ -11,8 +11,7 @@ SETS_AT_S = 10
 def create_after_a_plane_has_set(loss, scheduled_s=SETS_AT_S):
     setting = range(4)
     cluster = Cluster(7, sky_of([(-10, scheduled_s)] * 4 + [(-10, 100_000)] * 3), start=False, has_network=True)
-    for index, name in enumerate(cluster.stations.names):
-        cluster.stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    cluster.stations.join_network()
     cluster.start(*cluster.hosts)
     app = apps.notes()
     cluster.create("before", app)

@@ -36,7 +36,9 @@ def to_a_cluster_that_serves():
 @case("stations", seconds=25)
 def to_a_cluster_whose_hosts_have_all_restarted():
     cluster, _, client, _ = upgraded()
-    demand("add-stations --disks-are-current" in cluster.attempt("status").text, "`status` does not name the step")
+    status = cluster.attempt("status")
+    demand(status.status == 1, f"a site serves nothing, and `status` exits with {status.status}")
+    demand("add-stations --disks-are-current" in status.text, "`status` does not name the step")
     must_open(cluster, client)
     survive_a_power_cut(cluster, client)
 
@@ -52,7 +54,7 @@ def in_place_of_one_that_is_gone():
     unrevoked.write_text(cluster.file.read_text().replace('"farm/1", ', ""))
     demand("revoke station" in cluster.attempt("cluster", "apply", unrevoked).text, "it could be taken out unrevoked")
     cluster.stations.revoke("farm/1")
-    cluster.stations.vouch_for_disks(session)
+    cluster.stations.vouch_for_disks(session, "--stations", "1")
     demand(client.is_served(15), f"the recovery waits for a revoked station: {client}")
     cluster.stations.add("farm/3")
     demand(cluster.stations.states() == {"farm/2": "up", "farm/3": "up"}, "the replacement is not listed")
@@ -63,8 +65,7 @@ def in_place_of_one_that_is_gone():
 def a_headset_at_a_station_waits_for_one_note():
     """Only the stations are far from the hosts. Every client waits for one note, which both stations are sent at once."""
     cluster, trip_s = Cluster(start=False, has_network=True), 0.3
-    for index, name in enumerate(cluster.stations.names):
-        cluster.stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    cluster.stations.join_network()
     cluster.start(*cluster.hosts, "t0")
     session, plain = cluster.serve("notes", apps.notes())
     own = cluster.client(session, 1, terminal="farm/2")

@@ -1,6 +1,5 @@
 """A restore that never ran must not stop its original at a power cut, although one station has had a new disk since."""
 
-import shutil
 import time
 
 import unfinished_restore_stops_its_original as earlier
@@ -11,10 +10,7 @@ def cut_again(empties):
     cluster, power, session, client = earlier.suspended_and_cut(is_restoring=True)
     cluster.operate("session", "resume", session)
     client.must_be_served()
-    cluster.stations.kill("farm/2")
-    if empties:
-        shutil.rmtree(cluster.stations.data("farm/2"))
-    cluster.stations.start("farm/2")
+    cluster.stations.restart("farm/2", emptied=empties)
     time.sleep(4)
     cluster.attempt("status")
     client.must_be_served()

@@ -23,9 +23,7 @@ def suspend_and_stop():
         wait_for(lambda: client.refusal == "suspended", "the suspension")
         client.leave()
     cluster.kill(*cluster.processes)
-    for name in cluster.stations.names:
-        cluster.stations.kill(name)
-        shutil.copytree(cluster.stations.data(name), data / "stations" / name)
+    releases.keep_station_disks(cluster, data)
     (data / "service-ip").write_text(cluster.ground_ip)
     service.shutdown()
     service.socket.close()

@@ -17,8 +17,7 @@ ARCHIVE = machine.FILES / "failed-close.tar.xz"
 
 def serve_and_stop(closes):
     cluster = Cluster(start=False, has_network=True)
-    for index, name in enumerate(cluster.stations.names):
-        cluster.stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    cluster.stations.join_network()
     cluster.start(*cluster.hosts)
     session, data = cluster.create("job", apps.notes()), cluster.directory / "data"
     headset = cluster.client(session, terminal="farm/1")
@@ -32,9 +31,7 @@ def serve_and_stop(closes):
     headset.must_be_served(*(apps.note(str(number)) for number in range(20)))
     time.sleep(2)
     cluster.kill(*cluster.hosts)
-    for name in cluster.stations.names:
-        cluster.stations.kill(name)
-        shutil.copytree(cluster.stations.data(name), data / "stations" / name)
+    releases.keep_station_disks(cluster, data)
     (data / "id").write_text(session)
     return data
 

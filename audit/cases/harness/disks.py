@@ -1,8 +1,13 @@
 """Faults of disks, and what is on them."""
 
 import errno
+import shutil
+from typing import TYPE_CHECKING
 
 from .outcomes import NotSetUp
+
+if TYPE_CHECKING:
+    from .cluster import Cluster
 
 SEGMENT_MAGIC = b"STATLOG\n"
 SECTOR, PAYLOAD = 512, 504
@@ -11,6 +16,21 @@ SECTOR, PAYLOAD = 512, 504
 def bases(cluster):
     """How many bases each host has."""
     return [len(list((cluster.data(host) / "bases").glob("*.base"))) for host in cluster.hosts]
+
+
+def back_up(cluster: "Cluster", *hosts: int) -> None:
+    """Copies the disks of these running hosts, all at one moment."""
+    cluster.freeze(*hosts)
+    for host in hosts:
+        shutil.copytree(cluster.data(host), cluster.directory / f"backup-{host}")
+    cluster.thaw(*hosts)
+
+
+def put_back(cluster: "Cluster", *hosts: int) -> None:
+    """Gives these stopped hosts their backups."""
+    for host in hosts:
+        cluster.empty(host)
+        (cluster.directory / f"backup-{host}").rename(cluster.data(host))
 
 
 def fill(directory):

@@ -3,7 +3,8 @@
 import shutil
 import time
 
-from . import apps
+from . import apps, disks
+from .cluster import Cluster
 from .outcomes import wait_for
 
 FIRST = (0, 1, 2)
@@ -36,11 +37,21 @@ def back_up(cluster, *flags):
     cluster.operate("status")
     send_away(client)
     cluster.kill(*others)
-    cluster.freeze(*FIRST)
-    for host in FIRST:
-        shutil.copytree(cluster.data(host), cluster.directory / f"backup-{host}")
-    cluster.thaw(*FIRST)
+    disks.back_up(cluster, *FIRST)
     return session, client
+
+
+def drain(cluster: Cluster, hosts: tuple[int, ...], *flags: str) -> None:
+    for host in hosts:
+        cluster.operate("host", "drain", host, *flags)
+
+
+def back_up_and_move(cluster: Cluster, session: str, drained: tuple[int, ...]) -> None:
+    """The session leaves the first hosts for these."""
+    disks.back_up(cluster, *FIRST)
+    drain(cluster, drained, "--undo")
+    drain(cluster, FIRST)
+    wait_for(lambda: sorted(cluster.members(session)) == cluster.with_a_base(session) == list(drained), "the move", 0.3)
 
 
 def cut_the_power(cluster, session, client, crew, how="plain"):

@@ -147,6 +147,13 @@ def pack(data: Path, archive: Path) -> None:
     subprocess.run(["tar", "-I", "xz -9e", "-cf", archive, "--sort=name", "--numeric-owner", "-C", data, "."], check=True)
 
 
+def keep_station_disks(cluster: Cluster, data: Path) -> None:
+    """Stops the stations, and copies their directories to where `install` looks for them."""
+    for name in cluster.stations.names:
+        cluster.stations.kill(name)
+        shutil.copytree(cluster.stations.data(name), data / "stations" / name)
+
+
 def install(cluster: Cluster, old: Path) -> None:
     """Gives each host and station its directories from an archive, marked as this cluster's."""
     cluster.start(0)

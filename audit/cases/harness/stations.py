@@ -8,6 +8,8 @@ import tomllib
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from forwarder import FIRST_STATION
+
 from . import machine
 from .outcomes import demand, need, wait, wait_for
 
@@ -36,6 +38,11 @@ class Stations:
         for name in names:
             shutil.copy(self.cluster.file, self.file(name, "toml"))
         self.names += names
+
+    def join_network(self) -> None:
+        """Before they start: makes each a party of the cluster's network, so that faults can be aimed at its links."""
+        for party, name in enumerate(self.names, FIRST_STATION):
+            self.flags[name] = ["--bind", f"127.{self.cluster.net}.0.{party}"]
 
     def add(self, *names: str) -> None:
         """These must be the stations that the cluster lacks."""
@@ -91,6 +98,12 @@ class Stations:
         for name in names:
             self.processes.pop(name).wait()
 
+    def restart(self, name: str, *, emptied: bool = False) -> None:
+        self.kill(name)
+        if emptied:
+            shutil.rmtree(self.data(name))
+        self.start(name)
+
     def back_up(self) -> None:
         self.signal(signal.SIGSTOP, *self.names)
         for name in self.names:
@@ -106,11 +119,11 @@ class Stations:
                 self.file(name, "backup").rename(self.data(name))
         self.start(*self.names)
 
-    def vouch_for_disks(self, session: str) -> None:
+    def vouch_for_disks(self, session: str, *flags: str) -> None:
         """A recovery must ask for the operator's word if a station has lost its record. That word accepts no loss."""
         asks = wait(lambda: "--disks-are-current" in (self.cluster.show(session).get("waits_for") or ""), 15, 0.3)
         demand(asks, f"the session waits for {self.cluster.show(session).get('waits_for')}, and not for the operator's word")
-        self.cluster.operate("cluster", "add-stations", "--disks-are-current", "--stations", "1")
+        self.cluster.operate("cluster", "add-stations", "--disks-are-current", *flags)
 
     def signal(self, number: int, *names: str) -> None:
         for name in names:
