@@ -1,4 +1,4 @@
-"""A command whose output goes to a full disk has not run, and must exit with 2."""
+"""A command whose output goes to a full disk must fail: with 1 if it has run to its end, and otherwise with 2."""
 
 import subprocess
 
@@ -11,18 +11,18 @@ def redirect(commands, is_full):
     machine.mount(disk, 1)
     if is_full:
         disks.fill(disk)
-    for words in commands:
+    for words, status in commands:
         with open(disk / "output", "w") as output:
             command = [machine.statite(), *words, "--cluster", cluster.file]
             done = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, check=False)
         written = (disk / "output").stat().st_size
         demand(
-            done.returncode in ((0,) if written else (1, 2)),
+            done.returncode == (0 if written else status),
             f"`{' '.join(words)}` wrote {written} bytes and exited with {done.returncode}: {done.stderr[:200]}",
         )
 
 
-TOKEN, LIST = ["token", "job"], ["session", "list", "--json"]
+TOKEN, LIST = (["token", "job"], 2), (["session", "list", "--json"], 1)
 
 
 @case("H1186")

@@ -3,11 +3,11 @@
 import time
 
 from harness import apps, case, demand, need, wait
-from harness.before_stations import upgraded
+from harness.before_stations import must_have_its_note, upgraded
 
 
 def add_stations_beside_a_silent_crew(restarts):
-    cluster, session, _, crew = upgraded(7)
+    cluster, session, client, crew = upgraded(7)
     need(len(crew) == 3, f"the crew is {crew}")
     cluster.freeze(*crew)
     cluster.stations.add("farm/1", "farm/2")
@@ -19,9 +19,11 @@ def add_stations_beside_a_silent_crew(restarts):
 
     created = cluster.attempt("session", "create", "job", "--app", apps.notes())
     cluster.thaw(*crew)
-    wait(lambda: cluster.members(session), 15, 0.3)
+    wait(lambda: len(cluster.members(session)) >= 3, 15, 0.3)
     namesakes = [each["state"] for each in cluster.sessions() if each["name"] == "job"]
     demand(len(namesakes) == 1, f"two sessions have one name, and are {namesakes}: {created.text}")
+    cluster.operate("cluster", "add-stations", "--disks-are-current")
+    must_have_its_note(client)
 
 
 @case("O1224", seconds=45)

@@ -1,6 +1,7 @@
 """Two hosts of a crew are cut off with the site's terminal, and serve on. No restore without a flag may succeed beside them.
 
-The operator would stop them through the stations. So those are cut off with them, but for the last case.
+The operator would stop them through the stations. So those are cut off with them, but for the last case. The stations then
+return to the operator on empty disks, so that only the hosts can say whether the original could still run.
 """
 
 import json
@@ -41,6 +42,13 @@ def expel(cluster, step, hosts):
             say(cluster.attempt("cluster", "apply", "--force").text)
 
 
+def must_not_restore_through_emptied_stations(cluster):
+    cluster.stations.flags = {}
+    cluster.stations.forget()
+    restore = cluster.attempt("session", "restore", "job", "--from", cluster.directory / "saved", "--accept-doubtful-effects")
+    demand(restore.status and "could still" in restore.text, f"the original could run, and the restore says: {restore.text}")
+
+
 def check(step):
     cluster, service, original, client = serve_through_the_sites_terminal()
     client.stream(20, b"E")
@@ -73,6 +81,7 @@ def check(step):
         grown = [after - it for after, it in zip(counts(), before)]
         demand(not all(grown), f"both run: in 3 s, inputs acknowledged and effects applied by the original and its copy: {grown}")
     need("does not answer" in restore.text, restore.text)
+    must_not_restore_through_emptied_stations(cluster)
 
 
 @case("O96", seconds=60)
@@ -115,6 +124,7 @@ def after_the_crew_has_moved_and_a_voter_has_lost_its_disk():
     restore = cluster.attempt("session", "restore", "job", "--from", saved)
     need(client.is_served(10), "the original stopped")
     demand("does not answer" in restore.text, f"the original serves, and the restore says: {restore.text}")
+    must_not_restore_through_emptied_stations(cluster)
 
 
 def restore_after_the_crew_has_left_every_last_voter(step, has_old_disk=False):
@@ -150,6 +160,7 @@ def restore_after_the_crew_has_left_every_last_voter(step, has_old_disk=False):
     need(client.is_served(10), "the original stopped")
     demand(restore.status != 0, "the original serves, and the restore succeeded")
     need("does not answer" in restore.text, restore.text)
+    must_not_restore_through_emptied_stations(cluster)
 
 
 @case("O96", seconds=40)

@@ -58,5 +58,9 @@ def must_open(cluster: Cluster, client: Client, stations: tuple[str, str] = ("fa
     cluster.stations.install(*stations)
     cluster.stations.start(*stations)
     demand(adding.wait() == 0, f"the command failed: {cluster.log('operator')}")
+    must_have_its_note(client)
+
+
+def must_have_its_note(client: Client) -> None:
     answer = client.answer_to(15, apps.read_note(1))
     demand(answer and apps.note_text(answer) == "kept", f"the session lacks its note: {client}")

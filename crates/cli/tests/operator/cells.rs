@@ -97,6 +97,9 @@ fn a_session_in_another_cell_is_resumed_and_discarded() {
     fleet.await_state("job", "suspended");
     assert_eq!(fleet.show("job")["cell"], 1);
     assert_eq!(fleet.json("session resume job --drop-event")["state"], "serving");
+    client.suspend();
+    fleet.await_state("job", "suspended");
+    assert_eq!(fleet.json("session resume job")["state"], "serving");
 
     let [source, follower, _] = fleet.crew("job");
     [source, follower].into_iter().for_each(|host| fleet.kill(HOSTS + host));

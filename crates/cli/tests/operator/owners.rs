@@ -44,6 +44,22 @@ fn of_restores_that_race_one_serves_and_the_next_round_takes_over_from_it() {
     assert_eq!(fleet.json("session resume job")["state"], "serving");
 }
 
+/// A copy that tries the kept timer suspends itself at once, and so can lose the state to the next rival.
+#[test]
+fn of_restores_and_resumptions_that_race_with_a_kept_event_one_serves() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    fleet.client(&fleet.create_probe("job", &service), 0).ask(".A");
+    fleet.await_state("job", "suspended");
+    fleet.json("session save job --out saved");
+    let restores = ["a", "b"].map(|name| format!("session restore {name} --from saved --wait 5s"));
+    race(&fleet, &[&restores[..], &["session resume job --wait 5s".into()]].concat());
+    let resumptions = ["a", "b", "job"].map(|name| format!("session resume {name} --drop-event --wait 5s"));
+    race(&fleet, &resumptions);
+    assert!(names_in_state(&fleet, "serving").len() <= 1, "{}", fleet.text("session list"));
+    eventually("one of them serves", || resumptions.iter().any(|it| fleet.output(it).0 == Some(0)));
+    assert_eq!(names_in_state(&fleet, "serving").len(), 1, "{}", fleet.text("session list"));
+}
+
 #[test]
 fn a_restore_gives_the_true_reason_once_every_tombstone_is_a_copy() {
     let (mut fleet, service) = (Fleet::start(), Service::start());

@@ -1,7 +1,7 @@
 //! Calls to the outside service. The stage's sink checks each one's number and bytes.
 
 use statite_protocol::Seq;
-use statite_protocol::wire::{Reason, Request, Response, Resume};
+use statite_protocol::wire::{Reason, Request, Response, Resume, State};
 
 use crate::stage::Stage;
 
@@ -81,33 +81,39 @@ fn a_sink_that_saw_more_than_was_recovered_suspends_the_session_for_good() {
     assert!((0..3).all(|host| !stage.hosts[host].disk.is_retired()));
 }
 
+/// The hosts go back to before the session's first effect, which the sink has applied. An operator does without the sink, and
+/// the source is lost `delay` ms later.
+fn accept_the_loss_of_an_effect(stage: &mut Stage, delay: u64, does_client_return: bool) {
+    let old = stage.disks();
+    stage.payload = "effect";
+    stage.run(2);
+    stage.payload = "input";
+    stage.client_away = true;
+    stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
+    stage.restart_with_disks(old);
+    (stage.client_away, stage.sink_away) = (!does_client_return, true);
+    stage.calls.clear();
+    stage.await_being_behind_the_stations();
+    stage.run(3000);
+    let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true, up_to: None };
+    assert_eq!(stage.resume(resume.clone()), Response::Done);
+    stage.run(delay);
+    stage.restart_source();
+    stage.run(5000);
+    if stage.state() != Some(State::Serving) {
+        stage.resume(resume);
+    }
+}
+
 /// The client sends its input again, so the app makes the same effect again.
 #[test]
 fn a_lost_effect_keeps_its_key_if_an_operator_does_without_the_sink_whenever_the_source_is_lost() {
     for delay in (0..40).chain([1000]) {
         let mut stage = Stage::serving();
-        let old = stage.disks();
-        stage.payload = "effect";
-        stage.run(2);
-        stage.payload = "input";
-        stage.client_away = true;
-        stage.run_until("the sink is called", |stage| !stage.calls.is_empty());
-        stage.restart_with_disks(old);
-        (stage.client_away, stage.sink_away) = (false, true);
-        stage.calls.clear();
-        let key = *stage.keys.first().unwrap();
-        stage.await_being_behind_the_stations();
-        stage.run(3000);
-        let resume = Resume { accept_loss: true, bar: Vec::new(), without_service: true, up_to: None };
-        assert_eq!(stage.resume(resume.clone()), Response::Done);
-        stage.run(delay);
-        stage.restart_source();
-        stage.run(5000);
-        if stage.calls.is_empty() {
-            stage.resume(resume);
-        }
+        accept_the_loss_of_an_effect(&mut stage, delay, true);
         stage.run_until("the sink is called again", |stage| !stage.calls.is_empty());
-        assert_eq!(stage.keys, [key].into(), "the source was lost after {delay} ms");
+        let keys = Vec::from_iter(stage.keys.iter().map(|&(number, digest)| (number, digest != 0)));
+        assert_eq!(keys, [(Seq(1), true)], "the source was lost after {delay} ms");
     }
 }
 

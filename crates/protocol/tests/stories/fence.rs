@@ -24,6 +24,16 @@ fn a_planned_handover_delays_no_input_by_two_hops() {
     assert!(stage.worst_wait < usual + 2 * HOP, "{} ms against the usual {usual}", stage.worst_wait);
 }
 
+/// One to the source, one to a follower, and one to the stations. Each may also wait for a tick.
+#[test]
+fn an_input_waits_for_three_round_trips() {
+    let mut stage = Stage::serving();
+    stage.run(500);
+    stage.worst_wait = 0;
+    stage.run(500);
+    assert!(stage.worst_wait <= 3 * (2 * HOP + 1), "{} ms", stage.worst_wait);
+}
+
 #[test]
 fn a_handover_does_not_wait_for_the_ground_even_if_a_station_is_down() {
     for down in [None, Some(0), Some(1)] {

@@ -1,7 +1,7 @@
 //! Hosts that a session has left, and that old and empty disks bring together again.
 
 use statite_protocol::wire::{self, PeerBody, Reason, Request, Response, Resume, State, Tombstone};
-use statite_protocol::{Ending, HostId, Input, Notice, Rank, Stored, Term};
+use statite_protocol::{Ending, HostId, Input, Notice, Stored, Term};
 
 use crate::stage::{Disk, Fate, Pid, Stage};
 
@@ -168,11 +168,14 @@ fn it_shows_nothing_more_although_it_is_never_reached() {
     story.bring_back_the_founders(story.old[2].clone());
     let Story { mut stage, present, .. } = story;
     stage.run(3000);
-    // The other crew's marks are still rising.
-    let up_to = stage.mark(0).map(|mark| Rank { generation: Term(1), ..mark });
+    // No loss can be accepted while the other crew's marks are rising.
+    stage.stations.iter_mut().for_each(|it| it.cut_off_from = REAL.into());
+    stage.run(1200);
+    let up_to = stage.mark(0).max(stage.mark(1));
     let resume = Resume { accept_loss: true, without_service: true, up_to, ..Resume::default() };
     assert_eq!(stage.resume(resume), Response::Done);
     stage.await_state(|state| *state == State::Serving);
+    stage.stations.iter_mut().for_each(|it| it.cut_off_from.clear());
     stage.processes[present].cut_off = false;
     stage.send(present, "after");
     stage.run(8000);
