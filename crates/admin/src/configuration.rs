@@ -23,24 +23,29 @@ impl Operator {
         infos
     }
 
-    /// Gives hosts with empty disks a moment to catch up, if `answering` are a majority only with them.
+    /// Gives hosts with empty disks a moment to catch up, if without them `answering` are too few, or a bare majority.
     pub fn await_catching_up(&mut self, answering: &[ProcessId]) {
         let quorum = self.quorum();
-        if self.check_majority(&quorum, answering).is_err()
-            && quorum.check(answering, &BTreeSet::new()).is_ok()
-        {
+        let verdicts = |hosts: &[ProcessId], left_out: &BTreeSet<_>| {
+            (quorum.check(hosts, left_out).is_ok(), quorum.overlaps_twice(hosts, left_out))
+        };
+        let with_all = verdicts(answering, &BTreeSet::new());
+        if verdicts(answering, &self.catching_up) != with_all {
             self.within(CATCHING_UP_TIME, |operator| {
                 operator.catching_up.clear();
                 let seen = operator.collect_from(answering);
-                operator.check_majority(&quorum, &seen).ok()
+                (verdicts(&seen, &operator.catching_up) == with_all).then_some(())
             });
         }
     }
 
     /// Has every station that answers pass the operator's configuration on to hosts that lack it, now or later. One that has
     /// more gives that to `hosts`, and the operator learns it from them. Returns whether any has stored it.
+    ///
+    /// A bare majority needs a station, so it gives those that have only just started a moment to connect.
     pub fn spread_through_stations(&mut self, hosts: &[ProcessId]) -> bool {
         let (mut stations, mut is_stored) = (Vec::from_iter(self.cluster.file.stations()), false);
+        let needs_station = self.is_bare_majority(hosts);
         self.within(CATCHING_UP_TIME, |operator| {
             let (own, infos) = (
                 operator.cluster.configuration.stamp,
@@ -51,7 +56,10 @@ impl Operator {
             }
             is_stored |= infos.iter().flatten().any(|it| it.stamp == own);
             let mut infos = infos.into_iter();
-            stations.retain(|_| infos.next().is_some_and(|it| it.is_ok_and(|it| it.stamp != own)));
+            stations.retain(|_| match infos.next() {
+                Some(Ok(info)) => info.stamp != own,
+                _ => needs_station && !is_stored,
+            });
             stations.is_empty().then_some(())
         });
         is_stored
