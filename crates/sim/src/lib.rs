@@ -8,6 +8,7 @@
 
 mod app;
 mod event;
+mod excuse;
 mod faults;
 mod forger;
 mod forwarder;

@@ -150,7 +150,7 @@ impl Network {
             rules: Vec::new(),
             jitter: plan.jitter,
             ground_loss_percent: plan.ground_loss_percent,
-            laser_loss_percent: if plan.is_blackout() { 0 } else { plan.laser_loss_percent },
+            laser_loss_percent: plan.laser_loss_percent,
             in_range: Vec::new(),
             ground: Vec::new(),
             hop: Duration::from_secs_f64(plan.sky.hop_ms / 1e3),

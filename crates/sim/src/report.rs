@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use crate::excuse::Excuse;
 use crate::intensity::Intensity;
 use statite_protocol::Digest;
 
@@ -73,6 +74,10 @@ impl Tally {
 
     pub(crate) fn count(&mut self, what: &'static str) {
         self.add(what, 1);
+    }
+
+    pub(crate) fn excuse(&mut self, excuse: Excuse, is_used: bool) {
+        self.add(excuse.name(), is_used.into());
     }
 
     pub(crate) fn add(&mut self, what: &'static str, times: u64) {

@@ -109,6 +109,12 @@ impl World {
                 session.oracle.check_grants_are_kept(number, record)?;
             }
             session.oracle.station_holds(number, record)?;
+            station
+                .process
+                .disk
+                .get(&session.id)
+                .into_iter()
+                .for_each(|it| session.oracle.station_synced(it));
         }
         if let Some(due) = station.process.next_sync().map(|due| due.since(Time::ZERO))
             && station.alarm.set(due)

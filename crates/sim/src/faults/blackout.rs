@@ -3,17 +3,19 @@
 
 use std::time::Duration;
 
-use statite_protocol::{HostId, Seq};
+use statite_protocol::wire::State;
+use statite_protocol::{Closure, HostId, Seq};
 
 use super::draw::{Aim, Fault, FaultKind};
 use super::stations::StationFault;
+use crate::excuse::Excuse;
 use crate::host::{CAPABLE_SPEED, Damage};
 use crate::phase::Phase;
 use crate::report::{Checked, ensure};
 use crate::rng::{Rng, ms};
 use crate::terminal::ClientKind;
 use crate::trace::trace;
-use crate::world::World;
+use crate::world::{INSPECTION, World};
 
 const REOPENS_WITHIN: Duration = ms(5_000);
 /// A large state is saved seldom, and its replay is not counted (R130).
@@ -25,8 +27,10 @@ pub struct Reopening {
     session: usize,
     /// Since when nothing has stood in its way.
     since: Duration,
-    /// The last input that its first client had offered at the cut, if that client must be served another in time.
-    offered: Option<Seq>,
+    /// How much longer it may take, for the replay of a large state's log.
+    replay: Duration,
+    /// The terminals that must be served in time, each with the last input that it had offered at the cut.
+    offered: Vec<(usize, Seq)>,
 }
 
 pub(super) fn draw(rng: &mut Rng) -> Fault {
@@ -70,17 +74,17 @@ impl World {
             self.terminals[terminal].asleep_until = self.terminals[terminal].asleep_until.max(later);
         }
 
-        // Otherwise only the recovery is timed, since something else may keep the client waiting.
-        let is_quiet = self.plan.incidents.is_empty() && self.plan.planned_end.is_none();
-        let is_owed_service = is_quiet && self.plan.always_standby && !clients_leave && dead.is_empty();
+        // Otherwise no host that can serve may be in range, and only the recovery is timed.
+        let is_owed_service = self.plan.always_standby && dead.is_empty();
         for (session, state) in self.sessions.iter().enumerate() {
-            let offered = is_owed_service.then(|| self.terminals[state.first_terminal].offered());
+            let clients = self.terminals.iter().filter(|it| it.session == session && is_owed_service);
+            let offered = clients.map(|it| (it.index, it.offered())).collect();
             let turns: u64 = (self.terminals.iter().filter(|it| it.session == session))
                 .map(|it| it.acknowledged.0.min(state.oracle.inputs(it.id).0))
                 .sum();
             let replay = (self.plan.turn_cost * turns as u32).div_f64(CAPABLE_SPEED);
-            let since = until + replay.min(REPLAY_PER_MIB * (self.plan.state_bytes >> 20) as u32);
-            self.faults.reopenings.push(Reopening { session, since, offered });
+            let replay = replay.min(REPLAY_PER_MIB * (self.plan.state_bytes >> 20) as u32);
+            self.faults.reopenings.push(Reopening { session, since: until, replay, offered });
         }
         Ok(())
     }
@@ -92,13 +96,17 @@ impl World {
             if self.network.in_range().iter().all(|host| self.hosts[host.0 as usize].process.is_none()) {
                 reopening.since = reopening.since.max(now);
             }
-            if now > reopening.since && self.has_reopened(&reopening) {
-                self.tally.count("reopenings that were timed");
+            reopening.offered.retain(|&(terminal, offered)| self.awaits_service(terminal, offered));
+            let state = self.state(reopening.session);
+            let is_disputed = self.is_disputed_by_liars(reopening.session);
+            if now > reopening.since && (is_disputed || self.has_reopened(&reopening)) {
+                self.tally.add("reopenings that were timed", (!is_disputed).into());
+                self.tally.excuse(Excuse::FalseObjection, is_disputed);
+                self.tally.excuse(Excuse::LongReplay, now > reopening.since + REOPENS_WITHIN + INSPECTION);
                 continue;
             }
-            let state = self.state(reopening.session);
             ensure!(
-                now <= reopening.since + REOPENS_WITHIN,
+                now <= reopening.since + REOPENS_WITHIN + reopening.replay,
                 OrdinaryFaultsNeedNobody,
                 "{REOPENS_WITHIN:?} after the power came back, session {} has not reopened: {state:?}",
                 reopening.session
@@ -108,19 +116,29 @@ impl World {
         Ok(())
     }
 
+    /// Whether nothing but the power cut keeps this client from being served an input after `offered`.
+    fn awaits_service(&self, terminal: usize, offered: Seq) -> bool {
+        let client = &self.terminals[terminal];
+        let is_present = client.wants_service() && client.asleep_until <= self.agenda.now();
+        is_present && client.acknowledged <= offered && !self.has_excuse(client)
+    }
+
+    /// A client that the log knows can dispute it with a false record, which no host can tell from a true one.
+    fn is_disputed_by_liars(&mut self, session: usize) -> bool {
+        let Some((_, State::Disputed(dispute))) = self.state(session) else { return false };
+        let liars =
+            || self.terminals.iter().filter(|it| it.session == session && it.client_kind == ClientKind::Liar);
+        dispute.service.is_none()
+            && !dispute.clients.is_empty()
+            && dispute.clients.keys().all(|&client| liars().any(|it| it.id == client))
+    }
+
     fn has_reopened(&mut self, reopening: &Reopening) -> bool {
         let survey = self.survey(self.sessions[reopening.session].id);
-        let session = &self.sessions[reopening.session];
-        let client = &self.terminals[session.first_terminal];
-        let is_served =
-            Some(client.acknowledged) > reopening.offered || client.acknowledged == client.offered();
-        // A client that the log knows can dispute it with a false record.
-        let has_liar = self
-            .terminals
-            .iter()
-            .any(|it| it.session == reopening.session && it.client_kind == ClientKind::Liar);
+        let mut waiting = reopening.offered.iter().map(|&(terminal, _)| &self.terminals[terminal]);
+        let is_served = waiting.all(|client| client.acknowledged == client.offered());
         let is_confirmed =
             survey.source().is_some_and(|(_, source)| source.crew.is_confirmed() && source.is_noted);
-        (is_confirmed && is_served) || has_liar || session.oracle.requests.closed
+        (is_confirmed && is_served) || self.sessions[reopening.session].oracle.closure() == Closure::Closed
     }
 }

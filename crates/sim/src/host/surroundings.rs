@@ -94,7 +94,7 @@ impl statite_simhost::Host for Surroundings<'_> {
     fn trial(&mut self) -> (Speed, Cores) {
         let plan = &self.world.plan;
         let is_short = plan.intensity > Intensity::Single
-            && !plan.is_blackout()
+            && !plan.is_blackout
             && plan.seed.is_multiple_of(3)
             && !(plan.seed / 3 + u64::from(self.id.0)).is_multiple_of(4)
             && self.world.agenda.now() < self.world.faults.over_at;

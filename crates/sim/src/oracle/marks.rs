@@ -10,7 +10,7 @@ use crate::station::STATIONS;
 
 #[derive(Default)]
 pub(super) struct Marks {
-    /// The furthest that any station has ever noted each generation.
+    /// The furthest that any station has ever synced a mark of each generation.
     noted: BTreeMap<Term, Position>,
     stations: [Memory; STATIONS],
 }
@@ -44,13 +44,16 @@ impl Oracle {
             "station {} has noted {end}, which is not committed",
             station + 1
         );
-        // A station that has forgotten a grant can note what the granted crew lacks.
-        if memory.grants.iter().all(|&granted| generation >= granted) {
-            memory.binding.insert(generation, end);
-        }
-        let noted = self.marks.noted.entry(generation).or_default();
-        *noted = end.max(*noted);
+        memory.binding.insert(generation, end);
         Ok(())
+    }
+
+    /// This is on a station's disk, where no power cut can take it.
+    pub fn station_synced(&mut self, record: &StationRecord) {
+        if let Some(Rank { generation, end }) = record.mark.filter(|_| record.is_relied_on) {
+            let noted = self.marks.noted.entry(generation).or_default();
+            *noted = end.max(*noted);
+        }
     }
 
     /// Only a fault that stops a station can make it forget a grant.
@@ -82,7 +85,7 @@ impl Oracle {
         ensure!(
             index == Index(0) || marks.any(|&mark| self.entries.fork(end, mark).index >= index),
             NoteThenShow,
-            "entry {index} is shown, and no station has noted it"
+            "entry {index} is shown, and no station has synced a mark for it"
         );
         Ok(())
     }

@@ -21,7 +21,8 @@ use self::entries::Entries;
 use self::history::History;
 pub use self::history::OperatorRequests;
 use self::marks::Marks;
-use crate::report::{Checked, Promise, ensure};
+use crate::excuse::Excuse;
+use crate::report::{Checked, Promise, Tally, ensure};
 
 /// How many entries the oracle keeps, if the plan has it forget old ones.
 const MEMORY: u64 = 2_000;
@@ -48,8 +49,8 @@ pub struct Oracle {
     pub sink_keeps_position: bool,
     /// Where sources' logs ended when they were told the sink's position.
     pub sink_heard_at: Vec<Position>,
-    /// The session has gone back behind its sink, as the fault model allows, so it uses keys again.
-    pub has_lost_effects: bool,
+    /// The excuses that it has used.
+    pub tally: Tally,
     /// Clients that saw something which a recovery then left out. They must never be served again.
     contradicted: BTreeSet<ClientProcess>,
     abandoned: Vec<Abandoned>,
@@ -83,7 +84,7 @@ impl Oracle {
             sink_seen: Index(0),
             sink_keeps_position: true,
             sink_heard_at: Vec::new(),
-            has_lost_effects: false,
+            tally: Tally::default(),
             contradicted: BTreeSet::new(),
             abandoned: Vec::new(),
             acknowledged_entries: BTreeSet::new(),
@@ -203,8 +204,18 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn sink_applied(&mut self, number: Seq) {
-        self.sink_seen = self.sink_seen.max(self.history.effects.index_of(number));
+    pub fn sink_applied(&mut self, term: Term, number: Seq) {
+        let forks = self.abandoned_since(term).iter().map(|old| old.fork);
+        let kept = forks.fold(self.history_of(term).effects.index_of(number), Index::min);
+        self.sink_seen = self.sink_seen.max(kept);
+    }
+
+    /// Whether no rollback between these terms has lost the effect.
+    pub fn share_effect(&self, terms: [Term; 2], effect: Seq) -> bool {
+        let [a, b] = terms.map(|term| self.abandoned.len() - self.abandoned_since(term).len());
+        self.abandoned[a.min(b)..a.max(b)].iter().all(|Abandoned { history, fork }| {
+            effect <= history.effects.last() && history.effects.index_of(effect) <= *fork
+        })
     }
 
     /// The history of `term` must have run these very bytes as this input. Returns whether the app failed on them.
@@ -299,6 +310,7 @@ impl Oracle {
             }
             _ => {}
         }
+        self.tally.excuse(Excuse::TermFell, earlier.is_some_and(|(newest, _)| newest > term));
         self.follow(host, log)?;
         self.terms.insert(term, self.abandoned.len());
         Ok(())
@@ -334,15 +346,16 @@ impl Oracle {
             HonestRefusal,
             "the session went back to {fork}, behind its sink"
         );
-        self.has_lost_effects |= self.sink_seen > fork.index;
+        let was_shown = self.seen.values().chain([&self.sink_seen]).any(|&seen| seen > fork.index);
+        self.tally.excuse(Excuse::UnseenRollback, was_shown && !is_accepted);
+        self.tally.excuse(Excuse::BehindTheService, self.sink_seen > fork.index);
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
         let history = std::mem::replace(&mut self.history, History::new(self.policy));
         self.abandoned.push(Abandoned { history, fork: fork.index });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;
-        // A closed log is never confirmed, and no turn can have followed it.
-        if is_accepted || self.closure() == Closure::Closed { Ok(()) } else { marks }
+        if is_accepted { Ok(()) } else { marks }
     }
 
     /// Takes entries from a host's log into history until `enough` holds.

@@ -24,7 +24,7 @@ impl World {
         }
     }
 
-    fn has_excuse(&self, terminal: &Terminal) -> bool {
+    pub(crate) fn has_excuse(&self, terminal: &Terminal) -> bool {
         let (now, session) = (self.agenda.now(), &self.sessions[terminal.session]);
         let is_closing = session.closes.is_some_and(|(from, _)| now >= from);
         // The oracle learns of a suspension only once it is committed.

@@ -413,7 +413,7 @@ impl World {
                     "client {index} is served on a false record"
                 );
                 ensure!(
-                    !terminal.is_removed || oracle.may_lose,
+                    !terminal.is_removed || oracle.rollbacks() > 0,
                     HonestRefusal,
                     "client {index} is served after its removal"
                 );

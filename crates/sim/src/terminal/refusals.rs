@@ -6,6 +6,7 @@ use statite_protocol::wire::{FEW_DISKS, NO_DATA, Reason, Refusal, Role, State};
 use statite_protocol::{Crew, Ending, MemberId, Removal};
 
 use super::{ClientKind, MOST_CONNECTED, Terminal};
+use crate::excuse::Excuse;
 use crate::intensity::Intensity;
 use crate::report::{Checked, ensure};
 use crate::rng::ms;
@@ -67,11 +68,11 @@ impl World {
         let waiting_since = terminal.served_offer.or(terminal.unacknowledged.front().map(|it| it.0));
         let was_due = waiting_since.is_some_and(|since| now >= since + REFUSAL_DUE)
             && matches!(reason, Reason::Unreachable | Reason::Behind | Reason::Suspended(_));
-        let excused = is_own
+        let has_cause = is_own
             || now <= terminal.excused_until.max(terminal.limit_from + unnoticed)
-            || (was_due && now <= cause_ended + FIRST_SERVICE);
+            || !self.is_owed_service(terminal);
         ensure!(
-            excused || !self.is_owed_service(terminal),
+            has_cause || (was_due && now <= cause_ended + FIRST_SERVICE),
             RefusalIsRare,
             "client {index} was told that {reason}"
         );
@@ -79,6 +80,7 @@ impl World {
             self.check_what_is_saved(terminal, &refusal)?;
         }
         self.tally.count(kind);
+        self.tally.excuse(Excuse::RefusalWasDue, !has_cause);
         let terminal = &mut self.terminals[index];
         terminal.is_removed |= matches!(reason, Reason::Removed(_));
         terminal.has_place &= *reason != Reason::TooManyClients;

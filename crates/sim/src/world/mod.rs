@@ -13,9 +13,11 @@ use statite_protocol::{Action, ClientId, Digest, SessionId};
 use statite_simhost::Agenda;
 use statite_sky::Sky;
 
-use self::session::Session;
+pub(crate) use self::session::Session;
+pub(crate) use self::stages::INSPECTION;
 use self::stages::Stage;
 use crate::event::{Event, StationEvent};
+use crate::excuse::Excuse;
 use crate::faults::{self, Faults};
 use crate::forger::{Channel, Forger};
 use crate::host::{CAPABLE_SPEED, Clock, Host};
@@ -73,8 +75,7 @@ impl World {
         // The plan was drawn from the seed itself, so the run takes another stream.
         let mut rng = Rng::new(Digest(plan.seed).chain(b"run").0);
         let sky = plan.sky.build().expect("plans hold only valid skies");
-        let slowest =
-            if plan.intensity >= Intensity::Storm && !plan.is_blackout() { 0.2 } else { CAPABLE_SPEED };
+        let slowest = if plan.intensity >= Intensity::Storm { 0.2 } else { CAPABLE_SPEED };
         let hosts = sky.hosts().map(|_| Host::new(rng.pick(&[slowest, 0.8, 1.0, 1.0, 1.3]))).collect();
         let mut agenda = Agenda::new();
         [Event::SkyMoves, Event::Begin, Event::Inspect]
@@ -106,7 +107,8 @@ impl World {
         }
     }
 
-    /// Runs until the cluster has recovered from its last fault, or a check fails.
+    /// Runs until the cluster has recovered from its last fault, or a check fails. Then it makes the plan's second
+    /// run, if it has one.
     pub fn finish(mut self) -> Report {
         let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
         if violation.is_some() {
@@ -120,6 +122,14 @@ impl World {
             "recoveries that lost an unseen tail",
             self.sessions.iter().map(|s| s.oracle.rollbacks()).sum(),
         );
+        Excuse::ALL.into_iter().for_each(|excuse| self.tally.excuse(excuse, false));
+        self.sessions.iter().for_each(|session| self.tally.merge(&session.oracle.tally));
+        if let Some(plan) = self.plan.second_run().filter(|_| violation.is_none()) {
+            let Self { trace, tally, fingerprint, .. } = self;
+            let report = Self { tally, fingerprint, ..Self::new(plan, trace) }.finish();
+            let earlier = if report.violation.is_none() { self.agenda.now() } else { Duration::ZERO };
+            return Report { elapsed: earlier + report.elapsed, ..report };
+        }
         let Self { plan: Plan { seed, is_harsh, intensity, .. }, fingerprint, tally, .. } = self;
         Report { seed, is_harsh, intensity, elapsed: self.agenda.now(), fingerprint, tally, violation }
     }
