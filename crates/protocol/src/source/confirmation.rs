@@ -327,8 +327,9 @@ impl Confirmation {
             // The state's owner calls these effects under this session's keys. This log cannot account for what the service
             // has made of them, and the question would shut the owner's calls out.
             _ if self.marks == Marks::Held && !ledger.may_call() => true,
-            // A log that would have been confirmed without the operator's word is no worse for it.
-            waiver => (waiver.is_none() || self.is_unopposed()) && ctx.is_due(until),
+            // A log that would have been confirmed without the operator's word is no worse for it. A source out of
+            // range cannot ask the service, and turns wait for one that has.
+            waiver => (waiver.is_none() || self.is_unopposed()) && (self.is_afar || ctx.is_due(until)),
         };
         self.is_concluded = does_without || !awaits_position;
         !self.is_concluded

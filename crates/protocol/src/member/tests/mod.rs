@@ -168,6 +168,14 @@ impl Group {
     }
 }
 
+/// A leader that has committed in its term, with its host and the millisecond at which its predecessor's lease ends.
+pub(crate) fn winner_before_a_lease_ends(crew: &Crew) -> (Host, Consensus, u64) {
+    let mut group = Group::new(crew);
+    [1, 0].into_iter().for_each(|winner| group.elect(winner, &[0, 1, 2]));
+    let Replica { host, consensus, .. } = group.replicas.swap_remove(0);
+    (host, consensus, group.now + crate::timing::PROMISE.as_millis() as u64)
+}
+
 fn message(kind: MessageType, term: u64) -> RaftMessage {
     RaftMessage { kind: kind as u8, term: crate::Term(term), ..RaftMessage::default() }
 }

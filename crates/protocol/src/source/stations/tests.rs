@@ -1,5 +1,7 @@
 //! What a source makes of answers that are missing or disagree. In a story, later rules hide a break of these.
 
+mod confirming;
+
 use super::*;
 use crate::context::Host;
 use crate::fixtures::{at, member_with, ms, recovered_crew, spec};
