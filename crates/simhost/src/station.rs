@@ -90,7 +90,11 @@ impl<P: Clone> SimulatedStation<P> {
         station.poll(now, &mut actions);
         actions.retain_mut(|action| {
             let StationAction::Write { ticket, records, marks } = action else { return true };
-            records.extend(marks.iter().map(|(session, _)| (*session, station.records()[session].clone())));
+            for &(session, mark) in marks.iter() {
+                let mut record = self.written(session).cloned().unwrap_or_default();
+                record.raise_mark(mark);
+                records.push((session, record));
+            }
             let due = now + self.sync_time;
             self.unsynced.push_back(Unsynced { ticket: *ticket, records: std::mem::take(records), due });
             false

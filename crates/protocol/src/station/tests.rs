@@ -1,3 +1,5 @@
+mod records;
+
 use super::*;
 use crate::fixtures::{at, ms};
 use crate::wire::{self, HostRequest, PeerStationMessage};

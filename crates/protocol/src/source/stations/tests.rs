@@ -1,6 +1,7 @@
 //! What a source makes of answers that are missing or disagree. In a story, later rules hide a break of these.
 
 mod confirming;
+mod refilling;
 
 use super::*;
 use crate::context::Host;
