@@ -86,6 +86,27 @@ impl Consensus {
         }
     }
 
+    /// A new crew's first entry must have the term that was chosen for it. So its founder asks for the votes again,
+    /// where another candidate would begin the next term.
+    pub fn stand_for_first_term(&mut self, ctx: &mut Context) {
+        if !self.is_campaigning() {
+            return self.stand(ctx);
+        }
+        if self.raft.election_elapsed.is_multiple_of(SPLIT_VOTE_TICKS) {
+            let request = |voter: MemberId| pb::Message {
+                msg_type: MessageType::MsgRequestVote,
+                from: self.me.0,
+                to: voter.0,
+                term: self.raft.term,
+                log_term: self.end().term.0,
+                index: self.end().index.0,
+                ..Default::default()
+            };
+            let requests = Vec::from_iter(self.crew().electors().filter(|&it| it != self.me).map(request));
+            self.raft.msgs.extend(requests);
+        }
+    }
+
     /// Two members whose pre-votes cross would grant each other's, and then split the real vote. So
     /// of two with equal logs, the lower identity ignores the other, though only for a while:
     /// it may be unable to win.

@@ -31,6 +31,7 @@ mod outages;
 mod owners;
 mod recovery;
 mod redundancy;
+mod reopening;
 mod repair;
 mod rollbacks;
 mod second_recoveries;
