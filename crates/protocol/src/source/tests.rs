@@ -1,6 +1,8 @@
 //! What the source does with one message, at each of its thresholds. The test stands in for the log and the
 //! clients.
 
+mod calls;
+
 use bytes::Bytes;
 
 use super::connections::Connections;

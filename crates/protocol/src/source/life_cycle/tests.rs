@@ -1,5 +1,7 @@
 //! The moments between a decision, its commit and a station's record of it, which a story passes too quickly.
 
+mod requests;
+
 use super::*;
 use crate::context::Host;
 use crate::fixtures::{at, member_with, ms, recovered_crew, spec};
