@@ -5,6 +5,7 @@ pub enum Excuse {
     UnseenRollback,
     BehindTheService,
     TermFell,
+    AfterTheLastTurn,
     ReleaseInFlight,
     LongReplay,
     FalseObjection,
@@ -12,10 +13,11 @@ pub enum Excuse {
 }
 
 impl Excuse {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::UnseenRollback,
         Self::BehindTheService,
         Self::TermFell,
+        Self::AfterTheLastTurn,
         Self::ReleaseInFlight,
         Self::LongReplay,
         Self::FalseObjection,
@@ -28,6 +30,7 @@ impl Excuse {
             Self::UnseenRollback => "excused: unseen rollback",
             Self::BehindTheService => "excused: rollback behind the service",
             Self::TermFell => "excused: lower term",
+            Self::AfterTheLastTurn => "excused: entries after the last turn",
             Self::ReleaseInFlight => "excused: release on its way",
             Self::LongReplay => "excused: long replay",
             Self::FalseObjection => "excused: false objection",

@@ -13,7 +13,7 @@ use crate::host::{CAPABLE_SPEED, Damage};
 use crate::phase::Phase;
 use crate::report::{Checked, ensure};
 use crate::rng::{Rng, ms};
-use crate::terminal::ClientKind;
+use crate::terminal::{ClientKind, Terminal};
 use crate::trace::trace;
 use crate::world::{INSPECTION, World};
 
@@ -78,7 +78,10 @@ impl World {
         let is_owed_service = self.plan.always_standby && dead.is_empty();
         for (session, state) in self.sessions.iter().enumerate() {
             let clients = self.terminals.iter().filter(|it| it.session == session && is_owed_service);
-            let offered = clients.map(|it| (it.index, it.offered())).collect();
+            // One that has been away may have brought a backlog, which the power cut did not cause.
+            let last =
+                |it: &Terminal| if it.excused_until.is_zero() { it.offered() } else { it.acknowledged };
+            let offered = clients.map(|it| (it.index, last(it))).collect();
             let turns: u64 = (self.terminals.iter().filter(|it| it.session == session))
                 .map(|it| it.acknowledged.0.min(state.oracle.inputs(it.id).0))
                 .sum();

@@ -53,6 +53,8 @@ pub struct History {
     upgrades: u64,
     pub is_suspended: bool,
     pub closure: Closure,
+    /// It is closing, and no turn can follow.
+    pub is_final: bool,
 }
 
 impl History {
@@ -182,6 +184,10 @@ impl History {
             Note::UpgradeFailed { bundle, .. } => {
                 ensure!(is_broken(**bundle), NoDivergence, "{} fails an upgrade that works", self.end);
                 return self.try_upgrade(**bundle, requests);
+            }
+            Note::Final => {
+                self.is_final = true;
+                requests.closed
             }
             Note::Barred(client) => requests.barred.contains(client),
             _ => true,

@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use statite_protocol::wire::{self, Emit, HostMessage};
 use statite_protocol::{
-    Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Policy, Position, Seq, Term,
+    Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Note, Policy, Position,
+    Recording, Seq, Term,
 };
 
 use self::entries::Entries;
@@ -339,7 +340,7 @@ impl Oracle {
     /// sink did not say so in time. A client that received something which is lost must be refused.
     fn roll_back(&mut self, fork: Position, loss_accepted: Term, has_heard_sink: bool) -> Checked {
         let is_accepted = self.requests.accepted_loss && loss_accepted > fork.term;
-        let marks = self.check_marks_are_kept(fork);
+        let (end, marks) = (self.end(), self.check_marks_are_kept(fork));
         let is_unseen = marks.is_ok() && !(has_heard_sink && self.sink_keeps_position);
         ensure!(
             self.sink_seen <= fork.index || is_unseen || (is_accepted && !self.sink_keeps_position),
@@ -355,7 +356,11 @@ impl Oracle {
         self.abandoned.push(Abandoned { history, fork: fork.index });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;
-        if is_accepted { Ok(()) } else { marks }
+        let has_ended = self.history.is_final || self.closure() == Closure::Closed;
+        let mut lost = self.entries.back_from(end).take(end.index.beyond(fork.index) as usize);
+        let is_harmless = has_ended && !was_shown && lost.all(|it| is_logged_again(&it.entry));
+        self.tally.excuse(Excuse::AfterTheLastTurn, is_harmless && !is_accepted && marks.is_err());
+        if is_accepted || is_harmless { Ok(()) } else { marks }
     }
 
     /// Takes entries from a host's log into history until `enough` holds.
@@ -392,6 +397,19 @@ impl Oracle {
         }
         Ok(())
     }
+}
+
+/// Whether a closing session that has lost this entry finds out all that it said again.
+fn is_logged_again(entry: &Entry) -> bool {
+    use Note::{Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
+    let is_repeated = |note: &Note| {
+        let is_of_client = matches!(note, Claimed(..) | Confirmed(..) | Left(_) | Returned(_));
+        is_of_client || matches!(note, Answered(_) | Served { .. } | Vouched(_) | Note::Closure(_))
+    };
+    entry.kind != EntryKind::Turns
+        || entry.data.is_empty()
+        || wire::decode::<Recording>(&entry.data)
+            .is_ok_and(|it| it.turns.is_empty() && it.notes.iter().all(is_repeated))
 }
 
 #[cfg(test)]
@@ -436,6 +454,16 @@ mod tests {
         let oracle = &mut world.sessions[0].oracle;
         (0..2).for_each(|station| oracle.station_holds(station, None).unwrap());
         assert!(oracle.roll_back(Position::GENESIS, Term(0), false).is_err());
+    }
+
+    #[test]
+    fn a_close_excuses_no_lost_save() {
+        let is_excused =
+            [Note::Left(ClientId(0)), Note::Saving(statite_protocol::Saving::Awaited)].map(|note| {
+                let data = wire::encode(&Recording { notes: vec![note], ..Recording::default() });
+                is_logged_again(&Entry { position: Position::GENESIS, kind: EntryKind::Turns, data })
+            });
+        assert_eq!(is_excused, [true, false]);
     }
 
     #[test]
