@@ -6,7 +6,7 @@ That answer arrives just after the first request's success. The next effect must
 import threading
 import time
 
-from harness import Cluster, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, case, demand, wait, wait_for
 from ordinary_services import reply, serve, statuses
 
 
@@ -41,7 +41,6 @@ def two_orders(is_overtaken):
 
 
 @case("H1425", seconds=35)
-@expected_to_fail("the next effect was not called")
 def the_success_overtakes_the_409():
     two_orders(is_overtaken=True)
 

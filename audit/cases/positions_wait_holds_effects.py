@@ -3,7 +3,7 @@
 The session reopens without that answer. Its next effect must be called, or at least be shown as stuck.
 """
 
-from harness import Cluster, case, demand, expected_to_fail, wait
+from harness import Cluster, case, demand, wait
 from ordinary_services import reply, serve, statuses
 
 
@@ -21,7 +21,6 @@ def order_after_a_power_cut(retry_after_s):
 
 
 @case("H1431", seconds=30)
-@expected_to_fail("the effect was not called")
 def it_is_told_to_wait_five_minutes():
     order_after_a_power_cut(300)
 

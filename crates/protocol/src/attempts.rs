@@ -39,6 +39,7 @@ pub(crate) struct Attempts {
     failures: u32,
     /// With which the service last put the call off.
     status: Option<u16>,
+    /// It ends with the call. It holds for earlier effects too, which a new source may have to repeat first.
     not_before: Time,
     /// The request of this host's attempt, while that is in progress.
     own: Option<Request>,
@@ -62,6 +63,8 @@ struct Request {
     overlap: Overlap,
     /// No other is sent until this one has ended.
     blocks: bool,
+    /// Another host's request has had the call's answer since this one was sent.
+    is_overtaken: bool,
 }
 
 /// What the service has told this term's requests for the call.
@@ -95,10 +98,12 @@ impl Attempts {
         }
     }
 
-    pub fn next_at(&self) -> Time {
+    /// When this effect may be called. Zero stands for the position.
+    pub fn next_at(&self, effect: Seq) -> Time {
+        let not_before = if effect <= self.effect { self.not_before } else { Time::ZERO };
         let other = self.other.map_or(Time::ZERO, |(.., until)| until);
         let is_blocked = self.open.values().any(|it| it.blocks && self.is_unanswered(it.call));
-        if self.own.is_some() || is_blocked { Time::NEVER } else { self.not_before.max(other) }
+        if self.own.is_some() || is_blocked { Time::NEVER } else { not_before.max(other) }
     }
 
     pub fn on_call(&mut self, now: Time, term: Term, call: &Call) {
@@ -109,10 +114,12 @@ impl Attempts {
         if effect != self.effect || self.began.is_none() {
             (self.effect, self.began) = (effect, Some(Ago(Duration::ZERO, now)));
             (self.failures, self.status, self.heard) = Default::default();
+            self.not_before = Time::ZERO;
             self.open.values_mut().for_each(|request| request.blocks = false);
         }
         self.slow.retain(|&key, open| key.0 >= effect && (open.is_some() || key.1 != term));
-        self.own = Some(Request { call: (effect, term), overlap: self.overlap(now, None), blocks: false });
+        let overlap = self.overlap(now, None);
+        self.own = Some(Request { call: (effect, term), overlap, blocks: false, is_overtaken: false });
     }
 
     /// What the source of `term` is to be told, if anything: the call's answer, or that it has none yet.
@@ -202,7 +209,9 @@ impl Attempts {
         if may_be_running {
             self.lose_track(request.call.0, Ago(Duration::ZERO, now));
         }
-        retry_after.into_iter().for_each(|wait| self.wait(now, wait));
+        if let Some(wait) = retry_after.filter(|_| !request.is_overtaken) {
+            self.wait(now, request.call.0, wait);
+        }
         answer
     }
 
@@ -271,12 +280,16 @@ impl Attempts {
     }
 
     fn back_off(&mut self, now: Time, status: Option<u16>, longest: Duration) {
-        self.wait(now, FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.failures)).min(longest));
+        let wait = FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.failures));
+        self.wait(now, self.effect, wait.min(longest));
         (self.failures, self.status) = (self.failures.saturating_add(1), status);
     }
 
-    fn wait(&mut self, now: Time, wait: Duration) {
-        self.not_before = self.not_before.max(now + wait.min(LONGEST_RETRY_AFTER));
+    /// Only the call that awaits its answer can be put off, so every long wait shows as a stuck call.
+    fn wait(&mut self, now: Time, effect: Seq, wait: Duration) {
+        if effect == self.effect && self.began.is_some() {
+            self.not_before = self.not_before.max(now + wait.min(LONGEST_RETRY_AFTER));
+        }
     }
 
     /// `None` if this host has not been the source.
@@ -323,7 +336,7 @@ impl Attempts {
 
     fn follow(&mut self, now: Time, state: &CallState, running: Option<(HostId, Seq)>) {
         self.other = running.map(|(host, effect)| (host, effect, now + REPORT_WITHIN));
-        self.wait(now, state.wait);
+        self.wait(now, state.effect, state.wait);
         self.share_doubts(now, state);
     }
 
@@ -337,6 +350,7 @@ impl Attempts {
             // That host's request has had the call's answer, so the service has it ready.
             if known.is_some() && open.is_none() && state.age.is_none() && state.effect == self.effect {
                 self.not_before = Time::ZERO;
+                self.open.values_mut().chain(&mut self.own).for_each(|it| it.is_overtaken = true);
             }
             *known = known.zip(open).map(|(known, told)| Ago(known.age(now).min(told.0), now));
         }

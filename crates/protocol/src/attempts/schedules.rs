@@ -236,7 +236,7 @@ impl World {
             let is_killed = self.ms < FAULTS_END_MS && self.random.random_bool(self.faults);
             self.change_source(is_killed);
         }
-        if self.hosts[self.source].attempts.next_at() <= now {
+        if self.hosts[self.source].attempts.next_at(self.answered.next()) <= now {
             self.call();
         }
     }

@@ -87,9 +87,9 @@ fn successors_wait_for_a_call_for_as_long_as_its_host_reports_it() {
     let mut first = elected(0);
     first.call(0, 1);
     let mut third = first.hand_over(1, A, B).hand_over(2, B, C);
-    assert_eq!(third.next_at(), at(4));
+    assert_eq!(third.next_at(Seq(1)), at(4));
     third.on_report(at(3), A, &first.state(at(3), A).unwrap());
-    assert_eq!(third.next_at(), at(5));
+    assert_eq!(third.next_at(Seq(1)), at(5));
     assert!(!third.hand_over(3, C, B).believes_conflict(5, 1, false), "the first host has gone silent");
 
     first.on_answer(
@@ -98,7 +98,7 @@ fn successors_wait_for_a_call_for_as_long_as_its_host_reports_it() {
         ServiceAnswer::Effect { number: Seq(1), status: 409, body: Bytes::new() },
     );
     third.on_report(at(4), A, &first.state(at(4), A).unwrap());
-    assert!(third.next_at() <= at(4) && third.believes_conflict(4, 1, false));
+    assert!(third.next_at(Seq(1)) <= at(4) && third.believes_conflict(4, 1, false));
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_wait_that_the_service_asks_for_holds_whichever_side_of_a_fence_it_arrives()
     first.on_answer(at(1), Term(1), ServiceAnswer::Postponed { status: 429, retry_after });
     early.on_report(at(1), A, &first.state(at(1), A).unwrap());
     let late = first.hand_over(20, A, B);
-    assert_eq!([first.next_at(), early.next_at(), late.next_at()], [at(61); 3]);
+    assert_eq!([first.next_at(Seq(1)), early.next_at(Seq(1)), late.next_at(Seq(1))], [at(61); 3]);
     let stuck = late.stuck(at(30)).unwrap();
     assert_eq!((stuck.age.as_secs(), stuck.status, stuck.retry_in.as_secs()), (30, Some(429), 31));
 }
@@ -127,12 +127,61 @@ fn a_wait_ends_with_its_calls_answer_on_either_side_of_a_fence() {
     first.on_answer(at(8), Term(1), late(answer(201)));
     let report = first.state(at(8), A).unwrap();
     second.on_report(at(8), A, &report);
-    assert!(first.next_at() <= at(8) && second.next_at() <= at(8));
+    assert!(first.next_at(Seq(1)) <= at(8) && second.next_at(Seq(1)) <= at(8));
 
     second.call(9, 1);
     second.on_answer(at(9), Term(2), postponed);
     second.on_report(at(10), A, &report);
-    assert_eq!(second.next_at(), at(69));
+    assert_eq!(second.next_at(Seq(1)), at(69));
+}
+
+fn wait_a_minute() -> ServiceAnswer {
+    ServiceAnswer::Postponed { status: 429, retry_after: Some(Duration::from_secs(60)) }
+}
+
+/// Its first request for effect 1 has outlasted its attempt.
+fn with_slow_request() -> Attempts {
+    let mut source = elected(0);
+    source.call(0, 1);
+    source.on_answer(at(5), Term(1), ServiceAnswer::Awaited(SLOW));
+    source
+}
+
+/// H1425. The effect is called once more if the session moves before its answer is logged.
+#[test]
+fn a_wait_that_arrives_after_its_calls_answer_holds_nothing_up() {
+    let is_free = |source: &Attempts| [1, 2].iter().all(|&effect| source.next_at(Seq(effect)) <= at(10));
+    let (mut first, repeat) = (with_slow_request(), RequestId(2));
+    first.call(6, 1);
+    first.on_answer(at(7), Term(1), ServiceAnswer::Awaited(repeat));
+    first.on_answer(at(7), Term(1), late(answer(201)));
+    first.on_answer(at(8), Term(1), ServiceAnswer::Late(repeat, wait_a_minute().into()));
+    assert!(is_free(&first) && is_free(&first.hand_over(9, A, B)));
+
+    let mut first = with_slow_request();
+    let mut second = first.hand_over(6, A, B);
+    second.call(7, 1);
+    first.on_answer(at(8), Term(1), late(answer(201)));
+    second.on_report(at(8), A, &first.state(at(8), A).unwrap());
+    second.on_answer(at(9), Term(2), wait_a_minute());
+    assert!(is_free(&second), "the answer came to the former source");
+}
+
+/// H1431.
+#[test]
+fn a_wait_does_not_hold_a_later_effect_than_its_own() {
+    let mut source = elected(0);
+    source.on_call(at(0), Term(1), &Call::Position);
+    source.on_answer(at(0), Term(1), wait_a_minute());
+    assert_eq!([0, 1].map(|effect| source.next_at(Seq(effect))), [at(60), at(0)]);
+    source.call(1, 1);
+    source.on_answer(at(1), Term(1), ServiceAnswer::Failed);
+    assert!(source.next_at(Seq(1)) <= at(2));
+
+    // Another source may get its answer before this one is elected again.
+    source.call(2, 1);
+    source.on_answer(at(2), Term(1), wait_a_minute());
+    assert_eq!([1, 2].map(|effect| source.next_at(Seq(effect))), [at(62), at(0)]);
 }
 
 #[test]
@@ -141,7 +190,7 @@ fn waits_double_up_to_a_limit() {
     let waits = [0, 10, 20, 30, 40, 50, 60, 70].map(|now| {
         source.call(now, 1);
         source.on_answer(at(now), Term(1), ServiceAnswer::Postponed { status: 503, retry_after: None });
-        source.next_at().since(at(now)).as_millis()
+        source.next_at(Seq(1)).since(at(now)).as_millis()
     });
     assert_eq!(waits, [100, 200, 400, 800, 1600, 3200, 5000, 5000]);
 }

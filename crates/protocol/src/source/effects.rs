@@ -80,7 +80,7 @@ impl Effects {
         let number = self.answered.next();
         if number <= committed.effects.last()
             && !self.awaits_note
-            && self.is_due(ctx)
+            && self.is_due(ctx, number)
             && let Some(effect) = committed.effect(number)
         {
             let suffix = committed.key_forms.of(number).suffix(&effect);
@@ -89,7 +89,7 @@ impl Effects {
     }
 
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
-        if self.position.is_none() && self.is_due(ctx) {
+        if self.position.is_none() && self.is_due(ctx, Seq(0)) {
             self.asked_in = term;
             self.call(
                 ctx,
@@ -104,8 +104,8 @@ impl Effects {
         self.position.is_none() && self.doubted.is_some()
     }
 
-    fn is_due(&self, ctx: &mut Context) -> bool {
-        let at = self.call_at.max(ctx.attempts().next_at());
+    fn is_due(&self, ctx: &mut Context, effect: Seq) -> bool {
+        let at = self.call_at.max(ctx.attempts().next_at(effect));
         ctx.is_due(at)
     }
 
