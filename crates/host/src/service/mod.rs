@@ -8,6 +8,7 @@ mod http;
 mod requests;
 mod resolver;
 mod trim;
+mod uncached;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
