@@ -32,7 +32,7 @@ Failing each line that the duplicate does not see to its end was rejected, since
 Images with a second memory, kept current by marking the pages that are written, would give every copy a way back. They were not built, because no way back is both safe and enough.
 Take a program that stores a line, answers "stored", and then ticks. One version ticks for ever, and another exits at some tick. No host can tell them apart beforehand, since that is the halting problem, so the line is acknowledged and answered in both.
 When the second exits, every state from which it could run lacks that line. Going back loses an input that was acknowledged and answered, and staying is this bug, which loses nothing: the session is suspended with the reason, and can be saved.
-If the program reads other lines between its ticks, the way back would have to pass those too.
+If the program reads other lines between its ticks, the way back would have to pass those too. What is left is therefore a limit of the fault model.
 
 ## Cost
 One more turn for each line that is left over. An image's header has two more fields for a command.

@@ -24,7 +24,7 @@ Found by the tester of apps and SDKs. A command had an acknowledged `quit` left 
 
 **Why no host can fix it:** after `(assert (= a b` and after `(assert (= a a`, a host sees the same: the program has read a line and asks for more. It must acknowledge the line, or a client that waits for that would never send the rest.
 When the next line fails, only the program's own grammar says whether any other could succeed. Going back a line would lose an acknowledged input wherever the mistake was in the second, and staying is this bug, which loses nothing.
-The solver is its publishers' build, so it cannot be changed to survive the error.
+The solver is its publishers' build, so it cannot be changed to survive the error. This form is therefore a limit of the fault model.
 
 **A remedy, not built:** give the operator a way back: `session restore --before-input N`, or `--before ENTRY`, from a save whose log reaches that far. The script would then need that step. At least, list it in commands.md and H7, and advise one whole statement for each input.
 

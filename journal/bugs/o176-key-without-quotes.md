@@ -9,4 +9,6 @@ To add them would change the keys of effects that are unanswered at an upgrade o
 The draft demands quotes, and the documents promise none, so no value suits both kinds of service. A host could only learn the kind from a rejection, and a 400 for the key can have the same bytes as a 400 for the effect.
 The first needs a repeat under another key, and the second forbids one. So only a setting in the manifest could say, which has not been added. A gateway can add the quotes.
 
+The log now says which form each effect's key has, so quoting only new effects would apply nothing twice. But `193c9407` promised a key "without quotes", and a service that checks or parses it would then refuse every effect. That was not built.
+
 `audit/cases/run O176` shows it, and is expected to fail.

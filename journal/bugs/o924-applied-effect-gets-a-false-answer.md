@@ -12,6 +12,7 @@ One form is left: a gateway repeats by itself, and the service answers that with
 Repeats get those bytes too, for as long as the first request runs, which may be 5 minutes. So a host that gives the app a first bare 409 any sooner is wrong in one of the two histories.
 Waiting that long would stop a session's effects for 5 minutes at every true conflict, with no fault and no gateway. The documents promise such a conflict at once, and `a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running` demands it.
 A wait of a few seconds would pass the case, whose order takes 2 s, and only move the bug. Neither was built.
+So this form is a limit of the fault model, which no host can remove while it gives true conflicts at once. [The service's page](../../docs/outside-service.md#conflicts) requires `Retry-After` behind such a gateway.
 
 ## Cost
 A true bare 409 after a 502 or 503 waits 5 minutes, in place of 25 s. So does a true error that has `Retry-After` or words such as "in progress". A true 409 with `Retry-After` is a stuck call until the service changes it.
