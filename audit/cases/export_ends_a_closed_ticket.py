@@ -3,7 +3,7 @@
 This app's export ends its long poll, which has ticket 1, whether or not one is waiting. An order with ticket 2 is unfinished.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait
+from harness import Cluster, apps, case, demand, need, wait
 
 
 def version(number):
@@ -30,7 +30,6 @@ def upgrade_after(*inputs):
 
 
 @case("O1429")
-@expected_to_fail("abandoned an unfinished input")
 def no_poll_is_waiting():
     upgrade_after(b"\2")
 

@@ -3,7 +3,7 @@
 Each input of this app fills its memory with garbage, and its collector finishes in a step. No input may fail.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait
+from harness import Cluster, apps, case, demand, wait
 
 SWEEP = "(global.set $is_full (i32.const 0))"
 
@@ -25,7 +25,6 @@ def send_twice(collect):
 
 
 @case("O1428")
-@expected_to_fail("ran before the collection's step")
 def it_collects_in_a_step():
     send_twice("(call $continues)")
 

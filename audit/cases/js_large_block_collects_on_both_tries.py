@@ -3,7 +3,7 @@
 The buffer takes milliseconds to make. The input must not be given a collection, which outlasts `turn_time`, on both its tries.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, one_line
+from harness import Cluster, apps, case, demand, one_line
 from js_large_block_repeats_a_collection import MAIN, READINGS_PER_MIB
 
 
@@ -21,7 +21,6 @@ def make_a_buffer(state_mib):
 
 
 @case("H1260", seconds=40, cores=3, memory_gib=3, online=True)
-@expected_to_fail("the buffer failed twice")
 def of_over_half_the_heap():
     make_a_buffer(state_mib=80)
 

@@ -3,6 +3,8 @@
 The report fits in 7 MiB, and did before. If the dropped data fails its first try, the second must succeed.
 """
 
+import time
+
 from harness import Cluster, apps, case, demand, need, one_line
 
 MAIN = """let kept;
@@ -41,3 +43,20 @@ def after_data_was_dropped():
 @case("O1432", seconds=40, cores=3, online=True)
 def control():
     report_after()
+
+
+@case("H1260", seconds=40, cores=3, online=True)
+def after_a_first_try_that_ran_out_of_time():
+    """As on a slow host. The second try then has no threshold, and must still collect when memory is short."""
+    cluster, app = Cluster(engines=["winch"]), apps.javascript()
+    (app / "statite.toml").write_text((app / "statite.toml").read_text() + 'turn_time = "4s"\n')
+    slow_until = "const verb = 'report';\n  if (Date.now() < Number(statite.text(payload))) for (;;);"
+    (app / "src/main.js").write_text(MAIN.replace("const verb = statite.text(payload);", slow_until))
+    _, client = cluster.serve("job", app)
+    has_run_out = lambda: any("a turn ran for over" in cluster.log(host) for host in cluster.hosts)
+    for _ in range(5):
+        client.must_be_served(b"%d" % (1000 * (time.time() + 3.9)))
+        if has_run_out():
+            break
+    need(has_run_out(), "no first try ran out of time")
+    demand(not client.failed, f"a sound input failed: {one_line(client.record.of('failed'))}")

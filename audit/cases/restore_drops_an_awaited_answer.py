@@ -1,7 +1,7 @@
 """O1173 for an app that holds its inputs until it has an answer, and traps on that. Its suspended session is saved and restored,
 and upgraded before anybody resumes it. The mended version must get the answer, as it does without the restore."""
 
-from harness import Cluster, Service, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, Service, case, demand, need, say, wait, wait_for
 from resume_drops_the_failed_event import app
 
 
@@ -12,9 +12,9 @@ def mend(restores):
     client.must_be_served(b"E")
     wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
     need(service.applied(session) == 1, "the service did not apply the effect")
-    if restores:
-        cluster.operate("session", "close", "job", "--save", saved)
-        say(cluster.attempt("session", "restore", "job", "--from", saved).text)
+    for number in range(restores):
+        cluster.operate("session", "close", "job", "--save", f"{saved}-{number}")
+        say(cluster.operate("session", "restore", "job", "--from", f"{saved}-{number}"))
         client = cluster.client("job")
         wait_for(lambda: client.served or client.refusal == "suspended", "the restored session")
     cluster.operate("session", "upgrade", "job", "--app", app(service, "nop"))
@@ -23,11 +23,15 @@ def mend(restores):
 
 
 @case("O1427", seconds=30)
-@expected_to_fail("never got its answer")
 def after_a_restore():
-    mend(restores=True)
+    mend(restores=1)
+
+
+@case("O1427", seconds=40)
+def after_a_restore_of_the_restored_session():
+    mend(restores=2)
 
 
 @case("O1427")
 def control():
-    mend(restores=False)
+    mend(restores=0)

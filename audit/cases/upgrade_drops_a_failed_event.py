@@ -38,7 +38,7 @@ def disks_of_193c9407():
     return old
 
 
-def mend_and_resume(disks, *names):
+def mend_and_resume(disks, *names, restores=False):
     need(machine.has_namespace("net"), "the service needs the address that the bundles name")
     cluster = Cluster(start=False)
     cluster.ground_ip = (disks / "service-ip").read_text()
@@ -47,8 +47,13 @@ def mend_and_resume(disks, *names):
     cluster.start(*cluster.hosts, "t0")
     for name in names:
         wait_for(lambda: cluster.state(name) == "suspended", "the recovery", every=0.2)
-        client = cluster.client(name, is_away=True)
-        client.resume_from(1, client.latest)
+        if restores:
+            cluster.operate("session", "close", name, "--save", cluster.directory / name)
+            cluster.operate("session", "restore", name, "--from", cluster.directory / name)
+            client = cluster.client(name)
+        else:
+            client = cluster.client(name, is_away=True)
+            client.resume_from(1, client.latest)
         cluster.operate("session", "upgrade", name, "--app", mended)
         resumed = cluster.attempt("session", "resume", name)
         demand(wait(lambda: client.output_count, 10), f"the event was dropped. `resume` said: {resumed.text}")
@@ -62,6 +67,11 @@ def a_timer():
 @case("O1270", seconds=20)
 def an_answer():
     mend_and_resume(disks_of_193c9407(), "answer")
+
+
+@case("O1427", seconds=30)
+def an_answer_after_a_restore():
+    mend_and_resume(disks_of_193c9407(), "answer", restores=True)
 
 
 @case("O1270")

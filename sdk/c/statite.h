@@ -48,8 +48,8 @@ STATITE_HANDLER(statite_import)(size_t len);
  * take several turns" in the documents. */
 __attribute__((export_name("statite_retry"))) int32_t statite_retry(int32_t failures);
 
-/* For an app with a garbage collector. If a turn runs out of memory, it is undone, this is called in a turn of its own,
- * and the event is tried once more. */
+/* For an app with a garbage collector. If a turn runs out of memory or time, it is undone, this is called in a turn of
+ * its own, and the event is tried once more. The payload is "time" if that is known to have run out, and else empty. */
 __attribute__((export_name("statite_collect"))) void statite_collect(void);
 
 /* Host calls. */

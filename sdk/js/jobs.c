@@ -48,11 +48,12 @@ void reject_next_job(JSContext *js, JSValue error) {
     set_value(js, &job->argv[VALUE], error);
 }
 
-/* Also moves the threshold on, as QuickJS does after its own collections. Otherwise the next turn would collect again. */
-void collect(JSContext *js) {
+/* QuickJS then makes no collection of its own until it is given a threshold. Returns whether most blocks are left. */
+bool collect(JSContext *js) {
+    size_t before = js->rt->malloc_state.malloc_count;
     JS_RunGC(js->rt);
-    uint64_t threshold = (uint64_t)js->rt->malloc_state.malloc_size * 3 / 2;
-    JS_SetGCThreshold(js->rt, threshold < SIZE_MAX ? threshold : SIZE_MAX);
+    JS_SetGCThreshold(js->rt, SIZE_MAX);
+    return js->rt->malloc_state.malloc_count > before / 2;
 }
 
 /* Has garbage collected by the time that the heap has grown by `bytes`, unless it would be sooner. */
@@ -60,6 +61,9 @@ void collect_within(JSContext *js, size_t bytes) {
     uint64_t threshold = (uint64_t)js->rt->malloc_state.malloc_size + bytes;
     if (threshold < JS_GetGCThreshold(js->rt)) JS_SetGCThreshold(js->rt, threshold);
 }
+
+/* The threshold that QuickJS sets after its own collections. */
+void collect_as_usual(JSContext *js) { collect_within(js, js->rt->malloc_state.malloc_size / 2); }
 
 /* Whether the newest object is a buffer that has yet to get its bytes. QuickJS may collect as it makes any object, and
  * has changed nothing else since, so it can collect now too. That is not so at every allocation. */

@@ -33,7 +33,8 @@ enum { SEARCHED_PER_TURN = 1 << 21, SEARCHED_NEARBY = 32 };
 enum { PAGE_BYTES = 64 << 10 };
 
 /* In jobs.c. */
-void collect(JSContext *js);
+bool collect(JSContext *js);
+void collect_as_usual(JSContext *js);
 void collect_within(JSContext *js, size_t bytes);
 bool is_making_buffer(JSContext *js);
 void reject_next_job(JSContext *js, JSValue error);
@@ -87,16 +88,25 @@ static bool has_room(size_t size) {
 static uint64_t memory_limit;
 /* The bytes that this turn has taken, and not freed, in blocks too large for `collect_in_time` to keep room for. */
 static uint64_t large_bytes;
+/* This turn has run out of time once, perhaps in a collection. So it makes none unless memory is short. */
+static bool lacks_time;
+
+static void end_second_try(void) {
+    if (lacks_time) collect_as_usual(js);
+    lacks_time = false;
+}
 
 static bool can_grow_by(uint64_t bytes) {
     return ((uint64_t)__builtin_wasm_memory_size(0) << 16) + bytes <= memory_limit;
 }
 
+static bool lacks_room_for(uint64_t bytes) { return !can_grow_by(bytes + LEAST_GARBAGE_BYTES) && !has_room(bytes); }
+
 /* The next turn may be like the last. */
 static void collect_after_large_blocks(void) {
     uint64_t bytes = large_bytes < memory_limit / 2 ? large_bytes : memory_limit / 2;
     large_bytes = 0;
-    if (!can_grow_by(bytes + LEAST_GARBAGE_BYTES) && bytes && !has_room(bytes)) JS_RunGC(JS_GetRuntime(js));
+    if (bytes && lacks_room_for(bytes)) JS_RunGC(JS_GetRuntime(js));
 }
 
 /* QuickJS collects cycles once its heap has grown by half, which may be beyond the limit. A turn that runs out is undone,
@@ -377,11 +387,12 @@ static void run_jobs(void) {
 
 static void turn(const char *name, int argc, JSValue *argv) {
     turns++;
-    if (next_step == RUN_ONE_JOB) return call(name, argc, argv);
+    if (next_step == RUN_ONE_JOB) return call(name, argc, argv), end_second_try();
     collect_after_large_blocks();
     fill_reserve();
     call(name, argc, argv);
     run_jobs();
+    end_second_try();
 }
 
 static void track_rejection(JSContext *js, JSValueConst promise, JSValueConst reason, bool handled, void *unused) {
@@ -444,7 +455,10 @@ static void *heap_calloc(void *unused, size_t count, size_t size) {
 
 static void *heap_realloc(void *unused, void *bytes, size_t size) {
     void *moved = realloc(released(bytes), size);
-    return granted(!moved && size && grow_to_limit() ? realloc(bytes, size) : moved, size);
+    moved = granted(!moved && size && grow_to_limit() ? realloc(bytes, size) : moved, size);
+    /* The turn may make one such block after another, and drop each. It has no threshold that would collect them. */
+    if (lacks_time && size_if_large(moved) && large_bytes >= 2 * (uint64_t)size && lacks_room_for(size)) collect_within(js, 0);
+    return moved;
 }
 
 static void *heap_malloc(void *unused, size_t size) { return heap_realloc(unused, NULL, size); }
@@ -522,18 +536,21 @@ static void suspend(bool is_resumed) {
 }
 
 int32_t statite_retry(int32_t failures) {
-    if (next_step == RUN_JOBS && !failures) return run_jobs(), next_step != NOTHING;
+    if (next_step == RUN_JOBS && !failures) return run_jobs(), end_second_try(), next_step != NOTHING;
     free_reserve();
     if (failures < 0) call("retry", 0, NULL);
     if (failures < 0 || next_step == RUN_JOBS) next_step = RUN_ONE_JOB, steps = passes = jobs_left_in_pass = 0;
     else if (next_step == RUN_ONE_JOB) run_one_job(failures);
     else if (next_step == SUSPEND) suspend(failures);
+    if (failures >= 0) end_second_try();
     return next_step != NOTHING;
 }
 
-/* This stands in for every collection that is due, since the next turn may have no time for one. */
+/* This stands in for every collection that is due, since the next turn may have no time for one. But if most
+ * blocks were garbage, the next collection is much quicker than any that the first try made. */
 void statite_collect(void) {
-    collect(js);
+    lacks_time = collect(js) && statite_payload(NULL, 0);
+    if (!lacks_time) collect_as_usual(js);
     large_bytes = 0;
     collect_in_time(0);
 }

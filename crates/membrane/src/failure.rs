@@ -12,6 +12,8 @@ const FRAMES_SHOWN: usize = 4;
 const RUST_LIBRARIES: [&str; 5] = ["core::", "alloc::", "std::", "__rustc::", "statite_sdk::"];
 /// The reason is logged and sent to clients, and the app chooses some of its words.
 const LONGEST_REASON: usize = 800;
+/// Other copies know only the words of a failure, and tell a lack of time by these.
+pub(crate) const TOO_SLOW: &str = "a turn ran for over";
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
@@ -33,7 +35,7 @@ pub(crate) enum Failure {
     BlockedTooDeep,
     #[error("the program blocked outside `_start`, where it cannot be resumed")]
     BlockedOutsideMain,
-    #[error("a turn ran for over {0:?}; do less in one turn, or raise the manifest's time limit")]
+    #[error("{TOO_SLOW} {0:?}; do less in one turn, or raise the manifest's time limit")]
     TooSlow(Duration),
     #[error("the host cannot spare {0} MiB of memory for the app; use less, or give the hosts more")]
     HostMemory(u64),

@@ -58,6 +58,8 @@ pub(crate) enum Revision {
     CannotClose = 26,
     /// It has replaced `KeptEvent`. The event is kept if its failure suspends the session, however often it has failed.
     KeptIfSuspended = 27,
+    /// A collection is told that the turn for which it is made ran out of time.
+    LackedTime = 28,
 }
 
 /// The byte that a migration puts before the tape of each turn of stored version 1.

@@ -75,10 +75,22 @@ impl Unfinished {
         self.events.front().filter(|_| self.is_retry(event) && !self.has_steps && self.failures == 0)
     }
 
-    /// While there are steps, it was one of those that failed.
+    pub fn has_steps(&self) -> bool {
+        self.has_steps
+    }
+
+    /// The place of the kept event that the app is to be given next.
+    pub fn find_next_event(&self) -> Option<usize> {
+        self.events.iter().position(|event| !matches!(event, Event::Upgrade { .. }))
+    }
+
     pub fn drop_next_event(&mut self) {
+        if let Some(place) = self.find_next_event() {
+            self.withdraw(place);
+        }
+        // While there are steps, the failures are theirs.
         if !self.has_steps {
-            self.end_turn(false);
+            self.failures = 0;
         }
     }
 

@@ -33,8 +33,13 @@ impl Archive {
         if let Some(divergence) = divergence {
             return Err(ArchiveError::Diverged(divergence));
         }
-        let (ledger, base_metadata) =
+        let would_drop_event =
+            machine.app.keeps_event_for_next_version() || machine.dropped_event().is_some();
+        let (ledger, mut base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
+        if would_drop_event {
+            base_metadata.inherit_suspension(&ledger);
+        }
         machine.app.leave_session(ledger.last_answer_told());
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };

@@ -67,6 +67,7 @@ impl Wasm {
         let mut old =
             Self::restore(&self.program, image, Box::new(SystemBindings::default())).map_err(hosts_fault)?;
         trade_bindings_and_tape(self, &mut old);
+        old.membrane().tickets = self.membrane().tickets.clone();
         let turn = old
             .export_to(&mut new, may_fail_inputs)
             .inspect_err(|_| trade_bindings_and_tape(self, &mut old))?;

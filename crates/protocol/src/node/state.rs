@@ -35,7 +35,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             State::Closing { clients, unconfirmed }
         }
         // It has never served, so no client could confirm it, and it cannot run unless it is made the owner.
-        _ if ledger.ownership.tenure == Tenure::Never && ledger.suspension.is_none() => State::Restoring,
+        _ if ledger.ownership.tenure == Tenure::Never => State::Restoring,
         _ if unconfirmed => {
             let clients = ledger.clients.iter().map(|(client, _)| client).take(CLIENTS_NAMED).collect();
             State::Unconfirmed { clients, awaits_service: source.is_some_and(Source::awaits_service) }

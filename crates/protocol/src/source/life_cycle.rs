@@ -53,6 +53,10 @@ struct Recorded {
 /// Each attempt that fails costs the source its copy. The wait begins again at a handover, so it must be shorter than a stay.
 const MEMORY_RETRY: Duration = Duration::from_secs(5);
 const CLOSED_SINCE: &str = "the session has been closed since these disks were written, and a close is final";
+const HALF_HANDLED: &str = "the event cannot be dropped, because the app has handled a part of it and has steps left. \
+     Resume without --drop-event to run those, or upgrade the app to abandon them";
+const AWAITS_MEMORY: &str = "the event cannot be dropped, because it only waits for the hosts' memory. Resume without \
+     --drop-event to try it once more, and it is dropped if it still finds none";
 
 impl LifeCycle {
     /// `ledger` is that of the whole log, committed or not.
@@ -263,10 +267,13 @@ impl LifeCycle {
         Ok(())
     }
 
-    pub fn resume_without_event(&mut self) -> Result<(), String> {
+    pub fn resume_without_event(&mut self, has_kept_event: bool, has_steps: bool) -> Result<(), String> {
         let was_suspended = self.suspended;
+        if was_suspended && !has_kept_event && (has_steps || self.awaits_memory) {
+            return Err(if has_steps { HALF_HANDLED } else { AWAITS_MEMORY }.into());
+        }
         self.resume(Resume::default())?;
-        self.notes.extend(was_suspended.then_some(Note::EventDropped));
+        self.notes.extend(was_suspended.then_some(Note::EventGivenUp));
         Ok(())
     }
 

@@ -61,7 +61,7 @@ impl Source {
     }
 
     pub fn resume_without_event(&mut self) -> Result<(), String> {
-        self.pipeline.as_mut().ok_or(STILL_LOADING)?.life_cycle.resume_without_event()
+        self.pipeline.as_mut().and_then(Pipeline::resume_without_event).ok_or(STILL_LOADING)?
     }
 
     /// Does nothing while the pipeline is not open, since the operator asks until the owner is committed.

@@ -69,6 +69,11 @@ impl Queue {
         }
     }
 
+    /// Puts the client ahead of all that have been served.
+    pub fn serve_next(&mut self, client: ClientId) {
+        self.served.sort_by_key(|&it| it != client);
+    }
+
     pub fn pop_front(&mut self) -> Option<Event> {
         self.urgent.pop_front().or_else(|| {
             let waiting = self

@@ -141,7 +141,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         );
         if let Some(State::Suspended { event, .. }) = session.state() {
             let fate = match args.drop_event {
-                true => "is dropped",
+                true => "is dropped, unless this command fails",
                 false => {
                     "is tried again, unless the app fails the inputs that waited for it instead. If it suspends the \
                           session again, upgrade the app or give --drop-event"

@@ -38,6 +38,19 @@ fn no_turn_or_upgrade_runs_once_a_station_shows_a_close_or_another_owner() {
     }
 }
 
+/// O1426.
+#[test]
+fn a_session_stays_suspended_if_the_event_to_be_dropped_would_run_all_the_same() {
+    for (awaits_memory, has_steps) in [(true, false), (false, true)] {
+        let mut it = open();
+        it.suspend(awaits_memory);
+        assert!(it.resume_without_event(false, has_steps).is_err());
+        assert!(it.is_suspended() && it.notes.is_empty());
+        it.resume_without_event(true, has_steps).unwrap();
+        assert_eq!(it.notes, [Note::Resumed, Note::EventGivenUp]);
+    }
+}
+
 #[test]
 fn calls_stop_before_a_change_of_owner_is_committed() {
     let (mut it, committed) = (open(), Ledger::default());

@@ -1,0 +1,65 @@
+//! The collection of garbage that comes before an event's second try.
+//!
+//! A collection is a turn like any other: it may leave steps, hold inputs or move a timer. So the second try may come
+//! many turns later, and this remembers that its collection has been made. Only the source's choice of turns depends on
+//! that, so it is in no base, and a new source collects again.
+
+use super::{Machine, Subject};
+use crate::{App, Event, Failure};
+
+#[derive(Default)]
+pub(super) struct Collections {
+    /// Events that have had their collection on this copy, and have yet to run.
+    made_for: Vec<Subject>,
+    /// Events whose last attempt ran out of time, unless that was before this copy's base.
+    lacked_time: Vec<Subject>,
+}
+
+impl Collections {
+    pub fn is_made_for(&self, event: &Event) -> bool {
+        self.made_for.contains(&Subject::of(event))
+    }
+
+    pub fn note_made_for(&mut self, event: &Event) {
+        self.made_for.push(Subject::of(event));
+    }
+
+    pub fn on_run(&mut self, event: &Event) {
+        self.made_for.retain(|&it| it != Subject::of(event));
+    }
+
+    /// Another source's turns may have filled the memory again.
+    pub fn on_replay(&mut self) {
+        self.made_for.clear();
+    }
+
+    /// So could events that came between a collection and its own.
+    pub fn put_first(&self, events: &mut [Event]) {
+        if let Some(place) = events.iter().position(|event| self.is_made_for(event)) {
+            events[..=place].rotate_right(1);
+        }
+    }
+}
+
+impl<A: App> Machine<A> {
+    /// Garbage is collected before an attempt is repeated, unless a collection has failed since that attempt.
+    pub(super) fn prepare_collection(&mut self, event: &Event) -> Option<Event> {
+        let place = |event| self.base_metadata.attempts.iter().position(|it| it.0 == Subject::of(event));
+        let attempt = place(event).filter(|_| !self.collections.is_made_for(event))?;
+        let collection = Event::Timer { id: self.app.collection_timer()? };
+        if place(&collection) >= Some(attempt) {
+            return None;
+        }
+        self.app.set_lacked_time(self.collections.lacked_time.contains(&Subject::of(event)));
+        Some(collection)
+    }
+
+    /// Call it once the attempt is in the base's metadata.
+    pub(super) fn note_cause(&mut self, failure: &Failure) {
+        self.collections.on_run(&failure.event);
+        let (subject, attempts) = (Subject::of(&failure.event), &self.base_metadata.attempts);
+        let lacked_time = &mut self.collections.lacked_time;
+        lacked_time.retain(|&other| other != subject && attempts.iter().any(|it| it.0 == other));
+        lacked_time.extend(self.app.is_lack_of_time(&failure.why).then_some(subject));
+    }
+}
