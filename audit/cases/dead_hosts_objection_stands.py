@@ -26,18 +26,27 @@ def trim_all_so_far(cluster, session, client):
     time.sleep(1)
 
 
-def lose_a_follower_and_later_two_bases(diverges):
-    cluster = Cluster(4, start=False)
+def with_failing_memory(hosts, **settings):
+    cluster = Cluster(hosts, start=False, **settings)
     cluster.environment |= {"LD_PRELOAD": machine.library("flipped_memory"), "FLIP_FILE": str(cluster.directory / "flip")}
+    return cluster
+
+
+def flip_a_bit(cluster, host):
+    flip = cluster.directory / f"flip.{cluster.processes[host].pid}"
+    flip.touch()
+    wait_for(lambda: not flip.exists(), "the bit to flip")
+
+
+def lose_a_follower_and_later_two_bases(diverges):
+    cluster = with_failing_memory(4)
     cluster.start(*cluster.hosts, *cluster.terminals)
     session, client = cluster.serve("turbine", apps.from_text(APP))
     trim_all_so_far(cluster, session, client)
     source = client.source
     faulty = next(host for host in cluster.members(session) if host != source)
     if diverges:
-        flip = cluster.directory / f"flip.{cluster.processes[faulty].pid}"
-        flip.touch()
-        wait_for(lambda: not flip.exists(), "the bit to flip")
+        flip_a_bit(cluster, faulty)
         client.send(b"one more")
         wait_for(lambda: "Diverged" in cluster.log(faulty), "the divergence", every=0.005)
         # Long enough for a report, and too short for a new copy.

@@ -1,23 +1,33 @@
-Partly fixed. **R1322: a host that a wrong source had seeded counted as independent of it.** The session then served from the wrong state, and the right ones were replaced. It is fixed while that host is a learner.
+Fixed. **R1322: a host that a wrong source had seeded counted as independent of it.** The session then served from the wrong state, and the right ones were replaced.
 
 ## How it showed
-A tester noticed it by reading, and a story reproduced it. The source's memory is damaged, it seeds a learner, and only then does a turn show the damage. Both other voters object.
-It has not been shown with real processes.
+A tester noticed it by reading, and a story reproduced it. The source's memory is damaged, it seeds another host, and only then does a turn show the damage.
+The two agree, and outvote the members that are right. So do a damaged follower and a source that it has seeded.
 
 ## Cause
-Any host but an entry's author could settle a disagreement by having got past that entry (`protocol/src/member/divergence.rs`). The objectors took the learner's state, and the learner could take their votes.
+Any host but an entry's author could settle a disagreement by having got past that entry (`protocol/src/member/divergence.rs`).
 
 ## Fix
-While a disagreement stands, a learner is no donor and outvotes nobody. One that has a base gets no vote until a voter other than the source has got past the entry.
+Every state lists the copies that it has passed through, and the entry at which each took it (`protocol/src/provenance.rs`). The list is part of a base, so it follows the state through fetches, delta syncs and restarts.
+Two copies outvote a third only if the third has all the past that those two share. No one fault can then be in both and not in it.
 
-## Still open
-If the seeded host already votes when the damage shows, it and the source outvote the one member that is right. That looks exactly like one member whose base is wrong, or whose engine is faulty, beside two that are right.
+Until then the objection is *open*. The member takes nobody's state, and replays from its own base, which settles it if only its memory was wrong.
+If it votes, the source emits nothing and replaces no voter. It tells the other members, so that a move ends nothing. Learners are no donors while any disagreement stands.
 
-Both could be stopped by discounting any voter that got its state from the author. But under a moving sky every member has its state from another. One faulty host would then stop each session that it joined, which is far likelier than this. So that was not built.
-Left to try: compare a hash of the whole state with a second voter's at the base's position, before the newcomer may vote.
+Not chosen:
+
+- **Discount every voter that was seeded.** Under a moving sky that is all of them, so one faulty host would stop each session that it joined. With the lists, a newcomer is outvoted by its donor and any other member.
+- **Log a hash of the whole state before a newcomer votes.** A repair gives the vote before the base, and a voter can take pages at any time, so it would not be enough by itself.
 
 ## Cost
-A session whose two followers are both wrong, beside a right source and learner, now waits for an operator. So does one with one objector and one dead voter.
+- Of three seeded voters, one usually has a past that the other two lack. If that one diverges, clients wait until it has replayed from its base.
+  If its base is wrong too, or it dies first, nothing shows who is right. The session then stops until the host returns, or an operator revokes it or empties its disk. It used to carry on.
+- Any other divergence of a voter holds outputs for about 50 ms.
+- A base has up to about 500 more bytes. Unreleased builds of format 5 cannot read such bases.
+
+## What no comparison can show
+Damage that no turn reads, and no sample covers, until every right copy has left the crew. All copies then agree. Outputs also do not wait for replay, so those that a wrong source emits before the objection are delivered.
 
 ## Tests
-The stories `a_learner_that_a_wrong_source_has_seeded_does_not_outvote_the_other_voters`, and `nor_does_a_voter_that_it_has_seeded`, which is expected to fail.
+`audit/cases/run R1322` flips a bit in a real source. In `protocol/tests/stories/divergence.rs`, `nor_does_a_voter_that_it_has_seeded` adds restarts, a power cut, a move and the objector's death,
+and `nor_does_a_wrong_follower_that_has_seeded_the_source` has the other direction. `one_wrong_copy_in_a_seeded_crew_is_mended_by_its_own_base_or_by_the_others` is the control.

@@ -44,7 +44,7 @@ impl<A: App> LiveCopy<A> {
     pub fn new(spec: &CopySpec) -> Self {
         Self {
             id: spec.copy,
-            runner: Runner::new(spec.session, spec.copy),
+            runner: Runner::new(spec.session, spec.copy, spec.tag),
             is_in_long_turn: false,
             busy_until: Duration::ZERO,
             jobs: VecDeque::new(),

@@ -91,7 +91,15 @@ mod tests {
 
     fn copy_spec(number: u8, from: Origin) -> CopySpec {
         let (session, copy) = (SessionId([number; 16]), CopyId(number.into()));
-        CopySpec { session, copy, spec: fixtures::spec().into(), from, bundle: [0; 32], peers: Vec::new() }
+        CopySpec {
+            session,
+            copy,
+            tag: 0,
+            spec: fixtures::spec().into(),
+            from,
+            bundle: [0; 32],
+            peers: Vec::new(),
+        }
     }
 
     fn report(number: u8, job: u64) -> JobReport {

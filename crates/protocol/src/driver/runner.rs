@@ -7,14 +7,15 @@ use crate::{App, Batch, CopyId, CopyReport, Entry, JobReport, Machine, SessionId
 pub struct Runner<A> {
     session: SessionId,
     copy: CopyId,
+    tag: u64,
     /// `None` until the copy is built, during a delta sync, and once its state is invalid.
     machine: Option<Box<Machine<A>>>,
     next_job: u64,
 }
 
 impl<A: App> Runner<A> {
-    pub fn new(session: SessionId, copy: CopyId) -> Self {
-        Self { session, copy, machine: None, next_job: 0 }
+    pub fn new(session: SessionId, copy: CopyId, tag: u64) -> Self {
+        Self { session, copy, tag, machine: None, next_job: 0 }
     }
 
     /// The instance, if its state is that of some position in the log.
@@ -35,10 +36,12 @@ impl<A: App> Runner<A> {
     pub fn install(&mut self, job: u64, built: Result<Machine<A>, String>) -> JobReport {
         self.machine = None;
         let report = built.map_or_else(CopyReport::Failed, |machine| {
-            let base_metadata = &self.machine.insert(Box::new(machine)).base_metadata;
+            let base_metadata = &mut self.machine.insert(Box::new(machine)).base_metadata;
+            base_metadata.provenance.note_load(self.tag, base_metadata.position.index);
             CopyReport::Ready {
                 position: base_metadata.position,
                 ledger: base_metadata.ledger.clone().into(),
+                provenance: base_metadata.provenance.clone(),
             }
         });
         self.report(job, report)

@@ -29,6 +29,7 @@ fn build(driver: &mut Driver, spec: &SessionSpec) {
     meet(
         driver,
         Need::Build(CopySpec {
+            tag: 0,
             session,
             copy: CopyId::default(),
             spec,

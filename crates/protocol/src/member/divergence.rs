@@ -3,13 +3,18 @@
 //! Either of them may be wrong. So the author's state goes to no other host until the member has got past that entry,
 //! by replay from a base or with the state of a third member. If no replay agrees with the author, no second disk can
 //! rebuild the session, and it stops with every state kept. Neither a restart nor silence settles anything.
+//!
+//! A third member that agrees with the author may have the same damage, if one seeded the other. So an objection is open
+//! until [witnesses](Witnesses) outvote it. Meanwhile its member takes no state, and if it votes, nothing is emitted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::witnesses::Witnesses;
 use crate::timing::LOST_AFTER;
-use crate::{HostId, Position, Term, Time};
+use crate::wire::{Replay, ReplayObjection, Report};
+use crate::{HostId, Position, Provenance, Term, Time};
 
 const SOURCES_REMEMBERED: usize = 64;
 
@@ -21,6 +26,13 @@ pub(crate) struct Divergences {
     heard: BTreeMap<HostId, Heard>,
     #[serde(skip)]
     sources: BTreeMap<Term, HostId>,
+    /// Of the first copy that failed on each of `own` since the host started.
+    #[serde(skip)]
+    provenances: BTreeMap<Position, Provenance>,
+    #[serde(skip)]
+    outvoted: BTreeSet<Position>,
+    #[serde(skip)]
+    pub witnesses: Witnesses,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +41,11 @@ struct Heard {
     /// `None` after a restart, until its host next reports.
     #[serde(skip)]
     at: Option<Time>,
+    #[serde(skip)]
+    stamp: Time,
+    /// `None` after a restart. The objection is then open, and cannot be outvoted until it is repeated.
+    #[serde(skip)]
+    open: Option<Vec<Replay>>,
 }
 
 impl Heard {
@@ -49,7 +66,8 @@ impl Divergences {
         }
     }
 
-    pub fn note(&mut self, entry: Position) {
+    pub fn note(&mut self, entry: Position, provenance: Provenance) {
+        self.provenances.entry(entry).or_insert(provenance);
         self.own.entry(entry).or_insert(self.sources.get(&entry.term).copied());
     }
 
@@ -59,26 +77,72 @@ impl Divergences {
 
     pub fn settle(&mut self, entry: Position) {
         self.own.remove(&entry);
+        self.provenances.remove(&entry);
+        self.outvoted.remove(&entry);
+    }
+
+    pub fn on_outvoted(&mut self, entry: Position) {
+        self.outvoted.extend(self.own.contains_key(&entry).then_some(entry));
     }
 
     pub fn is_settled(&self) -> bool {
         self.own.is_empty()
     }
 
-    pub fn disagrees_with(&self) -> Vec<Option<HostId>> {
-        self.own.values().copied().collect()
+    pub fn own_objection(&self, stamp: Time) -> Option<ReplayObjection> {
+        let (authors, open) = (self.own.values().copied().collect(), self.own_open().collect());
+        (!self.is_settled()).then_some(ReplayObjection { stamp, authors, open })
+    }
+
+    fn own_open(&self) -> impl Iterator<Item = Replay> {
+        let open = self.entries().filter(|entry| !self.outvoted.contains(entry));
+        open.map(|at| Replay { at, provenance: self.provenances.get(&at).cloned().unwrap_or_default() })
+            .filter(|failed| !self.witnesses.outvote(failed))
+    }
+
+    /// By the host that objects. `me` is this one.
+    pub fn open_objections(&self, me: HostId) -> impl Iterator<Item = (HostId, ReplayObjection)> {
+        let stands = |open: &Vec<Replay>| !open.iter().all(|failed| self.witnesses.outvote(failed));
+        let heard = self.heard.iter().filter(move |(_, it)| it.open.as_ref().is_none_or(stands));
+        let heard = heard.map(|(&host, it)| {
+            let Heard { stamp, authors, open, .. } = it.clone();
+            (host, ReplayObjection { stamp, authors, open: open.unwrap_or_default() })
+        });
+        heard.chain(self.own_objection(Time::ZERO).filter(|it| !it.open.is_empty()).map(|it| (me, it)))
+    }
+
+    /// For hosts whose states are gone for good.
+    pub fn close_objections(&mut self, is_gone: impl Fn(HostId) -> bool) {
+        self.heard
+            .iter_mut()
+            .filter(|(host, _)| is_gone(**host))
+            .for_each(|(_, it)| it.open = Some(Vec::new()));
     }
 
     /// Returns whether that is news.
-    pub fn hear(&mut self, now: Time, objector: HostId, authors: Vec<Option<HostId>>) -> bool {
+    pub fn hear(&mut self, now: Time, objector: HostId, objection: ReplayObjection) -> bool {
+        let ReplayObjection { stamp, authors, open } = objection;
         let is_news = self.heard.get(&objector).is_none_or(|it| it.authors != authors);
-        self.heard.insert(objector, Heard { authors, at: Some(now) });
+        self.heard.insert(objector, Heard { authors, at: Some(now), stamp, open: Some(open) });
         is_news
     }
 
-    /// A host withdraws its objection by reporting without it.
-    pub fn on_report(&mut self, now: Time, from: HostId) {
+    /// The same for one that the source passes on as open, although it may have restarted and lost the replays.
+    pub fn hear_of(&mut self, now: Time, objector: HostId, objection: ReplayObjection) -> bool {
+        let is_news = self.hear(now, objector, objection);
+        self.heard.entry(objector).and_modify(|it| drop(it.open.take_if(|open| open.is_empty())));
+        is_news
+    }
+
+    /// A host withdraws its objection by reporting without it. One message may be lost, so that takes time, but clients
+    /// need not wait for it once the host's copy has reached the log's end.
+    pub fn on_report(&mut self, now: Time, from: HostId, report: &Report) {
         self.heard.retain(|&host, it| host != from || now.since(*it.at.get_or_insert(now)) <= LOST_AFTER);
+        if let Some(it) =
+            self.heard.get_mut(&from).filter(|it| report.stamp > it.stamp && report.lag.is_some())
+        {
+            it.open = Some(Vec::new());
+        }
     }
 
     /// Drops each objection that is no longer repeated, if a host other than the author has got past the entry. Its host
@@ -87,6 +151,9 @@ impl Divergences {
         let is_upheld = |&author: &Option<HostId>| hot.iter().any(|&host| allows(author, host, hot.len()));
         let before = self.heard.len();
         self.heard.retain(|_, it| it.is_recent(now) || !it.authors.iter().all(is_upheld));
+        if self.is_empty() {
+            self.witnesses = Witnesses::default();
+        }
         self.heard.len() < before
     }
 
@@ -102,7 +169,7 @@ impl Divergences {
 
     /// The same by this member's own replay alone, which the source may not have heard of yet.
     pub fn may_take_from(&self, host: HostId, copies: usize) -> bool {
-        self.own.values().all(|&author| allows(author, host, copies))
+        self.own_open().next().is_none() && self.own.values().all(|&author| allows(author, host, copies))
     }
 }
 
@@ -120,9 +187,12 @@ mod tests {
         let mut divergences = Divergences::default();
         (1..=3).for_each(|it| divergences.note_source(Term(it.into()), HostId(it)));
         let allowed = |it: &Divergences| [1, 2, 3].map(|host| it.allow_donor(HostId(host), 1));
-        divergences.note(at(2, 9));
+        divergences.note(at(2, 9), Provenance::default());
+        divergences.on_outvoted(at(2, 9));
         assert_eq!(allowed(&divergences), [true, false, true]);
-        divergences.note(at(1, 5));
+        divergences.note(at(1, 5), Provenance::default());
+        assert_eq!(allowed(&divergences), [false; 3]);
+        divergences.on_outvoted(at(1, 5));
         assert_eq!(allowed(&divergences), [false, false, true]);
         divergences.settle(at(1, 5));
         assert_eq!(allowed(&divergences), [true, false, true]);

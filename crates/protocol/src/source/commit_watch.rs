@@ -38,11 +38,12 @@ impl CommitWatch {
     }
 }
 
-/// Whether enough voters have a base, and a disk that takes writes.
+/// Whether enough voters have a base, and a disk that takes writes, and none objects.
 fn could_commit(ctx: &Context, member: &Member, tracker: &FollowerTracker) -> bool {
     let can_write = |&voter: &MemberId| match tracker.get(voter) {
         Some(follower) => follower.current(ctx.now).is_some_and(|report| !report.is_disk_stalled),
         None => !ctx.host.sync_times.is_stalled(ctx.now),
     };
     tracker.base_holders(member).into_iter().filter(can_write).count() >= SAFE_BASES
+        && !member.consensus.has_open_objection()
 }

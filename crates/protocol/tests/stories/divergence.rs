@@ -208,15 +208,92 @@ fn a_learner_that_a_wrong_source_has_seeded_does_not_outvote_the_other_voters() 
     );
 }
 
-/// Known issue R1322.
-#[test]
-#[should_panic(expected = "the only right state was replaced")]
-fn nor_does_a_voter_that_it_has_seeded() {
-    let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 3]);
-    await_divergence(&mut stage, client, &[1]);
-    stage.run(5000);
+/// Host 1 alone is right, and objects. Whatever `follows`, it keeps its state and nothing more is served.
+fn expect_host_1_to_stop_the_session(stage: &mut Stage, client: usize, follows: impl Fn(&mut Stage)) {
+    await_divergence(stage, client, &[1]);
+    stage.run(100);
+    let acknowledged = stage.processes[client].acknowledged;
+    stage.send(client, "later");
+    follows(stage);
+    stage.run(20_000);
+    let bases = &stage.hosts[1].disk.bases;
     assert!(
-        !stage.hosts[1].disk.bases.values().any(|(app, _)| is_corrupt(app)),
+        !bases.is_empty() && !bases.values().any(|(app, _)| is_corrupt(app)),
         "the only right state was replaced"
     );
+    assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
+    assert!(stage.processes[client].refusal().is_some());
+}
+
+#[test]
+fn nor_does_a_voter_that_it_has_seeded() {
+    let sequels: [fn(&mut Stage); 6] = [
+        |_| {},
+        |stage| stage.restart_with(0, stage.hosts[0].disk.clone()),
+        |stage| stage.restart_with(1, stage.hosts[1].disk.clone()),
+        |stage| stage.restart_with_disks(stage.disks()),
+        |stage| {
+            stage.kill(1);
+            stage.wanted = vec![0, 3, 4];
+        },
+        |stage| {
+            stage.isolate(1);
+            stage.run(3000);
+            stage.move_to(3);
+        },
+    ];
+    for follows in sequels {
+        let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 3]);
+        expect_host_1_to_stop_the_session(&mut stage, client, follows);
+    }
+}
+
+#[test]
+fn an_operator_can_end_an_objection_by_revoking_its_host_or_emptying_its_disk() {
+    for is_revoked in [true, false] {
+        let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 3]);
+        expect_host_1_to_stop_the_session(&mut stage, client, |stage| stage.kill(1));
+        if is_revoked {
+            stage.revoke(1)
+        } else {
+            stage.restart_with(1, Default::default())
+        }
+        stage.settle(client);
+    }
+}
+
+/// Host 3 takes the place of host 0, with the state of host 2, and becomes the source.
+fn move_to_a_host_that_2_seeds(stage: &mut Stage) {
+    stage.move_to(1);
+    (stage.wanted, stage.donors) = (vec![1, 2, 3], vec![(HostId(3), vec![HostId(2)])]);
+    stage.run(5000);
+    stage.move_to(3);
+    stage.run(1000);
+}
+
+#[test]
+fn nor_does_a_wrong_follower_that_has_seeded_the_source() {
+    let (mut stage, client) = at_rest();
+    corrupt_copy(&mut stage, 2);
+    move_to_a_host_that_2_seeds(&mut stage);
+    expect_host_1_to_stop_the_session(&mut stage, client, |_| {});
+}
+
+#[test]
+fn one_wrong_copy_in_a_seeded_crew_is_mended_by_its_own_base_or_by_the_others() {
+    for wrong in [1, 2] {
+        let (mut stage, client) = at_rest();
+        move_to_a_host_that_2_seeds(&mut stage);
+        corrupt_copy(&mut stage, wrong);
+        if wrong == 2 {
+            stage.hosts[2].disk.bases.values_mut().for_each(|(app, _)| corrupt(app));
+        }
+        await_divergence(&mut stage, client, &[wrong]);
+        stage.run(100);
+        stage.send(client, "later");
+        stage.run(2000);
+        stage.move_to(wrong);
+        stage.send(client, "after the move");
+        stage.expect_exact_service(client);
+    }
 }

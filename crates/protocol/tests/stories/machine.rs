@@ -208,7 +208,7 @@ fn a_timer_that_fills_every_batch_takes_turns_with_the_inputs() {
 #[test]
 fn a_runner_has_no_instance_after_a_failed_turn_a_divergence_or_a_failed_delta_sync() {
     let has_instance = |job: fn(&mut Runner<Tally>)| {
-        let mut runner = Runner::new(SessionId::default(), CopyId::default());
+        let mut runner = Runner::new(SessionId::default(), CopyId::default(), 0);
         runner.install(0, Ok(fresh()));
         job(&mut runner);
         runner.machine().is_some()

@@ -6,7 +6,7 @@ use crate::member::bounds::LogBounds;
 use crate::member::former_logs::FormerLogs;
 use crate::member::metadata::{ReplicaMetadata, Versions};
 use crate::wire::{self, Tombstone};
-use crate::{BundleHash, HostId, Ticket, Write};
+use crate::{BundleHash, Ticket, Write};
 
 impl Consensus {
     pub fn former_logs(&self) -> &FormerLogs {
@@ -87,24 +87,6 @@ impl Consensus {
     pub fn record_divergences(&mut self, ctx: &mut Context) {
         self.in_metadata = None;
         self.write_metadata(ctx);
-    }
-
-    pub fn drop_outvoted_objections(&mut self, ctx: &mut Context, hot: &[HostId]) {
-        if self.divergences.drop_outvoted(ctx.now, &self.voting(hot)) {
-            self.record_divergences(ctx);
-        }
-    }
-
-    /// Whether no disagreement keeps this host's state from being copied. `hot` have got to the log's end.
-    pub fn allows_donor(&self, host: HostId, hot: &[HostId]) -> bool {
-        self.divergences.is_empty()
-            || (!self.voting(&[host]).is_empty()
-                && self.divergences.allow_donor(host, self.voting(hot).len()))
-    }
-
-    /// A learner has only just been given its state, perhaps by the host that is objected to. So it settles nothing.
-    fn voting(&self, hosts: &[HostId]) -> Vec<HostId> {
-        hosts.iter().copied().filter(|&host| self.crew().electors().any(|it| it.host() == host)).collect()
     }
 
     pub fn knows_closed(&self) -> bool {
