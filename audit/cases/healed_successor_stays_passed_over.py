@@ -7,7 +7,7 @@ import itertools
 
 from closed_bulk_port_hides_a_live_host import shut_bulk_ports
 from forwarder import FIRST_HOST
-from harness import Cluster, apps, case, demand, expected_to_fail, say, sky_of, sleep_until
+from harness import Cluster, apps, case, demand, say, sky_of, sleep_until
 from steady_turns_of_70_ms_are_never_hot import longest_gap
 
 SUCCESSOR, HEALS_AT_S, SETS_AT_S = 4, 24, 44
@@ -35,7 +35,6 @@ def hand_over(has_a_fault):
 
 
 @case("T1443", seconds=55)
-@expected_to_fail("after the fault had ended")
 def after_its_link_has_healed():
     hand_over(has_a_fault=True)
 

@@ -1,4 +1,4 @@
-Open. **T1443: after a passing fault of its bulk link, the only successor is passed over until the source has set.**
+Fixed. **T1443: after a passing fault of its bulk link, the only successor is passed over until the source has set.**
 
 **Promise.** P8, P11 and P13: with a capable host in range, a successor is hot before the window ends, and no client is refused.
 
@@ -8,10 +8,15 @@ Open. **T1443: after a passing fault of its bulk link, the only successor is pas
 
 **Cause** (read from the code; the source logs `PassedOver ... Unseeded`). `pass_over_unseeded_hosts` excludes the host for 120 s, and clears that only if `has_alternative_to` is false.
 Any host in range that does not vote counts as an alternative, even one that sets with the source. Only voters' windows are looked at. A move among the setting hosts forgets the exclusion, and hides the bug.
-To try: count only hosts that outlast the source, or try the host again while the advice has no successor.
+
+**Fix.** A source that sets before the exclusion would end lifts it, once every host that the advice names instead has a base, if the advice has no successor.
+It does the same if the successor sets within 10 s of the source, and the excluded host stays over 10 s longer (`retry_unseeded_if_needed`).
+Counting only hosts that outlast the source was not chosen, since the hosts of a plane can set a second apart.
+
+**Cost.** Such a host is invited again about every 6 s while its fault lasts, each time with two changes of crew.
 
 **Runs.** It failed 4 of 4, and the control passed 2 of 2. It came with H1180's fix: `662efd6b` passed 2 of 2, and handed over 9 s before the source set.
 
-Found by the tester of clients.
+Found by the tester of clients. Its tests are the story `the_only_successor_is_tried_again_after_its_fetches_have_failed`, and:
 
     audit/cases/run healed_successor_stays_passed_over

@@ -77,6 +77,7 @@ pub struct Host {
     /// The copy is stalled, and cannot be cut either.
     pub is_in_a_turn: bool,
     pub transfers_stalled: bool,
+    pub fetches_fail: bool,
     /// Where the saves end that it has made of what recoveries left out.
     pub set_aside: Vec<Position>,
     /// What a turn costs here. A restart forgets it.

@@ -63,7 +63,8 @@ impl Surroundings<'_> {
         let (now, host) = (self.stage.now, &self.stage.hosts[self.number]);
         let Some(transfer) = host.workers.transfers.iter().find(|_| !host.transfers_stalled) else { return };
         if host.in_transit.is_none() {
-            let given = self.stage.hosts[transfer.donor.0 as usize].donate(transfer);
+            let given =
+                self.stage.hosts[transfer.donor.0 as usize].donate(transfer).filter(|_| !host.fetches_fail);
             self.host().in_transit = Some((given, now + self.host().transfer));
         }
         if let Some((base, _)) = self.host().in_transit.take_if(|(_, arrives)| *arrives <= now) {
