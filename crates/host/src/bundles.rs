@@ -1,7 +1,7 @@
 //! Apps' bundles on this host's disk: finding one, having one ready for an upgrade, replacing one that has rotted, and
 //! deleting those that nothing uses.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,8 @@ use crate::dependencies::Dependencies;
 const SWEEP_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
 /// The bundles are listed this often, and one is read. After a large one, the next waits a second for each MiB.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A peer that takes longer may have a disk that hangs, so it is waited for only once the others have been asked.
+const FIRST_PIECE_WITHIN: Duration = Duration::from_secs(2);
 
 /// A damaged bundle counts as missing.
 pub(crate) fn read(bundles: &Bundles, hash: &BundleHash) -> Option<Bundle> {
@@ -37,15 +39,21 @@ pub(crate) fn load(
 fn find(
     dependencies: &Dependencies,
     hash: BundleHash,
-    peers: impl Iterator<Item = HostId>,
+    mut peers: impl Iterator<Item = HostId>,
 ) -> Result<Bundle, String> {
     if let Some(bundle) = read(&dependencies.bundles, &hash) {
         return Ok(bundle);
     }
     let mut failures = String::new();
-    for peer in peers {
-        match dependencies.transfer_manager.fetch_bundle(hash, peer) {
+    let mut slow = VecDeque::new();
+    while let Some((peer, begins_by)) = peers
+        .next()
+        .map(|peer| (peer, Some(Instant::now() + FIRST_PIECE_WITHIN)))
+        .or_else(|| slow.pop_front())
+    {
+        match dependencies.transfer_manager.fetch_bundle(hash, peer, begins_by) {
             Ok(bytes) => return Bundle::decode(bytes).map_err(|error| error.to_string()),
+            Err(statite_transfer::Error::Stalled) if begins_by.is_some() => slow.push_back((peer, None)),
             Err(error) => failures += &format!("; {peer}: {error}"),
         }
     }
@@ -77,7 +85,8 @@ impl BundleManager {
     pub fn prepare(&mut self, session: SessionId, bundle: BundleHash, peers: Vec<HostId>) {
         let dependencies = self.dependencies.clone();
         self.worker.run(move || {
-            let outcome = load(&dependencies, bundle, peers.into_iter()).map(drop);
+            let outcome = load(&dependencies, bundle, peers.into_iter())
+                .map(|program| _ = dependencies.prepared.lock().insert(session, program));
             dependencies.mailbox.input(Input::BundlePrepared { session, bundle, outcome });
         });
     }
@@ -101,6 +110,10 @@ impl BundleManager {
             return;
         }
         let (bundles, in_use, kept_for) = (self.dependencies.bundles.clone(), in_use(), self.kept_for);
+        let is_unused =
+            |_: &SessionId, program: &mut Arc<Program>| !in_use.contains(&program.bundle().hash());
+        let unused = Vec::from_iter(self.dependencies.prepared.lock().extract_if(.., is_unused));
+        self.worker.run(move || drop(unused));
         self.worker.run(move || match bundles.sweep(now, &in_use, kept_for) {
             Ok(deleted) => deleted.into_iter().map(blake3::Hash::from).for_each(|bundle| {
                 tracing::info!(%bundle, "deleted a bundle that nothing uses");

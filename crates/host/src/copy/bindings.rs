@@ -47,8 +47,11 @@ impl Bindings for HostBindings {
     }
 
     fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
+        // A source cannot hand over during a turn, so it must not wait for a disk that may hang.
+        let prepared = self.dependencies.prepared.lock().remove(&self.session);
         // Compiling it here leaves the program in the cache, and a failure on this host's record.
-        self.program(hash).map(|program| program.bundle().clone())
+        let program = prepared.filter(|it| it.bundle().hash() == hash).map_or_else(|| self.program(hash), Ok);
+        program.map(|program| program.bundle().clone())
     }
 
     fn reserve_memory(&mut self, bytes: u64, is_replaying: bool) -> bool {

@@ -15,6 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use statite_membrane::{Engine, Program};
 use statite_protocol::{
     BundleHash, Call, Input, LONGEST_REQUEST, RequestId, ServiceAnswer, SessionId, SessionSpec, Term,
 };
@@ -39,6 +40,7 @@ pub(crate) struct ServiceCallers {
     last_request: RequestId,
     budget: Arc<RequestBudget>,
     bundles: Bundles,
+    engine: Engine,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
 }
@@ -46,6 +48,7 @@ pub(crate) struct ServiceCallers {
 struct SessionCaller {
     spec: Arc<SessionSpec>,
     bundles: Bundles,
+    engine: Engine,
     /// Holds `None` if the manifest grants no service.
     service: OnceLock<Option<Arc<ServiceClient>>>,
     /// Those of the latest call.
@@ -57,10 +60,10 @@ struct SessionCaller {
 }
 
 impl ServiceCallers {
-    pub fn new(bundles: Bundles, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
+    pub fn new(bundles: Bundles, engine: Engine, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
         let (sessions, leases, last_request) = Default::default();
         let budget = RequestBudget::new(machine::open_file_limit());
-        Self { sessions, leases, last_request, budget, bundles, telemetry, mailbox }
+        Self { sessions, leases, last_request, budget, bundles, engine, telemetry, mailbox }
     }
 
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
@@ -69,6 +72,7 @@ impl ServiceCallers {
             let caller = SessionCaller {
                 spec,
                 bundles,
+                engine: self.engine,
                 service: OnceLock::new(),
                 requests: None.into(),
                 budget: self.budget.clone(),
@@ -200,7 +204,11 @@ impl SessionCaller {
         if let Some(known) = self.service.get() {
             return Ok(known.as_ref());
         }
-        let bundle = bundles::read(&self.bundles, bundle).ok_or("the app's bundle is not on this host")?;
+        // Later sources wait for this call to end, so it must not wait for a disk that may hang.
+        let running = Program::in_memory(*bundle, self.engine).map(|it| it.bundle().clone());
+        let bundle = running
+            .or_else(|| bundles::read(&self.bundles, bundle))
+            .ok_or("the app's bundle is not on this host")?;
         let address = bundle.manifest().capabilities.service.as_deref();
         let connect =
             |address| ServiceClient::new(self.spec.id(), address).restored_from(&self.spec.ancestors);
