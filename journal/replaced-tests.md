@@ -143,3 +143,4 @@ Nobody else has checked these:
 - Two set-ups in `emptied_host_in_a_majority` expect a change that is not confirmed, and the third has stations.
 - The harness and the lab run `station --init` on a directory that does not exist.
 - The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.
+- `while_every_host_fills_with_a_source` no longer needs the other sessions to grow, which the fix of H19 prevents. Its faults and its demand are the same.

@@ -6,9 +6,9 @@ The other is back at once, and asks for 70 MiB, which it would have been refused
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 
-# Hosts store a session's size with their next record of how far it has committed.
+# By then hosts have also stored a session's size with a record of how far it has committed.
 STORED_WITHIN_S = 5
 
 
@@ -69,11 +69,11 @@ def with_one_disk_emptied():
     check(is_stored=True, emptied=[1])
 
 
-def fill_every_host_before_it_loads():
-    """Returns the large session's client, once each of the others has grown on a host of its own.
+@case("H19", seconds=60, cores=3)
+def while_every_host_fills_with_a_source():
+    """Each of three others asks to grow on a host of its own, and would fit beside no other.
 
-    They cannot if a host stored the large one's size just before the cut, or hears of one growth before the next begins.
-    So their turns go on for a while after they have grown.
+    Their turns go on for a while after that, so that no host hears of one growth before the next begins.
     """
     cluster = Cluster(tables="[limits]\nmemory_mib = 256")
     _, client = cluster.serve("large", grower(100, 1))
@@ -90,20 +90,7 @@ def fill_every_host_before_it_loads():
         cluster.attempt("session", "move", session, "--to", host)
     for _, other in others:
         other.send(b"grow")
-    have_grown = wait(lambda: all(other.output_count == other.offered for _, other in others), 15)
-    if not have_grown or [cluster.show(session).get("source") for session, _ in others] != cluster.hosts:
-        return cluster.kill(*cluster.hosts)
+    wait(lambda: all(other.output_count == other.offered for _, other in others), 15)
     for path, contents in bundles.items():
         path.write_bytes(contents)
-    lacks_room = lambda: all("cannot spare 100 MiB" in cluster.log(host) for host in cluster.hosts)
-    wait_for(lambda: lacks_room() or client.is_served(1), "every host to try the large session")
-    return client
-
-
-@case("H19", seconds=60, cores=3)
-@expected_to_fail("no host has room")
-def while_every_host_fills_with_a_source():
-    """Each of three others grows on a host of its own, and fits beside no other."""
-    tries = (fill_every_host_before_it_loads() for _ in range(8))
-    client = need(next(filter(None, tries), None), "the others never had room to grow")
     demand(client.is_served(20), f"no host has room for the large session: {client}")

@@ -43,6 +43,14 @@ impl BoundsKeeper {
         Self { bounds, written: bounds, written_at: now, look_at: now + LOOK_EVERY, seen_serving: None }
     }
 
+    /// Returns whether the size should be written at once. After a power cut, others could otherwise grow into its room.
+    pub fn note_state_bytes(&mut self, bytes: u64) -> bool {
+        self.bounds.state_bytes = bytes;
+        let written = self.written.state_bytes;
+        self.written.state_bytes = written.max(bytes);
+        bytes > written
+    }
+
     /// Returns whether the bounds should be written again.
     pub fn look(&mut self, ctx: &Context, committed: Position, is_serving: bool) -> bool {
         if ctx.now < self.look_at {

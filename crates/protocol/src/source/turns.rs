@@ -57,6 +57,10 @@ impl Source {
         pipeline.on_ran(ctx.now, &mut ran);
         upgrade::notice(&ran.outcome).into_iter().for_each(|notice| ctx.notice(notice));
         let (unfinished, is_spoiled) = (ran.outcome.unfinished_turn().cloned(), ran.is_spoiled);
+        // Followers then hear of the new size ahead of the entry, and store the two together.
+        if usage.state_bytes > member.needs().state_bytes {
+            (self.directive_at, self.needs_review) = (ctx.now, true);
+        }
         member.log_turns(ctx, ran, usage);
         // The projections are not half changed, so the session moves to one that is hot and in range, or carries on
         // here once the copy has been built again.

@@ -128,3 +128,22 @@ fn a_host_that_wakes_from_a_pause_asks_before_it_says_that_the_session_is_recove
     node.poll(now, &mut actions);
     assert!(!actions.iter().any(|it| matches!(it, Action::Reply { .. })), "{actions:?}");
 }
+
+/// H19. Otherwise other sessions could grow into its room before it has loaded.
+#[test]
+fn every_disk_that_has_a_turn_knows_how_far_that_grew_the_state() {
+    let mut stage = Stage::without_clients();
+    let client = stage.join(1);
+    stage.hosts.iter_mut().for_each(|host| host.state_bytes = 1 << 20);
+    stage.send(client, "small");
+    stage.run(1000);
+    stage.hosts.iter_mut().for_each(|host| host.state_bytes = 100 << 20);
+    stage.hosts[1..].iter_mut().for_each(|host| host.copy_stalled = true);
+    stage.send(client, "grow");
+    stage.settle(client);
+    stage.restart_with_disks(stage.disks());
+    for host in &stage.hosts[..3] {
+        let sizes = host.node.as_ref().unwrap().state_sizes();
+        assert_eq!(Vec::from_iter(sizes.into_values().map(|bytes| bytes >> 20)), [100]);
+    }
+}

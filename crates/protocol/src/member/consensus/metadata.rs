@@ -55,9 +55,11 @@ impl Consensus {
         self.keeper.bounds.state_bytes
     }
 
-    /// It is stored with the next write of the bounds.
-    pub fn note_state_bytes(&mut self, bytes: u64) {
-        self.keeper.bounds.state_bytes = bytes;
+    /// A larger size is synced no later than any entry that is written afterwards.
+    pub fn note_state_bytes(&mut self, ctx: &mut Context, bytes: u64) {
+        if self.keeper.note_state_bytes(bytes) {
+            ctx.write(Write::Metadata(wire::encode(&self.metadata())));
+        }
     }
 
     pub fn has_unlogged_save(&self) -> bool {
