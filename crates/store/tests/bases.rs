@@ -254,9 +254,7 @@ fn the_pool_is_kept_within_its_limit() {
     eventually(|| others() == 2 && files(&disk, home, "scrap").len() == 2);
 }
 
-/// Known issue T9: a pool stays as large as the greatest need of the last two hours.
 #[test]
-#[should_panic(expected = "the pool still has")]
 fn the_pool_shrinks_again_after_a_peak() {
     let (disk, store) = with_pooled_files(2);
     let (preamble, memory) = state(1, 2);

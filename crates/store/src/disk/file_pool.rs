@@ -4,7 +4,8 @@
 //! reuses an old file. Hosts that share a disk can also share a pool: a departing satellite frees files just
 //! when the arriving one needs them. A file belongs to the host that renames it first.
 //!
-//! A pool has a size limit. Without one, it would stay as large as its hosts' peak use.
+//! A pool has a size limit. Without one, it would stay as large as its hosts' peak use. Below that limit, it gives up a
+//! base's file that has not been needed while many others came and went.
 
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
+use parking_lot::Mutex;
 
 use super::stream::{lock_draft, shorten};
 use super::{Disk, Draft, File, has_random_name};
@@ -37,6 +39,8 @@ const YIELD_ABOVE_ROOM: u64 = 8 << 30;
 const _: () = assert!(YIELD_ABOVE_ROOM < KEEP_ABOVE_ROOM);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_WAITING: usize = 4096;
+/// A file is freed once a newer one has been taken in its place so many times, from a pool that was not running down.
+const MOST_PASSES: u32 = 12;
 const LEAST_RANDOM: u64 = 1 << 32;
 
 /// Takes one directory's unwanted files, and supplies it with files to overwrite.
@@ -53,6 +57,16 @@ struct Pool {
     home: PathBuf,
     directory: PathBuf,
     capacity: u64,
+    passed_over: Mutex<PassedOver>,
+}
+
+/// The oldest of the files that could have been taken for the last base.
+#[derive(Default)]
+struct PassedOver {
+    path: PathBuf,
+    passes: u32,
+    /// How many such files there were.
+    among: usize,
 }
 
 /// A file in the pool. Its age and size are encoded in its name.
@@ -72,8 +86,13 @@ impl FilePool {
         for draft in disk.list(home)?.into_iter().filter(|path| has_random_name(path, Draft::EXTENSION)) {
             arrivals.try_send(draft).ok();
         }
-        let pool =
-            Arc::new(Pool { disk, home: home.to_owned(), directory, capacity: settings.file_pool_bytes });
+        let pool = Arc::new(Pool {
+            disk,
+            home: home.to_owned(),
+            directory,
+            capacity: settings.file_pool_bytes,
+            passed_over: Mutex::default(),
+        });
         let maintained = pool.clone();
         let maintenance = Chore::new("file-pool", move || Some(maintained.maintain(&arrived)));
         maintenance.wake();
@@ -106,6 +125,19 @@ impl FilePool {
         fitting.sort_by_key(|pooled| Reverse((pooled.bytes.checked_ilog2(), pooled.since)));
         fitting.iter().find_map(|pooled| self.pool.claim(pooled).ok())
     }
+
+    /// The same, and notes which file of a similar size was not needed. Segments are taken too often for that to mean anything.
+    pub(crate) fn take_for_base(&self, sizes: RangeInclusive<u64>) -> Option<(PathBuf, Box<dyn File>)> {
+        let (path, file) = self.take(sizes)?;
+        let size = file.size().unwrap_or_default().checked_ilog2();
+        let alike: Vec<_> = self.pool.list().filter(|pooled| pooled.bytes.checked_ilog2() == size).collect();
+        let oldest = alike.iter().min_by_key(|it| (it.since, &it.path)).map(|it| it.path.clone());
+        let mut last = self.pool.passed_over.lock();
+        let is_same = oldest.as_ref() == Some(&last.path);
+        let passes = if is_same { last.passes + u32::from(alike.len() >= last.among) } else { 0 };
+        *last = PassedOver { path: oldest.unwrap_or_default(), passes, among: alike.len() };
+        Some((path, file))
+    }
 }
 
 impl Pool {
@@ -121,9 +153,14 @@ impl Pool {
         let all: Vec<_> = self.list().collect();
         let is_full =
             room < KEEP_ABOVE_ROOM || all.iter().map(|pooled| pooled.bytes).sum::<u64>() > self.capacity;
-        let oldest = all.into_iter().min_by_key(|pooled| pooled.since);
-        let should_delete =
-            |pooled: &&PooledFile| is_full || pooled.since.elapsed().is_ok_and(|age| age > KEEP_FOR);
+        let is_surplus = |pooled: &PooledFile| {
+            let passed_over = self.passed_over.lock();
+            passed_over.passes >= MOST_PASSES && passed_over.path == pooled.path
+        };
+        let oldest = all.into_iter().min_by_key(|pooled| (!is_surplus(pooled), pooled.since));
+        let should_delete = |pooled: &&PooledFile| {
+            is_full || is_surplus(pooled) || pooled.since.elapsed().is_ok_and(|age| age > KEEP_FOR)
+        };
         let freed = oldest.as_ref().filter(should_delete).is_some_and(|pooled| self.free(pooled, room));
         let pause = if oldest.is_some() { CHECK_EVERY } else { IDLE_INTERVAL };
         Instant::now() + if freed { Duration::ZERO } else { pause }
