@@ -321,7 +321,7 @@ fn swap(
         // Lower goes first. No two voters may share a host, so its own former self leads.
         let priority = |(voter, follower): (MemberId, &Follower)| match () {
             () if voter.host() == learner.host() => Some((0, voter)),
-            () if member.consensus.has_open_objection() => None,
+            () if member.consensus.has_open_objection(now) => None,
             () if seeded.has_base() && tracker.is_contested(now, &member.consensus) => None,
             () if bases_without(voter) < SAFE_BASES || !others_answer(voter) => None,
             () if follower.is_lost(now) => Some((1, voter)),

@@ -297,3 +297,20 @@ fn one_wrong_copy_in_a_seeded_crew_is_mended_by_its_own_base_or_by_the_others() 
         stage.expect_exact_service(client);
     }
 }
+
+/// Known issue R1322: outputs wait only half a second for the objector's replay from its base.
+#[test]
+#[should_panic(expected = "the wrong copy served during the second replay")]
+fn nothing_is_served_while_the_right_member_replays_a_long_log() {
+    let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 3]);
+    await_divergence(&mut stage, client, &[1]);
+    stage.hosts[1].copy_stalled = true;
+    stage.run(100);
+    stage.send(client, "meanwhile");
+    stage.run(3000);
+    let was_served = stage.processes[client].is_saved();
+    stage.hosts[1].copy_stalled = false;
+    stage.run(200);
+    expect_host_1_to_stop_the_session(&mut stage, client, |_| {});
+    assert!(!was_served, "the wrong copy served during the second replay");
+}

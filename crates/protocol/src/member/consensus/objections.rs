@@ -3,7 +3,7 @@
 use super::Consensus;
 use crate::context::Context;
 use crate::wire::{MemberMessage, Replay, ReplayObjection};
-use crate::{HostId, MemberId};
+use crate::{HostId, MemberId, Time};
 
 impl Consensus {
     pub fn on_objection(&mut self, ctx: &mut Context, from: MemberId, mut objection: ReplayObjection) {
@@ -25,15 +25,21 @@ impl Consensus {
     }
 
     /// Whether a voter disagrees with an entry, and has not been outvoted.
-    pub fn has_open_objection(&self) -> bool {
-        self.divergences.open_objections(self.me.host()).any(|(host, _)| self.votes(host))
+    pub fn has_open_objection(&self, now: Time) -> bool {
+        self.divergences.open_objections(now, self.me.host()).any(|(host, _)| self.votes(host))
+    }
+
+    pub fn is_stopped_by_objection(&self, now: Time) -> bool {
+        self.divergences
+            .open_objections(now, self.me.host())
+            .any(|(host, it)| self.votes(host) && !it.is_tentative)
     }
 
     /// For a leader. The members' answers may outvote an objection, and whichever leads next must know of it.
     pub fn pass_on_open_objections(&mut self, ctx: &mut Context, own: Option<Replay>) {
         own.into_iter().for_each(|it| self.divergences.witnesses.note(ctx.host.id, it));
         self.divergences.close_objections(|host| ctx.host.revoked.contains(&host));
-        for (objector, objection) in self.divergences.open_objections(self.me.host()) {
+        for (objector, objection) in self.divergences.open_objections(ctx.now, self.me.host()) {
             for member in self.crew().members().filter(|&it| it != self.me && it.host() != objector) {
                 ctx.tell(self.me, member, MemberMessage::OpenObjection(objector, objection.clone()));
             }
@@ -42,7 +48,7 @@ impl Consensus {
 
     /// A follower leaves the open ones to its source, which repeats them.
     pub fn drop_outvoted_objections(&mut self, ctx: &mut Context, hot: &[HostId]) {
-        let may_drop = !(self.is_leader() && self.has_open_objection());
+        let may_drop = !(self.is_leader() && self.has_open_objection(ctx.now));
         if may_drop && self.divergences.drop_outvoted(ctx.now, &self.voting(hot)) {
             self.record_divergences(ctx);
         }
