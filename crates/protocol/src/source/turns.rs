@@ -58,7 +58,7 @@ impl Source {
         upgrade::notice(&ran.outcome).into_iter().for_each(|notice| ctx.notice(notice));
         let (unfinished, is_spoiled) = (ran.outcome.unfinished_turn().cloned(), ran.is_spoiled);
         // Followers then hear of the new size ahead of the entry, and store the two together.
-        if usage.state_bytes > member.needs().state_bytes {
+        if (1..usage.state_bytes).contains(&member.needs().state_bytes) {
             (self.directive_at, self.needs_review) = (ctx.now, true);
         }
         member.log_turns(ctx, ran, usage);
