@@ -132,3 +132,4 @@ Testers who wrote none of the changes read them up to `7e1004b6`, and named the 
 - **The recovery model is gone** (`d9ac771d`). The model `objections` has taken up four of its rules.
 - **O2 after an upgrade** has no test: a save that an earlier release gave without stations, from a host that is now silent.
 - The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.
+- `while_every_host_fills_with_a_source` no longer needs the other sessions to grow, which the fix of H19 prevents. Its faults and its demand are the same.
