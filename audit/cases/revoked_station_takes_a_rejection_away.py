@@ -6,7 +6,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 
 
 def restore(is_revoked):
@@ -55,7 +55,6 @@ def restore(is_revoked):
 
 
 @case("O1415", seconds=50)
-@expected_to_fail("and then called again")
 def with_no_flag():
     restore(is_revoked=True)
 

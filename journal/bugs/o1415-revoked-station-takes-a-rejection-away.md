@@ -1,4 +1,4 @@
-Open. **O1415: after `revoke station` with no flag, a restore calls a rejected effect again, and the service applies it after a later one.**
+Fixed. **O1415: after `revoke station` with no flag, a restore calls a rejected effect again, and the service applies it after a later one.**
 
 **Promise.** A rejected effect is never called again, and a doubtful one needs `--accept-doubtful-effects` (Q61, Q98). `revoke` drops no records without `--discard-records`.
 
@@ -13,3 +13,12 @@ Open. **O1415: after `revoke station` with no flag, a restore calls a rejected e
 Found by the tester of stations and commands.
 
     audit/cases/run revoked_station_takes_a_rejection_away
+
+## Fix
+Commands now use a recovery's rule for whether a record is lost (`station/losses.rs`). If one is, the stations prove neither that no effect was rejected, nor that a session never started.
+A refill that makes up for a revoked station carries the log's last rejection.
+
+A later effect also used to wait for only one station's record of a rejection, even while both answered. It now waits for both, as for a mark.
+
+## Cost
+A save with unanswered effects needs `--accept-doubtful-effects` if its session has no log or tombstone left, and a station has been revoked since it last ran.

@@ -135,7 +135,7 @@ impl Operator {
     /// Adds what stations know of the wanted sessions to a survey, without waiting for any to be refilled.
     pub fn add_records(&mut self, survey: &mut Survey, wanted: Wanted) -> Records {
         let records = self.read_records(wanted);
-        (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted());
+        (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted(&self.cluster.file));
         if !survey.unheld().is_empty() {
             // Those sessions may have been founded since the hosts answered.
             let mut newer = BTreeMap::from_iter(self.survey_of(&survey.answering_in(None)).hosts);

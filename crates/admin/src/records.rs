@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use statite_cluster::ClusterFile;
 use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
-use statite_protocol::{End, Facts, Index, Rank, Seq, SessionId, StationRecord, Term};
+use statite_protocol::{End, Facts, Index, Rank, Seq, SessionId, SiteRecords, StationRecord, Term};
 
 use super::{Operator, OperatorError, SessionSurvey};
 
@@ -53,13 +54,25 @@ impl Records {
         self.records().any(|(id, record)| *id == session && record.mark.is_some() && record.is_whole())
     }
 
+    /// See [`SiteRecords::is_any_lost`]. The record of a silent station counts as lost.
+    pub(super) fn is_any_lost(&self, session: SessionId, file: &ClusterFile) -> bool {
+        let records = self.answers().flat_map(|(station, it)| it.records.iter().map(move |it| (station, it)));
+        let own =
+            Vec::from_iter(records.filter(|(_, it)| it.0 == session).map(|(station, it)| (station, &it.1)));
+        let site = own.iter().find_map(|(_, it)| Some(it.facts.label.as_ref()?.site));
+        let number = |station: &StationId| (Some(station.site) == site).then_some(station.number);
+        let configured = file.book.stations.union(&file.revoked.stations).filter_map(number).collect();
+        let records = own.iter().filter_map(|(station, it)| Some((number(station)?, *it))).collect();
+        SiteRecords { configured, records, ..Default::default() }.is_any_lost()
+    }
+
     fn highest_mark(&self, session: SessionId) -> Option<Rank> {
         self.records().filter(|(id, _)| *id == session).filter_map(|(_, record)| record.mark).max()
     }
 
     /// The sessions that no station has noted. Either every station of their site has known them since they were named,
     /// or one has, and was never told of their founders.
-    pub(super) fn never_noted(&self) -> BTreeSet<SessionId> {
+    pub(super) fn never_noted(&self, file: &ClusterFile) -> BTreeSet<SessionId> {
         // Nothing is shown on the word of a station that is not relied on. It has its mark from the founders' disks.
         let may_have_run = |it: &StationRecord| {
             let is_noted = it.mark.is_some_and(|mark| it.is_relied_on || mark.end.index > FOUNDING_ENTRIES);
@@ -73,7 +86,8 @@ impl Records {
             self.records().filter(|(_, it)| has_announcement(&it.facts)).map(|&(id, _)| id).collect();
         let is_unfounded = |facts: &Facts| facts.cell.is_none() && facts.crew.is_none();
         let is_proven = |id: &SessionId| {
-            self.all_at_its_site(*id, has_announcement) || self.all_at_its_site(*id, is_unfounded)
+            (self.all_at_its_site(*id, has_announcement) && !self.is_any_lost(*id, file))
+                || self.all_at_its_site(*id, is_unfounded)
         };
         announced.difference(&started).copied().filter(is_proven).collect()
     }

@@ -190,6 +190,7 @@ impl Operator {
             }
             // Any one station may be the only one that was told of the last rejection.
             let is_confirmed = records.is_closed_for_good(session)
+                && !records.is_any_lost(session, &self.cluster.file)
                 && records.all_at_its_site(session, |it| it.last_rejected.is_some());
             let rejections = PastRejections::unknown_through(facts.last_rejected.unwrap_or_default());
             all.push(Caller { session, owner: facts.owner, is_confirmed, rejections, open: None });

@@ -101,6 +101,11 @@ impl Operator {
         answers.into_iter().flatten().any(|has_copied| has_copied)
     }
 
+    /// See [`StationRequest::DiscardLostRecords`]. If none of the site's stations answers, its sessions ask again.
+    pub fn discard_lost_records(&mut self, site: SiteName) {
+        self.ask_for_records(&self.stations_at(site), StationRequest::DiscardLostRecords);
+    }
+
     /// Initialises the directories of stations that are about to be listed. Returns those that have not answered in time.
     pub fn init_new_stations(&mut self, stations: &[StationId], time: Duration) -> Vec<StationId> {
         let silent = self.await_stations(stations, time);

@@ -53,7 +53,7 @@ impl Operator {
             let records =
                 self.ask_for_records(&self.stations_at(label.site), StationRequest::RefuseFirstNote(id));
             records.ensure_all_answered()?;
-            if !records.never_noted().contains(&id) {
+            if !records.never_noted(&self.cluster.file).contains(&id) {
                 return Err(NameError::Taken { name: label.name, id }.into());
             }
             self.record_end(label.site, id, End::Closed).ensure_all_answered()?;

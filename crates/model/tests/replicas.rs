@@ -55,7 +55,22 @@ fn a_grant_or_a_close_counts_only_if_no_station_has_restarted_since_it_had_it() 
     needs_rule(Bounds { old_disks: 1, silences: 2, ..rollback() }, Flaw::NoSecondPass);
 }
 
-/// With `rollback()` and an old disk in place of the empty one, the search finds R1365 after 8 million states.
+/// R1365.
+#[test]
+fn a_station_is_missed_although_no_record_lists_it() {
+    needs_rule(
+        Bounds { revocations: 1, additions: 1, old_disks: 1, ..rollback() },
+        Flaw::UnlistedStationAgrees,
+    );
+}
+
+/// O1405.
+#[test]
+fn stations_that_may_all_have_forgotten_a_close_are_not_refilled() {
+    needs_rule(Bounds { empty_disks: 2, ..close() }, Flaw::RefillInDoubt);
+    needs_rule(Bounds { empty_disks: 1, old_disks: 1, ..close() }, Flaw::RefillInDoubt);
+}
+
 #[test]
 fn a_revocation_makes_no_station_current_with_what_it_copied_before() {
     needs_rule(

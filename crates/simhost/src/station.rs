@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use statite_protocol::wire::{StartId, StationRequest};
-use statite_protocol::{SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time};
+use statite_protocol::{
+    Initialization, SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time,
+};
 
 pub type StationDisk = BTreeMap<SessionId, StationRecord>;
 
@@ -21,6 +23,8 @@ pub struct SimulatedStation<P> {
     start: StartId,
     /// What has been synced. Replace it while the station is down to give that an old or an empty disk.
     pub disk: StationDisk,
+    /// What its directory says when it starts.
+    pub initialization: Initialization,
     /// How long a sync takes, for the writes that are made from now on.
     pub sync_time: Duration,
     /// No sync ends while it is.
@@ -35,6 +39,7 @@ impl<P: Clone> SimulatedStation<P> {
             process: Some(Station::new(StartId(0), [])),
             start: StartId(0),
             disk: StationDisk::new(),
+            initialization: Initialization::Done,
             sync_time,
             is_disk_stalled: false,
             unsynced: VecDeque::new(),
@@ -45,6 +50,7 @@ impl<P: Clone> SimulatedStation<P> {
         self.kill();
         self.start.0 += 1;
         self.process = Some(Station::new(self.start, self.disk.clone()));
+        self.handle(Time::ZERO, StationInput::Initialization(self.initialization));
     }
 
     /// Ends the process. The operating system still stores all that it wrote.

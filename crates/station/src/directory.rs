@@ -16,6 +16,8 @@ const OWNER: &str = "owner";
 const UNINITIALIZED: &str = "uninitialized";
 /// This one is there from the initialisation of a new site until its first record.
 const NEW_SITE: &str = "new-site";
+/// This one is there from the station's addition until damage is found.
+const FIRST_DISK: &str = "first-disk";
 /// The extension of a file of records in which damage was found. It stays until an operator deletes it.
 pub(crate) const DAMAGED: &str = "damaged";
 
@@ -70,13 +72,17 @@ impl Directory {
         Ok(match () {
             () if has(UNINITIALIZED)? => Initialization::None,
             () if has(NEW_SITE)? => Initialization::OfNewSite,
+            () if has(FIRST_DISK)? => Initialization::FirstDisk,
             () => Initialization::Done,
         })
     }
 
     pub fn set_initialization(&self, wanted: Initialization) -> Result<(), StationError> {
-        for (name, meaning) in [(NEW_SITE, Initialization::OfNewSite), (UNINITIALIZED, Initialization::None)]
-        {
+        for (name, meaning) in [
+            (NEW_SITE, Initialization::OfNewSite),
+            (FIRST_DISK, Initialization::FirstDisk),
+            (UNINITIALIZED, Initialization::None),
+        ] {
             let path = self.path.join(name);
             if meaning == wanted {
                 File::create(&path).map_err(at(&path))?;

@@ -124,7 +124,10 @@ impl Dish {
                     }
                     StationCall::Init => {
                         self.reply(from, StationReply::Info(self.info(witness, from.process)));
-                        Some(StationInput::Initialization(Initialization::Done))
+                        // The operator's configuration may be older than the station's.
+                        let is_listed = self.cluster.file.book.stations.contains(&self.id);
+                        let word = if is_listed { Initialization::Done } else { Initialization::FirstDisk };
+                        Some(StationInput::Initialization(word))
                     }
                     StationCall::Info => {
                         self.reply(from, StationReply::Info(self.info(witness, from.process)));

@@ -40,6 +40,10 @@ pub enum Flaw {
     /// A recovery goes ahead although a station has lost its record.
     EmptyStationAgrees,
     RevokedStationAgrees,
+    /// A recovery misses only the stations that some record lists.
+    UnlistedStationAgrees,
+    /// A running crew refills stations that have all restarted, although one has lost its record.
+    RefillInDoubt,
     RefillNamesNoStart,
     NoteBeforeCatchingUp,
     /// Any one station's records make another current.

@@ -57,6 +57,7 @@ impl World {
             Step::Add => {
                 spend(&mut self.left.additions)?;
                 (self.configuration.added, self.stations[2].copied) = (ADDED, ADDED);
+                (self.stations[2].disk.is_first, self.stations[2].is_in_doubt) = (true, true);
                 self.publish();
             }
             Step::FallSilent(station) => {
@@ -81,8 +82,6 @@ impl World {
             }
             Step::Empty(station) => {
                 spend(&mut self.left.empty_disks)?;
-                // The loss of a mark shows. That of a close or a grant does not, once a crew has refilled the station.
-                self.stations[station].witnessed &= !(CLOSE | GRANT);
                 self.stations[station].unmounted = None;
                 self.restart(flaw, station, Disk::default())?;
             }
@@ -141,6 +140,11 @@ impl World {
         }
     }
 
+    fn act_in_configuration_of(&mut self, crew: usize) {
+        self.is_addition_forgotten |=
+            self.stations[2].witnessed != 0 && self.crews[crew].configuration.added == 0;
+    }
+
     fn take_effect(&mut self, evidence: u8, witnesses: u8) {
         members(witnesses).for_each(|it| self.stations[it].witnessed |= evidence & !self.shown);
         self.shown |= evidence;
@@ -155,7 +159,11 @@ impl World {
     ) -> Option<bool> {
         let founders = FOUNDERS & configuration.listed();
         let is_listed = has(FOUNDERS | self.on_disks(founders, |it| it.stations), number) || founders == 0;
-        let Station { disk, copied, .. } = &mut self.stations[number];
+        let listed = members(configuration.listed());
+        let knows_facts = flaw == Some(Flaw::RefillInDoubt)
+            || listed.clone().any(|it| self.answers(it) && !self.stations[it].is_in_doubt)
+            || (listed.clone().all(|it| self.answers(it)) && !self.has_lost_a_record(flaw, configuration));
+        let Station { disk, copied, is_in_doubt, .. } = &mut self.stations[number];
         let lacks_mark = log.generation > disk.generation && disk.mark.turns & !log.turns != 0;
         require(!disk.is_closed && disk.generation <= log.generation && !lacks_mark)?;
         let is_current = configuration.merged(disk.configuration).listed() & !*copied == 0;
@@ -164,11 +172,12 @@ impl World {
         }
         (disk.mark, disk.generation) = (disk.mark.max(log), log.generation);
         let takes_refill = !disk.is_uninitialized || flaw == Some(Flaw::RefillWithoutInit);
-        if disk.stations != 0 || (takes_refill && is_listed) {
-            disk.revoked |= disk.stations & configuration.revoked;
+        if knows_facts && (disk.stations != 0 || (takes_refill && is_listed)) {
+            *is_in_doubt = false;
+            disk.revoked |= configuration.revoked;
             disk.stations = (disk.stations | configuration.listed()) & !configuration.revoked;
         }
-        Some(disk.stations != 0)
+        Some(disk.stations != 0 && !*is_in_doubt)
     }
 
     /// `Stations::count_notes`.
@@ -184,6 +193,7 @@ impl World {
             }
         }
         require(witnesses & asked != 0)?;
+        self.act_in_configuration_of(crew);
         let turns = self.crews[crew].log.turns;
         let lost = self.shown & !(CLOSE | GRANT | turns);
         self.undone = lost | if turns & !self.shown != 0 { self.shown & CLOSE } else { 0 };
@@ -206,21 +216,30 @@ impl World {
         require(self.crews[crew].phase == Phase::Recovering)?;
         let listed = self.crews[crew].configuration.listed();
         require(listed & !self.granted == 0 && members(listed).all(|it| self.answers(it)))?;
-        let whole =
-            members(listed).filter(|&it| self.stations[it].disk.stations != 0).map(|it| 1 << it).sum::<u8>();
-        let lost = self.on_disks(listed, |it| it.stations)
-            & !whole
-            & !self.on_disks(listed, |it| it.revoked & !it.stations);
+        require(!self.has_lost_a_record(flaw, self.crews[crew].configuration))?;
+        (self.crews[crew].phase, self.crews[crew].log.generation, self.granted) =
+            (Phase::Serving, RECOVERY, 0);
+        members(listed).for_each(|it| self.stations[it].is_in_doubt = false);
+        self.act_in_configuration_of(crew);
+        self.take_effect(GRANT, listed);
+        Some(())
+    }
+
+    /// `SiteRecords::is_any_lost`.
+    fn has_lost_a_record(&self, flaw: Option<Flaw>, configuration: Configuration) -> bool {
+        let listed = configuration.listed();
+        let those = |are: fn(Disk) -> bool| {
+            members(listed).filter(|&it| are(self.stations[it].disk)).map(|it| 1 << it).sum::<u8>()
+        };
+        let (whole, in_records) = (those(|it| it.stations != 0), self.on_disks(listed, |it| it.stations));
+        let needed = in_records | ((FOUNDERS | configuration.added) & !those(|it| it.is_first));
         let ignored = match flaw {
             Some(Flaw::EmptyStationAgrees) => listed,
             Some(Flaw::RevokedStationAgrees) => !listed,
+            Some(Flaw::UnlistedStationAgrees) => !in_records,
             _ => 0,
         };
-        require(whole != 0 && lost & !ignored == 0)?;
-        (self.crews[crew].phase, self.crews[crew].log.generation, self.granted) =
-            (Phase::Serving, RECOVERY, 0);
-        self.take_effect(GRANT, listed);
-        Some(())
+        whole == 0 || needed & !whole & !self.on_disks(listed, |it| it.revoked & !it.stations) & !ignored != 0
     }
 
     /// `Station::on_catch_up` and `StationRecord::merge`.
@@ -241,6 +260,11 @@ impl World {
         disk.is_closed |= other.disk.is_closed;
         disk.configuration = disk.configuration.merged(other.disk.configuration);
         *copied |= if flaw == Some(Flaw::CatchUpFromAnyone) { FOUNDERS | ADDED } else { other.copied };
+        let configuration = disk.configuration;
+        if configuration.listed() == 1 << station | 1 << from && !self.has_lost_a_record(flaw, configuration)
+        {
+            self.stations[station].is_in_doubt = false;
+        }
         Some(())
     }
 
@@ -264,9 +288,8 @@ impl World {
 
     fn restart(&mut self, flaw: Option<Flaw>, station: usize, disk: Disk) -> Option<()> {
         require(has(self.configuration.listed(), station))?;
-        let knew = self.founders_knowledge_of_the_addition();
         (self.stations[station].disk, self.stations[station].copied) = (disk, 1 << station);
-        self.is_addition_forgotten |= self.founders_knowledge_of_the_addition() < knew;
+        self.stations[station].is_in_doubt = true;
         self.late_refill.take_if(|&mut (to, _)| to == station && flaw != Some(Flaw::RefillNamesNoStart));
         if flaw != Some(Flaw::NoSecondPass) {
             self.closed_at.iter_mut().chain([&mut self.granted]).for_each(|it| *it &= !(1 << station));

@@ -57,6 +57,7 @@ pub struct Disk {
     pub stations: u8,
     pub revoked: u8,
     pub is_uninitialized: bool,
+    pub is_first: bool,
     pub configuration: Configuration,
 }
 
@@ -72,6 +73,8 @@ pub struct Station {
     pub backup: Option<Disk>,
     pub unmounted: Option<Disk>,
     pub is_silent: bool,
+    /// As in `StationReport`.
+    pub is_in_doubt: bool,
     /// The stations that it has copied since it started, and itself.
     pub copied: u8,
     /// The evidence that it had to hold when that took effect, less what the fault model lets it have lost.
@@ -92,7 +95,7 @@ pub struct World {
     /// The evidence that has taken effect, and that which a later showing has contradicted.
     pub(super) shown: u8,
     pub(super) undone: u8,
-    /// The last founder that knew of the added station has lost that with its disk.
+    /// The added station has had evidence, and a crew has since acted on the word of stations that did not know of it.
     pub(super) is_addition_forgotten: bool,
     pub(super) left: Bounds,
 }
@@ -110,14 +113,6 @@ impl World {
     pub(super) fn is_excluded(&self) -> bool {
         let witnessed = self.stations.iter().fold(0, |all, it| all | it.witnessed);
         self.undone & witnessed == 0 || self.shown & GRANT & !witnessed != 0 || self.is_addition_forgotten
-    }
-
-    /// Whether any has it in its configuration, and whether any has it in its record.
-    pub(super) fn founders_knowledge_of_the_addition(&self) -> [u8; 2] {
-        [
-            self.on_disks(FOUNDERS & self.configuration.listed(), |it| it.configuration.added),
-            self.on_disks(FOUNDERS & self.configuration.listed(), |it| it.stations & ADDED),
-        ]
     }
 
     /// The union of some set on these stations' disks.

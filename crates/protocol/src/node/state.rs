@@ -21,6 +21,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         _ if !ledger.dispute.is_empty() => State::Disputed(ledger.dispute.clone()),
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_stations) => state,
+        _ if source.is_some_and(Source::has_lost_its_records) => State::Unmarked { has_stations: true },
         (Closure::Closing, _) if ledger.awaits_save() && !unconfirmed => State::Unsaved,
         (Closure::Closing, _) => {
             let owed = member

@@ -40,7 +40,7 @@ impl Source {
     pub(super) fn report_facts(&mut self, ctx: &mut Context, member: &Member, tick: bool) {
         let (Some(pipeline), Some(committed)) = (&self.pipeline, member.ledger()) else { return };
         let (life_cycle, crew) = (&pipeline.life_cycle, member.consensus.crew());
-        let is_awaited = life_cycle.awaits_record(committed);
+        let is_awaited = life_cycle.awaits_record(committed) || self.stations.awaits_rejection();
         if !(tick || is_awaited) || self.stations.records().next().is_none() {
             return;
         }

@@ -15,6 +15,8 @@ use crate::{
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(10);
 const STILL_LOADING: &str = "the source is still loading the session's state; try again";
+const MAY_HAVE_ENDED: &str = "its stations may have lost the record of a forced close or a restore, so resuming needs \
+                              that risk to be accepted";
 
 impl Source {
     pub fn request_move(&mut self, now: Time, to: Option<HostId>) {
@@ -53,6 +55,9 @@ impl Source {
 
     /// Accepting a loss after the confirmation lets hosts delete what the recovery left out.
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
+        if self.has_lost_its_records() {
+            return resume.accept_loss.then(|| self.stations.vouch()).ok_or_else(|| MAY_HAVE_ENDED.into());
+        }
         let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
         let accepts_loss = resume.accept_loss && pipeline.life_cycle.is_confirmed();
         pipeline.life_cycle.resume(resume)?;
@@ -160,6 +165,11 @@ impl Source {
         self.life_cycle()?.confirmation.as_ref()?.awaits_stations()
     }
 
+    /// See [`Stations::need_an_operator`](super::Stations::need_an_operator).
+    pub fn has_lost_its_records(&self) -> bool {
+        self.life_cycle().is_some_and(LifeCycle::is_confirmed) && self.stations.need_an_operator()
+    }
+
     /// The stations, if none of them answers.
     pub fn silent_stations(&self, now: Time) -> Option<Vec<StationId>> {
         self.stations.all_silent(now)
@@ -177,6 +187,9 @@ impl Source {
     }
 
     pub fn seed_mark(&mut self) -> Result<(), String> {
+        if self.has_lost_its_records() {
+            self.stations.vouch();
+        }
         let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
         pipeline.life_cycle.confirmation.as_mut().map_or(Ok(()), Confirmation::seed_mark)
     }

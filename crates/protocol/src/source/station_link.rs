@@ -15,6 +15,11 @@ pub(super) struct StationLink {
     pub record: Option<StationRecord>,
     pub start: StartId,
     pub refuses_refills: bool,
+    pub is_on_first_disk: bool,
+    /// See [`StationReport::is_in_doubt`].
+    pub is_in_doubt: bool,
+    /// The start in which an operator has said to carry on with its record all the same.
+    pub vouched_in: Option<StartId>,
     /// The last [`HostRequest::Check`] that it has answered.
     pub check: Option<u64>,
     /// The highest mark in any answer. The last may be from another process with its credential, which knows less.
@@ -24,12 +29,13 @@ pub(super) struct StationLink {
     /// How far it has noted this source's generation.
     pub noted: Option<Rank>,
     pub noted_effects: Seq,
+    pub noted_rejection: Seq,
     /// Nothing waits for it until it notes again.
     pub is_late: bool,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
     pub answered_at: Option<Time>,
-    /// Since when its answers have shown a record that is not [whole](StationRecord::is_whole).
+    /// Since when its answers have shown a record that is in doubt, or not [whole](StationRecord::is_whole).
     pub needs_refill_since: Option<Time>,
     /// When it was first asked since its last answer.
     unanswered_since: Option<Time>,
@@ -46,11 +52,15 @@ impl StationLink {
             record: None,
             start: StartId::default(),
             refuses_refills: false,
+            is_on_first_disk: false,
+            is_in_doubt: false,
+            vouched_in: None,
             check: None,
             highest_mark: None,
             shows_loss: false,
             noted: None,
             noted_effects: Seq(0),
+            noted_rejection: Seq(0),
             is_late: false,
             asked_at: None,
             answered_at: None,
@@ -77,10 +87,15 @@ impl StationLink {
     }
 
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
-        let StationReport { record, start, refuses_refills, check } = report;
+        let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } = report;
+        if start != self.start {
+            self.needs_refill_since = None;
+        }
+        (self.is_on_first_disk, self.is_in_doubt) = (is_on_first_disk, is_in_doubt);
         (self.start, self.refuses_refills, self.check) = (start, refuses_refills, check.or(self.check));
         self.answered_at = Some(now);
-        self.needs_refill_since = (!record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
+        self.needs_refill_since =
+            (is_in_doubt || !record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
         self.highest_mark = self.highest_mark.max(record.mark);
         (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
     }
@@ -88,6 +103,7 @@ impl StationLink {
     pub fn on_note(&mut self, record: &StationRecord) {
         self.noted = self.noted.max(record.mark);
         self.noted_effects = self.noted_effects.max(record.last_effect);
+        self.noted_rejection = self.noted_rejection.max(record.facts.last_rejected.unwrap_or_default());
         self.is_late = false;
     }
 

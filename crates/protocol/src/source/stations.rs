@@ -12,7 +12,8 @@ use crate::context::Context;
 use crate::member::{Consensus, Member};
 use crate::wire::{HostRequest, StationReport};
 use crate::{
-    Digest, End, Facts, HostId, Index, Position, Rank, Seq, SiteName, StationId, StationRecord, Term, Time,
+    Closure, Digest, End, Facts, HostId, Index, Ledger, Position, Rank, Seq, SiteName, StationId,
+    StationRecord, Term, Time,
 };
 
 /// Every station is sent a note this often, whether or not anything waits for it.
@@ -27,6 +28,7 @@ pub(super) struct Stations {
     site: SiteName,
     /// By number: those that the configuration or any record lists, unless they are revoked.
     links: BTreeMap<u32, StationLink>,
+    revoked: BTreeSet<u32>,
     /// See [`StationRecord::is_relied_on`].
     relied_on: BTreeSet<u32>,
     /// The other hosts that are in range, and so can relay.
@@ -38,8 +40,11 @@ pub(super) struct Stations {
     committed: Option<Rank>,
     /// The last effect that it has.
     committed_effects: Seq,
+    /// See [`Facts::last_rejected`]. `None` until the state is loaded.
+    last_rejected: Option<Seq>,
     ranks: Noting<Option<Rank>>,
     effects: Noting<Seq>,
+    rejections: Noting<Seq>,
     /// The last effect that was noted before another session took the state. A recovery since then gets no note of its own.
     effects_before_takeover: Seq,
     /// Some station has recorded a forced close, or another owner.
@@ -72,13 +77,16 @@ impl Stations {
         let mut stations = Self {
             site,
             links: BTreeMap::new(),
+            revoked: BTreeSet::new(),
             relied_on: founding.collect(),
             in_range: Vec::new(),
             inherited: consensus.end().index - 1,
             committed: None,
             committed_effects: Seq(0),
+            last_rejected: None,
             ranks: Noting::default(),
             effects: Noting::default(),
+            rejections: Noting::default(),
             effects_before_takeover: Seq(0),
             is_shut_out: false,
             check: None,
@@ -91,6 +99,12 @@ impl Stations {
     pub fn observe(&mut self, ctx: &Context, member: &Member) {
         self.follow_list(ctx);
         self.committed_effects = member.ledger().map_or(Seq(0), |ledger| ledger.effects.last());
+        self.last_rejected = member.ledger().map(Ledger::last_rejected);
+        self.rejections.wanted = self.last_rejected.unwrap_or_default();
+        // No turn can follow, and its clients have yet to be shown the close.
+        if member.ledger().is_some_and(|it| it.closure == Closure::Closed) {
+            self.vouch();
+        }
         let consensus = &member.consensus;
         let (crew, end) = (consensus.crew(), consensus.committed_position());
         let may_note = crew.is_confirmed() && end.index >= self.inherited && end > consensus.spec.start();
@@ -112,7 +126,8 @@ impl Stations {
     fn follow_list(&mut self, ctx: &Context) {
         let list = &ctx.host.stations;
         list.at(self.site).for_each(|number| self.add(number));
-        self.links.retain(|_, link| !list.revoked.contains(&link.id));
+        self.revoked = list.revoked_at(self.site).collect();
+        self.links.retain(|number, _| !self.revoked.contains(number));
         // Every earlier station has been revoked, so none is left to list this one.
         self.relied_on.extend(self.links.keys().next());
     }
@@ -139,7 +154,7 @@ impl Stations {
         let first = self.committed.map(|it| Rank { generation: it.generation, end: Position::GENESIS });
         // A close is shown by a commit after it, so this makes it wait for the same stations.
         let lacks_close = record.facts.end == End::Open && heard.end != End::Open;
-        if first.is_some_and(|it| record.covers(it)) && !lacks_close {
+        if first.is_some_and(|it| record.covers(it)) && !lacks_close && !link.is_in_doubt {
             link.on_note(&record);
         }
         self.is_shut_out = heard.shut_out(ctx.session);
@@ -178,7 +193,12 @@ impl Stations {
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
         self.effects.wanted = effect.min(self.committed_effects);
-        self.effects.noted.max(self.effects_before_takeover) >= effect
+        (self.effects.noted >= effect && !self.awaits_rejection()) || self.effects_before_takeover >= effect
+    }
+
+    /// Whether some station that is waited for has yet to record the last rejection.
+    pub fn awaits_rejection(&self) -> bool {
+        self.rejections.is_awaited()
     }
 
     /// All of them, if none is answering. Nothing is then shown.
@@ -243,7 +263,9 @@ impl Stations {
             }
         }
         for number in due {
-            if let Some(grant) = self.late_grant(&self.links[&number]) {
+            // A grant would end the station's doubt.
+            let link = &self.links[&number];
+            if let Some(grant) = self.late_grant(link).filter(|_| !link.is_in_doubt) {
                 self.send(ctx, number, grant);
             }
             // Without its lease, a source may lack commits that a later one has shown.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Station, StationAction};
+use super::{SiteRecords, Station, StationAction};
 use crate::wire::{self, FromStation, PeerStationMessage, StartId};
 use crate::{SessionId, Ticket};
 
@@ -17,7 +17,7 @@ pub(super) struct Site {
     own: Option<u32>,
     /// The numbers of its stations.
     pub listed: BTreeSet<u32>,
-    revoked: BTreeSet<u32>,
+    pub revoked: BTreeSet<u32>,
     /// By the other station's number. `None` once that copying has ended.
     copyings: BTreeMap<u32, Option<Copying>>,
     /// The stations whose records this one has copied since it started, from them or from one that had copied them.
@@ -135,6 +135,11 @@ impl<P: Clone> Station<P> {
             PeerStationMessage::Page { includes, from, records, next, .. } => (includes, from, records, next),
         };
         for (session, copied) in records {
+            let both = self.site.own.zip(self.records.get(&session)).into_iter().chain([(other, &copied)]);
+            let configured = &self.site.listed | &self.site.revoked;
+            if !(SiteRecords { configured, records: both.collect(), ..Default::default() }).is_any_lost() {
+                self.checked.insert(session);
+            }
             self.update(session, |record| record.merge(session, copied));
         }
         let site = &mut self.site;

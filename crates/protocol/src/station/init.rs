@@ -19,6 +19,9 @@ pub enum Initialization {
     Done,
     /// That, and its site had had no session when it started.
     OfNewSite,
+    /// The station was added on this directory, which has had no damage since. So if a record here is not whole, nothing
+    /// has been shown on its word.
+    FirstDisk,
 }
 
 /// Whether a station could serve its site alone, and if not, why.
@@ -29,7 +32,7 @@ pub enum StationReadiness {
     Uninitialized,
     /// It has yet to copy another station's records.
     CatchingUp,
-    /// Some session's source has yet to make its record whole.
+    /// Some session's source has yet to make its record whole, or to find that it is.
     Refilling,
 }
 
@@ -75,7 +78,9 @@ impl<P: Clone> Station<P> {
                 StationReadiness::Uninitialized
             }
             () if !self.site.is_current() => StationReadiness::CatchingUp,
-            () if !self.refill.live(now).all(|session| self.is_whole(session)) => StationReadiness::Refilling,
+            () if self.refill.live(now).any(|it| !self.is_whole(it) || self.is_in_doubt(it)) => {
+                StationReadiness::Refilling
+            }
             () => StationReadiness::Ready,
         }
     }
@@ -90,6 +95,10 @@ impl<P: Clone> Station<P> {
         self.records
             .get(session)
             .is_some_and(|it| it.facts.end != End::Open && it.mark.is_none() && it.facts.crew.is_none())
+    }
+
+    pub(super) fn is_in_doubt(&self, session: &SessionId) -> bool {
+        !self.discards_lost_records && !self.checked.contains(session)
     }
 
     pub(super) fn is_whole(&self, session: &SessionId) -> bool {

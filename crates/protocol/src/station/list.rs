@@ -18,4 +18,8 @@ impl StationList {
         let [first, last] = [0, u32::MAX].map(|number| StationId { site, number });
         self.listed.range(first..=last).map(|station| station.number)
     }
+
+    pub fn revoked_at(&self, site: SiteName) -> impl Iterator<Item = u32> {
+        self.revoked.iter().filter(move |station| station.site == site).map(|station| station.number)
+    }
 }

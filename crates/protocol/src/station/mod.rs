@@ -9,6 +9,7 @@ mod catch_up;
 mod facts_tests;
 mod init;
 mod list;
+mod losses;
 mod operator;
 mod record;
 mod refill;
@@ -23,6 +24,7 @@ use statite_sky::ProcessId;
 use self::catch_up::Site;
 pub use self::init::{Initialization, StationReadiness};
 pub use self::list::StationList;
+pub use self::losses::SiteRecords;
 pub use self::record::StationRecord;
 use self::refill::Refill;
 use crate::wire::{
@@ -99,6 +101,10 @@ pub struct Station<P> {
     awaited: BTreeMap<SessionId, Ticket>,
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
+    /// The sessions that are no longer [in doubt](StationReport::is_in_doubt).
+    checked: BTreeSet<SessionId>,
+    /// See [`StationRequest::DiscardLostRecords`].
+    discards_lost_records: bool,
     refill: Refill<P>,
     site: Site,
 }
@@ -118,6 +124,8 @@ impl<P: Clone> Station<P> {
             unsynced: VecDeque::new(),
             awaited: BTreeMap::new(),
             answers: Vec::new(),
+            checked: BTreeSet::new(),
+            discards_lost_records: false,
         }
     }
 
@@ -167,8 +175,13 @@ impl<P: Clone> Station<P> {
         };
         if may_act {
             // The session is older than the station, whatever the operator thought.
-            if matches!(request, HostRequest::Refill(_)) && !self.is_whole(&session) {
+            let is_refill = matches!(request, HostRequest::Refill(_));
+            if is_refill && !self.is_whole(&session) && self.initialization == Initialization::OfNewSite {
                 self.initialization = Initialization::Done;
+            }
+            // A recovery asks for grants only if no record is lost, or on an operator's word.
+            if is_refill || matches!(request, HostRequest::Grant { .. }) {
+                self.checked.insert(session);
             }
             self.update(session, |record| record.apply(session, request));
             self.refill.hear_of(now, session);
@@ -227,9 +240,14 @@ impl<P: Clone> Station<P> {
     /// It leaves once it is synced.
     fn send_record(&mut self, to: P, session: SessionId, check: Option<u64>) {
         let record = self.records.get(&session).cloned().unwrap_or_default();
-        let report =
-            StationReport { record, start: self.start, refuses_refills: !self.is_initialized(), check }
-                .into();
+        let report = Box::new(StationReport {
+            record,
+            start: self.start,
+            refuses_refills: !self.is_initialized(),
+            check,
+            is_on_first_disk: self.initialization == Initialization::FirstDisk,
+            is_in_doubt: self.is_in_doubt(&session),
+        });
         let message = FromStation::Record { session, report };
         self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));
     }

@@ -15,12 +15,16 @@ impl<P: Clone> Station<P> {
                 if !self.records.contains_key(&session) {
                     self.site.begin(session);
                 }
-                let listed = self.site.listed.clone();
+                if self.records.get(&session).is_none_or(|it| it.mark.is_none()) {
+                    self.checked.insert(session);
+                }
+                let (listed, revoked) = (self.site.listed.clone(), self.site.revoked.clone());
                 self.update(session, |record| {
                     record.facts.merge(*facts);
                     // Nothing has been shown yet, so the record is whole.
                     if record.mark.is_none() {
                         record.stations.extend(listed);
+                        record.revoked.extend(revoked);
                     }
                 });
                 self.refill.hear_of(now, session);
@@ -46,6 +50,10 @@ impl<P: Clone> Station<P> {
                     }
                 });
                 Wanted::Sessions(vec![session])
+            }
+            StationRequest::DiscardLostRecords => {
+                self.discards_lost_records = true;
+                Wanted::Sessions(Vec::new())
             }
             StationRequest::Read(wanted) => wanted,
         };

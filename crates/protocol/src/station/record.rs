@@ -24,7 +24,7 @@ pub struct StationRecord {
     /// earlier station lists it.
     pub is_relied_on: bool,
     pub facts: Facts,
-    /// The revoked stations that a refill has taken out of `stations`.
+    /// The revoked stations that were so at the announcement, or that a refill has made up for.
     pub revoked: BTreeSet<u32>,
 }
 

@@ -56,7 +56,7 @@ pub struct Refill {
     /// Recoveries no longer need what these had noted.
     pub revoked: BTreeSet<u32>,
     pub is_relied_on: bool,
-    /// What the other stations have recorded.
+    /// What the other stations have recorded, and the log's last rejection.
     pub facts: Facts,
 }
 
@@ -98,6 +98,11 @@ pub struct StationReport {
     pub refuses_refills: bool,
     /// See [`HostRequest::Check`].
     pub check: Option<u64>,
+    /// See [`Initialization::FirstDisk`](crate::Initialization::FirstDisk).
+    pub is_on_first_disk: bool,
+    /// Nothing since the station started has shown that the record has every forced close and owner. Its disk may be old,
+    /// and the only other record lost. Its notes count for nothing until it is refilled.
+    pub is_in_doubt: bool,
 }
 
 /// What a station asks and tells each host in its reach, once a second.
@@ -151,6 +156,9 @@ pub enum StationRequest {
     Read(Wanted),
     /// Unless the session has a mark, refuses the notes of its founders from now on. Answered with its record.
     RefuseFirstNote(SessionId),
+    /// An operator gives up what only lost records had. So no record is [in doubt](StationReport::is_in_doubt) until the
+    /// station restarts.
+    DiscardLostRecords,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

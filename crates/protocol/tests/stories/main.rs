@@ -24,6 +24,7 @@ mod late_reports;
 mod lease;
 mod limping;
 mod log_paths;
+mod lost_records;
 mod machine;
 mod new_disks;
 mod other_histories;

@@ -8,7 +8,7 @@ use statite_protocol::{ClientId, End, Facts, Notice, SessionId, StationRecord, T
 use crate::stage::{Disk, Fate, Stage};
 
 /// Returns the crew's disks from before the client's last inputs. The client has gone, so it cannot object.
-fn serve_and_leave(stage: &mut Stage) -> [Disk; 3] {
+pub fn serve_and_leave(stage: &mut Stage) -> [Disk; 3] {
     let old = stage.disks();
     stage.run(100);
     stage.client_away = true;
@@ -24,20 +24,20 @@ fn expect_behind(stage: &mut Stage, station: usize) {
 }
 
 #[track_caller]
-fn expect_reopening(stage: &mut Stage) {
+pub fn expect_reopening(stage: &mut Stage) {
     let began = stage.now;
     stage.await_state(|it| *it == State::Serving);
     assert!(stage.now - began < 5000, "it took {} ms", stage.now - began);
 }
 
 #[track_caller]
-fn give_word_that_disks_are_current(stage: &mut Stage) {
+pub fn give_word_that_disks_are_current(stage: &mut Stage) {
     stage.run(6000);
     assert_eq!(stage.state(), Some(State::Unmarked { has_stations: true }));
     assert_eq!(stage.seed_mark(), Response::Done);
 }
 
-fn accepting_loss() -> Resume {
+pub fn accepting_loss() -> Resume {
     Resume { accept_loss: true, ..Resume::default() }
 }
 
@@ -57,6 +57,7 @@ fn without_a_note_no_client_service_or_operator_is_shown_anything() {
     stage.expect_no_service_for(400);
     assert!(stage.applied.is_empty());
     stage.revoke_station(0);
+    stage.discard_lost_records();
     stage.expect_service();
     stage.run_until("the operator is answered", |stage| {
         stage.source().is_some_and(|source| stage.operate(source, bar.clone()) == Response::Done)
@@ -299,6 +300,7 @@ fn a_station_that_was_added_is_not_relied_on_until_an_earlier_one_lists_it_or_is
             stage.kill_station(0);
         } else {
             stage.revoke_station(0);
+            stage.discard_lost_records();
         }
         stage.expect_service();
     }
@@ -564,7 +566,8 @@ fn a_restarted_station_lets_nothing_be_shown_until_the_other_has_been_heard_or_r
         stage.run(3000);
         assert!(matches!(stage.state(), Some(State::Unnoted(_))));
         if is_revoked {
-            stage.revoke_station(1)
+            stage.revoke_station(1);
+            stage.discard_lost_records();
         } else {
             stage.start_station(1)
         }
@@ -608,22 +611,4 @@ fn a_source_without_clients_does_not_wait_for_good_for_a_dead_station() {
     stage.run(2000);
     let source = stage.source().unwrap();
     assert!(stage.status(source).unwrap().is_noted);
-}
-
-/// R1365, which is open.
-#[test]
-#[should_panic = "the rollback went unseen"]
-fn a_recovery_waits_for_a_revoked_station_that_no_record_lists() {
-    let mut stage = Stage::serving();
-    stage.kill_station(1);
-    let before_the_addition = stage.station_disks();
-    stage.add_station();
-    stage.run(3000);
-    let old = serve_and_leave(&mut stage);
-    stage.restart_with_disks(old);
-    stage.run(20);
-    stage.revoke_station(2);
-    stage.restart_stations_with(before_the_addition);
-    stage.run(6000);
-    assert_ne!(stage.state(), Some(State::Serving), "the rollback went unseen");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::Digest;
+use statite_protocol::{Digest, StationRecord};
 
 use super::draw::{Aim, Fault, FaultKind, Reach, Way};
 use crate::event::{Event, FaultEvent};
@@ -137,9 +137,12 @@ impl World {
     /// Whether a station has lost its disk, and no source has made up for that since.
     pub(crate) fn has_lost_a_record(&self, session: usize) -> bool {
         let is_current = |number: &u32| self.stations.iter().any(|it| it.number == *number);
+        let newest = self.stations.iter().map(|it| it.number).max().unwrap_or(0);
+        let makes_up =
+            |record: &StationRecord| (1..newest).all(|it| is_current(&it) || record.makes_up_for(it));
         let mut records = self.stations.iter().map(|it| it.process.written(self.sessions[session].id));
         self.faults.has_station_lost_its_disk
-            && !records.all(|it| it.is_some_and(|it| it.is_whole() && it.stations.iter().all(is_current)))
+            && !records.all(|it| it.is_some_and(|it| it.is_whole() && makes_up(it)))
     }
 
     /// Old disks of former members can start a second history only together with a station's.

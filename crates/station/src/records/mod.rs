@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use statite_protocol::{SessionId, StationRecord};
+use statite_protocol::{Initialization, SessionId, StationRecord};
 
 pub(crate) use self::file::RecordFile;
 use self::format::Frame;
@@ -45,6 +45,9 @@ pub(crate) fn open(
     }
     if directory.was_used && files.is_empty() {
         damaged.push((directory.path.join("missing"), Vec::new()));
+    }
+    if !damaged.is_empty() && directory.initialization()? == Initialization::FirstDisk {
+        directory.set_initialization(Initialization::Done)?;
     }
     for (path, bytes) in damaged {
         let kept = path.with_extension(DAMAGED);

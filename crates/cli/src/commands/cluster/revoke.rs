@@ -63,7 +63,7 @@ pub struct StationArgs {
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<ExitCode> {
     let mut change = Change::begin_with_layout_kept(out, key)?;
-    let (mut revoked, mut barred) = (Revoked::default(), None);
+    let (mut revoked, mut barred, mut discards_at) = (Revoked::default(), None, None);
     match target {
         Target::Client { session, number } => {
             let session = session.parse().or_else(|_| change.operator.find(&session).map(|it| it.id()));
@@ -85,6 +85,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
                 ensure_station_may_go(&mut change.operator, &args)?;
             }
             revoked.stations.insert(station);
+            discards_at = args.discard_records.then_some(station.site);
         }
         Target::Credential { file_or_fingerprint: it } => {
             revoked.credentials = fingerprints(&it, &change.current().trust())?
@@ -97,6 +98,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
         if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
     outcome.require_majority(&change.operator);
     change.tell_stations_if_confirmed(&mut outcome);
+    if let Some(site) = discards_at {
+        change.operator.discard_lost_records(site);
+    }
 
     let (mut json, mut text) = (outcome.json(), outcome.text());
     if let Some((session, client)) = barred {

@@ -49,13 +49,17 @@ impl Stations {
             return;
         }
         let (rank, effect) = (self.ranks.overdue(now), self.effects.overdue(now));
+        let rejection = self.rejections.overdue(now);
         for link in self.links.values_mut() {
-            link.is_late |= Some(link.noted) < rank || Some(link.noted_effects) < effect;
+            link.is_late |= Some(link.noted) < rank
+                || Some(link.noted_effects) < effect
+                || Some(link.noted_rejection) < rejection;
         }
         let is_awaited = |it: &&StationLink| self.relied_on.contains(&it.id.number) && !it.is_late;
         let awaited = self.links.values().filter(is_awaited);
         self.ranks.advance(now, awaited.clone().map(|it| it.noted));
-        self.effects.advance(now, awaited.map(|it| it.noted_effects));
+        self.effects.advance(now, awaited.clone().map(|it| it.noted_effects));
+        self.rejections.advance(now, awaited.map(|it| it.noted_rejection));
     }
 
     /// A station that refuses is not late, and no other's note can stand in for its own.

@@ -4,14 +4,30 @@ use std::collections::BTreeSet;
 
 use super::{StationLink, Stations};
 use crate::wire::Refill;
-use crate::{Facts, StationRecord};
+use crate::{Facts, SiteRecords, StationRecord};
 
 impl Stations {
-    /// Any one station may have noted alone, so the others cannot speak for it until a source has told them more.
     pub(super) fn has_lost_a_record(&self) -> bool {
-        let is_made_up_for =
-            |number| self.records().any(|(_, it)| it.is_some_and(|it| it.makes_up_for(number)));
-        !self.in_records().all(|number| self.is_whole(number) || is_made_up_for(number))
+        let links = || self.links.iter().map(|(&number, link)| (number, link));
+        let site = SiteRecords {
+            configured: self.links.keys().chain(&self.revoked).copied().collect(),
+            records: links().filter_map(|(number, it)| Some((number, it.record.as_ref()?))).collect(),
+            on_first_disks: links().filter(|(_, it)| it.is_on_first_disk).map(|(number, _)| number).collect(),
+        };
+        site.is_any_lost()
+    }
+
+    /// Whether only an operator can tell that the session has not been closed by force or taken over.
+    pub fn need_an_operator(&self) -> bool {
+        self.committed.is_some()
+            && !self.links.is_empty()
+            && self.links.values().all(|it| it.is_in_doubt && !it.refuses_refills)
+            && self.has_lost_a_record()
+    }
+
+    /// Takes that operator's word, which lasts until the stations restart.
+    pub fn vouch(&mut self) {
+        self.links.values_mut().for_each(|it| it.vouched_in = Some(it.start));
     }
 
     /// Whether another station's refill waits for an answer from this one.
@@ -33,14 +49,20 @@ impl Stations {
         self.links.keys().copied().filter(is_listed).collect()
     }
 
-    /// `None` unless the station's record lists a revoked station, or is not whole and can be made so.
+    /// `None` unless the station's record has yet to make up for a revoked station, or needs a refill and can have one.
     pub(super) fn refill_for(&self, link: &StationLink) -> Option<Refill> {
-        let (rank, listed) = (self.committed?, &link.record.as_ref()?.stations);
-        let revoked: BTreeSet<_> = listed.iter().copied().filter(|it| !self.links.contains_key(it)).collect();
-        if revoked.is_empty() && !self.knows_facts_lost_by(link) {
+        let (rank, record) = (self.committed?, link.record.as_ref()?);
+        let revoked: BTreeSet<_> =
+            self.revoked.iter().copied().filter(|&it| !record.makes_up_for(it)).collect();
+        let is_due = if link.needs_refill_since.is_some() {
+            self.knows_facts_lost_by(link)
+        } else {
+            !revoked.is_empty()
+        };
+        if !is_due {
             return None;
         }
-        let mut facts = Facts::default();
+        let mut facts = Facts { last_rejected: Some(self.last_rejected?), ..Facts::default() };
         self.records()
             .filter_map(|(_, record)| record)
             .for_each(|it| facts.merge(it.facts.for_another_station()));
@@ -56,13 +78,14 @@ impl Stations {
         })
     }
 
-    /// Forced closes, owners and saves are written at every station, so any whole record that has been read since has them.
-    /// If every station has answered and none is whole, nobody is left to ask.
+    /// Forced closes, owners and saves are written at every station, so any record that has been read since has them,
+    /// unless it is in doubt. If all are, they have them together, unless one has been lost.
     fn knows_facts_lost_by(&self, link: &StationLink) -> bool {
         let is_fresh = |other: &StationLink| other.answered_at >= link.needs_refill_since;
+        let has_them = |it: &StationLink| !it.is_in_doubt || it.vouched_in == Some(it.start);
         link.needs_refill_since.is_some()
-            && (self.links.values().all(is_fresh)
-                || self.links.values().any(|it| is_fresh(it) && self.is_whole(it.id.number)))
+            && (self.links.values().any(|it| is_fresh(it) && has_them(it))
+                || (self.links.values().all(is_fresh) && !self.has_lost_a_record()))
     }
 
     fn is_whole(&self, number: u32) -> bool {

@@ -35,6 +35,7 @@ impl Stage {
     pub fn add_station(&mut self) {
         let station = self.stations.len();
         self.stations.push(Ground::default());
+        self.stations[station].process.initialization = Initialization::FirstDisk;
         self.start_station(station);
         self.station_list.listed.insert(self.station_id(station));
         self.announce_stations();
@@ -46,6 +47,15 @@ impl Stage {
         self.station_list.listed.remove(&id);
         self.station_list.revoked.insert(id);
         self.announce_stations();
+    }
+
+    /// What `revoke station --discard-records` adds.
+    pub fn discard_lost_records(&mut self) {
+        for ground in self.stations.iter_mut().filter(|it| it.process.is_up()) {
+            ground
+                .inbox
+                .push_back(StationInput::Operator { from: 0, request: StationRequest::DiscardLostRecords });
+        }
     }
 
     /// Every station's record begins before the session is founded.
@@ -65,7 +75,8 @@ impl Stage {
     /// Cuts the power: unsynced writes are gone.
     pub fn kill_station(&mut self, station: usize) {
         let ground = &mut self.stations[station];
-        ground.process.disk = std::mem::take(ground).process.disk;
+        ground.process = std::mem::take(ground).process;
+        (ground.process.sync_time, ground.process.is_disk_stalled) = (Duration::ZERO, false);
         ground.process.cut_power();
     }
 
@@ -84,6 +95,7 @@ impl Stage {
     pub fn restart_station_with(&mut self, station: usize, disk: StationDisk) {
         self.kill_station(station);
         self.stations[station].process.disk = disk;
+        self.stations[station].process.initialization = Initialization::Done;
         self.start_station(station);
     }
 
