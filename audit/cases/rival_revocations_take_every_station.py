@@ -3,7 +3,7 @@
 import json
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, need, say
+from harness import Cluster, apps, case, changes, demand, need, say
 
 
 def revoke_both(at_once):
@@ -29,6 +29,7 @@ def revoke_both(at_once):
     statuses = [it.wait() for it in commands]
     say(statuses, cluster.log("operator"))
     cluster.attempt("cluster", "pull")
+    demand(stations.states(), f"the commands exited with {statuses}, and the site has no station left")
     stations.add(*["farm/3", "farm/4"][: 2 - len(stations.states())])
     cluster.thaw(*crew)
     visitor = cluster.client(session, 1, token=token)
@@ -37,7 +38,6 @@ def revoke_both(at_once):
 
 
 @case("O1414", seconds=45)
-@expected_to_fail("the closed session serves again")
 def at_once():
     revoke_both(at_once=True)
 

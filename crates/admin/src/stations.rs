@@ -10,12 +10,12 @@ use statite_net::{HostId, ProcessId, SiteName, StationId};
 use statite_protocol::StationReadiness;
 use statite_protocol::wire::{self, StationAnswer, StationRequest};
 
-use super::{Call, Operator, OperatorError, Reply};
+use super::{Call, Departure, Operator, OperatorError, Reply};
 
 /// A station that works answers within a round trip and a sync.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A running station has stored a change, copied the others and been refilled well within this.
-const SETTLING_TIME: Duration = Duration::from_secs(5);
+pub(super) const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// A station with another clock or another sky dials other hosts. So this many are asked beside those in range.
 const OUT_OF_RANGE_ASKED: usize = 16;
 
@@ -29,6 +29,7 @@ pub enum StationCall {
     HasCopied(u32),
     /// The station is being added, so its directory is the only one that it has had. Answered with `Info`.
     Init,
+    Departure(Departure),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +37,7 @@ pub enum StationReply {
     Info(StationInfo),
     Answer(StationAnswer),
     HasCopied(bool),
+    IsLeaving(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,14 +95,6 @@ impl Operator {
         self.info_after(stations, &StationCall::Info)
     }
 
-    /// Whether another station of its site says that it has copied this one's records.
-    pub fn is_copied(&mut self, station: StationId) -> bool {
-        let others = Vec::from_iter(self.stations_at(station.site).into_iter().filter(|&it| it != station));
-        let has_copied = |reply| if let StationReply::HasCopied(has) = reply { Some(has) } else { None };
-        let answers = self.call_stations(&others, &StationCall::HasCopied(station.number), has_copied);
-        answers.into_iter().flatten().any(|has_copied| has_copied)
-    }
-
     /// See [`StationRequest::DiscardLostRecords`]. If none of the site's stations answers, its sessions ask again.
     pub fn discard_lost_records(&mut self, site: SiteName) {
         self.ask_for_records(&self.stations_at(site), StationRequest::DiscardLostRecords);
@@ -147,7 +141,7 @@ impl Operator {
         self.call_stations(stations, call, info)
     }
 
-    fn call_stations<T>(
+    pub(super) fn call_stations<T>(
         &mut self,
         stations: &[StationId],
         call: &StationCall,

@@ -66,7 +66,7 @@ pub(crate) fn learn_issuer(
 }
 
 /// Runs until the station stops. It has a thread to itself, because a large file would delay the records' syncs. That
-/// thread also notices when an operator has deleted the damaged files, and records that the directory is initialised.
+/// thread also notices when an operator has deleted the damaged files, and records what operators have said of the station.
 pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) {
     let mut has_warned = false;
     while witness.is_running_after(LOOK_EVERY) {
@@ -77,6 +77,9 @@ pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) 
                 Ok(()) => *witness.stored_initialization.lock() = initialization,
                 Err(failure) => witness.stop(Some(failure)),
             }
+        }
+        if let Err(failure) = witness.departures.store(directory) {
+            witness.stop(Some(failure));
         }
         let newest = cluster.newest().configuration;
         if *witness.stored_configuration.lock() == newest.stamp {

@@ -83,14 +83,20 @@ impl Directory {
             (FIRST_DISK, Initialization::FirstDisk),
             (UNINITIALIZED, Initialization::None),
         ] {
-            let path = self.path.join(name);
-            if meaning == wanted {
-                File::create(&path).map_err(at(&path))?;
-            } else if path.try_exists().map_err(at(&path))? {
-                fs::remove_file(&path).map_err(at(&path))?;
-            }
+            self.set_flag(name, meaning == wanted)?;
         }
         self.sync()
+    }
+
+    /// Makes or removes an empty file, and does not sync that.
+    pub fn set_flag(&self, name: &str, is_set: bool) -> Result<(), StationError> {
+        let path = self.path.join(name);
+        if is_set {
+            File::create(&path).map_err(at(&path))?;
+        } else if path.try_exists().map_err(at(&path))? {
+            fs::remove_file(&path).map_err(at(&path))?;
+        }
+        Ok(())
     }
 
     /// In the order of their names.

@@ -129,6 +129,10 @@ impl Dish {
                         let word = if is_listed { Initialization::Done } else { Initialization::FirstDisk };
                         Some(StationInput::Initialization(word))
                     }
+                    StationCall::Departure(departure) => {
+                        self.reply(from, StationReply::IsLeaving(witness.departures.answer(departure)));
+                        None
+                    }
                     StationCall::Info => {
                         self.reply(from, StationReply::Info(self.info(witness, from.process)));
                         None

@@ -3,6 +3,7 @@
 //! One thread talks to the hosts in range (`dish`), and another syncs the disk (`syncer`). They meet in the [`Witness`].
 
 mod configuration;
+mod departures;
 mod directory;
 mod dish;
 mod error;
@@ -87,6 +88,7 @@ impl Station {
         station.spawn("station-renewal", move |witness| renewal::run(witness, &offered, &known, bind))?;
         station.witness.set_kept_damage(directory.has_kept_damage());
         station.witness.begin_with(directory.initialization()?);
+        station.witness.departures.load(&directory)?;
         let for_syncer = directory.clone();
         station.spawn("station-sync", move |witness| syncer::run(witness, &for_syncer))?;
         station.spawn("station-dish", move |witness| dish.run(witness))?;

@@ -14,6 +14,7 @@ use statite_protocol::{
     Initialization, SessionId, Station, StationAction, StationInput, StationReadiness, Ticket, Time,
 };
 
+use crate::departures::Departures;
 use crate::error::StationError;
 use crate::records::{RecordFile, Records};
 
@@ -46,6 +47,7 @@ pub struct Witness {
     pub(crate) stored_initialization: parking_lot::Mutex<Initialization>,
     /// The version that a restart would keep. Operators are told of no later one, since they count it as a copy.
     pub(crate) stored_configuration: parking_lot::Mutex<Stamp>,
+    pub(crate) departures: Departures,
 }
 
 struct State {
@@ -89,6 +91,7 @@ impl Witness {
             origin: Instant::now(),
             is_rejected: false.into(),
             stored_initialization: Initialization::Done.into(),
+            departures: Departures::default(),
         }
     }
 

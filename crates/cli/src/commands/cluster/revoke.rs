@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use miette::{IntoDiagnostic, Result, ensure};
+use miette::{IntoDiagnostic, Result, bail, ensure};
 use statite_admin::{Call, Operator, Reply};
 use statite_cluster::{Cluster, Revoked, RevokedClient};
 use statite_net::{Fingerprint, StationId, Trust};
@@ -124,20 +124,36 @@ fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<
         "{station} is its site's last station, and nothing would be served without one. Run `statite cluster \
          add-stations` first. To shut it out at once, revoke its credential"
     );
+    let patience = if args.will_never_run { Duration::ZERO } else { DIALLING_TIME };
+    let is_running = operator.await_stations(&[station], patience).is_empty();
     ensure!(
-        args.will_never_run || operator.await_stations(&[station], DIALLING_TIME).is_empty(),
+        args.will_never_run || is_running,
         "nothing was changed, because {station} does not answer, and may be running out of reach. Start it; or \
          make sure that it never starts on its disk again, and give --will-never-run. To shut it out at once, revoke its \
          credential"
     );
+    let is_survived = |it: &mut Operator| it.is_survived(station, !args.discard_records);
     ensure!(
-        args.discard_records
-            || operator.within(COPYING_TIME, |it| it.is_copied(station).then_some(())).is_some(),
-        "nothing was changed, because no other station that answers has finished copying the records of {station}. \
+        args.discard_records || operator.within(COPYING_TIME, |it| is_survived(it).then_some(())).is_some(),
+        "nothing was changed, because no other station that answers has finished copying the records of {station}, \
+         but for any that is being revoked itself. \
          Without them a closed session could serve again. Start the site's stations and repeat the command; or give \
          --discard-records if those records are gone. To shut it out at once, revoke its credential"
     );
-    Ok(())
+    let mark = if is_running { operator.mark_as_leaving(station) } else { None };
+    ensure!(
+        args.will_never_run || mark.is_some(),
+        "nothing was changed, because {station} has not stored that it is being revoked. Try again; or stop it for good, \
+         and give --will-never-run"
+    );
+    if is_survived(operator) {
+        return Ok(());
+    }
+    mark.into_iter().for_each(|mark| operator.unmark_as_leaving(station, mark));
+    bail!(
+        "nothing was changed, because the station that would be left without {station} is being revoked too, or has \
+         just fallen silent. Run `statite cluster add-stations` for one more, or try again"
+    )
 }
 
 /// A mistyped number would leave the intended host trusted, and could never be used.
