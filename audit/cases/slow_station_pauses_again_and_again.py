@@ -4,7 +4,7 @@ disk is slow, as when a disk is failing."""
 import subprocess
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say
+from harness import Cluster, apps, case, demand, say
 
 SLOW_SYNCS = """#define _GNU_SOURCE
 #include <dlfcn.h>
@@ -36,13 +36,11 @@ def serve_beside(sync_ms):
 
 
 @case("T1413", seconds=25, cores=1)
-@expected_to_fail("the session paused")
 def with_syncs_of_1300_ms():
     serve_beside(sync_ms=1300)
 
 
 @case("T1413", seconds=25, cores=1)
-@expected_to_fail("the session paused")
 def with_syncs_of_250_ms():
     serve_beside(sync_ms=250)
 

@@ -1,4 +1,4 @@
-Open. **T1413: one station's slow disk pauses a session for 0.2 s after each of its syncs, without end.**
+Fixed. **T1413: one station's slow disk pauses a session for 0.2 s after each of its syncs, without end.**
 
 **Promise.** "When one station fails, each session pauses once for 0.2 s, and then goes on with the other" (stations.md, Q29).
 
@@ -13,3 +13,9 @@ Open. **T1413: one station's slow disk pauses a session for 0.2 s after each of 
 Found by the tester of stations and commands.
 
     audit/cases/run slow_station_pauses_again_and_again
+
+## Fix
+A late station is waited for again only once it has noted a commit within 200 ms of the other, or has restarted.
+
+## Cost
+When a station that was cut off or frozen returns, the first commit after that does not wait for it. It is still sent the note.

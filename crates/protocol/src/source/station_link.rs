@@ -30,8 +30,10 @@ pub(super) struct StationLink {
     pub noted: Option<Rank>,
     pub noted_effects: Seq,
     pub noted_rejection: Seq,
-    /// Nothing waits for it until it notes again.
+    /// Nothing waits for it until it notes a commit in time, or restarts.
     pub is_late: bool,
+    /// A commit that another station has noted and this one has not, and since when.
+    pub lacks: Option<(Rank, Time)>,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
     pub answered_at: Option<Time>,
@@ -62,6 +64,7 @@ impl StationLink {
             noted_effects: Seq(0),
             noted_rejection: Seq(0),
             is_late: false,
+            lacks: None,
             asked_at: None,
             answered_at: None,
             needs_refill_since: None,
@@ -90,6 +93,7 @@ impl StationLink {
         let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } = report;
         if start != self.start {
             self.needs_refill_since = None;
+            self.is_late &= self.record.is_none();
         }
         (self.is_on_first_disk, self.is_in_doubt) = (is_on_first_disk, is_in_doubt);
         (self.start, self.refuses_refills, self.check) = (start, refuses_refills, check.or(self.check));
@@ -104,7 +108,6 @@ impl StationLink {
         self.noted = self.noted.max(record.mark);
         self.noted_effects = self.noted_effects.max(record.last_effect);
         self.noted_rejection = self.noted_rejection.max(record.facts.last_rejected.unwrap_or_default());
-        self.is_late = false;
     }
 
     /// For how long it has been unable to note.

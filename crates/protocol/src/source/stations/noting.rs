@@ -51,15 +51,23 @@ impl Stations {
         let (rank, effect) = (self.ranks.overdue(now), self.effects.overdue(now));
         let rejection = self.rejections.overdue(now);
         for link in self.links.values_mut() {
+            let made_up = link.lacks.take_if(|(lacked, _)| link.noted >= Some(*lacked));
+            if made_up.is_some_and(|(_, since)| now < since + LATE_AFTER) || link.noted > self.ranks.noted {
+                link.is_late = false;
+            }
             link.is_late |= Some(link.noted) < rank
                 || Some(link.noted_effects) < effect
                 || Some(link.noted_rejection) < rejection;
         }
+        let most = self.links.values().filter_map(|it| it.noted).max();
         let is_awaited = |it: &&StationLink| self.relied_on.contains(&it.id.number) && !it.is_late;
         let awaited = self.links.values().filter(is_awaited);
         self.ranks.advance(now, awaited.clone().map(|it| it.noted));
         self.effects.advance(now, awaited.clone().map(|it| it.noted_effects));
         self.rejections.advance(now, awaited.map(|it| it.noted_rejection));
+        for link in self.links.values_mut().filter(|it| it.noted < most) {
+            link.lacks = link.lacks.or(most.map(|rank| (rank, now)));
+        }
     }
 
     /// A station that refuses is not late, and no other's note can stand in for its own.
