@@ -7,7 +7,7 @@ import shutil
 import time
 
 from accepted_loss_repeats_an_effect import DATED, cut_the_power
-from harness import Cluster, Service, apps, case, expected_to_fail, wait_for
+from harness import Cluster, Service, apps, case, wait_for
 
 
 def go_back(times):
@@ -45,7 +45,6 @@ def go_back(times):
 
 
 @case("R1430", seconds=35)
-@expected_to_fail("after a plain power cut it is disputed")
 def twice():
     go_back(2)
 

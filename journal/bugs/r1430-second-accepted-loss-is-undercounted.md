@@ -1,4 +1,4 @@
-Open. **R1430: after two accepted losses from one backup, a plain power cut leaves the session `disputed`, and `resume` refuses.**
+Fixed. **R1430: after two accepted losses from one backup, a plain power cut leaves the session `disputed`, and `resume` refuses.**
 
 - **Promise.** docs/outside-service.md: the session logs how many noted effects were given up, and later recoveries accept that many. R1210 is claimed fixed.
 - **Trigger.** The hosts go back to the same backup twice, each time losing one effect, and each time an operator gives `--accept-loss --without-service`. A later power cut harms no disk.
@@ -9,3 +9,9 @@ Open. **R1430: after two accepted losses from one backup, a plain power cut leav
 Found by the tester of effects and apps.
 
     audit/cases/run second_accepted_loss_is_undercounted
+
+## Fix
+A note's count of effects now includes the lost ones, so the stations carry the total from one generation to the next.
+
+## Cost
+None.

@@ -52,6 +52,8 @@ pub(super) struct Confirmation {
     waiver: Option<Resume>,
     /// What the ledger is to have as its [lost effects](Note::LostEffects), if that changes.
     lost_effects: Option<u64>,
+    /// Some station's count of effects will not begin again at this confirmation, so the lost ones must stay in it.
+    keeps_lost_effects: bool,
     /// The highest mark of the stations that have yet to grant the recovery, as of the last look.
     highest_mark: Option<Rank>,
     /// The mark up to which an operator was last shown a loss.
@@ -88,6 +90,7 @@ impl Confirmation {
             dispute,
             waiver: None,
             lost_effects: None,
+            keeps_lost_effects: crew.is_confirmed(),
             highest_mark: None,
             shown_mark: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
@@ -132,6 +135,7 @@ impl Confirmation {
 
     pub fn read_marks(&mut self, stations: &Stations) {
         (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
+        self.keeps_lost_effects |= stations.is_shut_out;
         let records = stations.records().filter_map(|(_, record)| record);
         self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
         if self.highest_mark > Some(self.accepted_rank()) {
@@ -356,10 +360,16 @@ impl Confirmation {
         })
     }
 
-    /// The stations have noted `lacked` effects beyond the log. They forget those once the loss is accepted.
+    /// The stations have noted `lacked` effects beyond those that the log has or counts as lost.
     pub fn count_lost_effects(&mut self, ledger: &Ledger, lacked: u64, position: Option<ServicePosition>) {
         let lost = match position {
-            Some(position) if ledger.accounts_for(position) => 0,
+            Some(position) if ledger.accounts_for(position) => {
+                if self.keeps_lost_effects {
+                    ledger.lost_effects
+                } else {
+                    0
+                }
+            }
             _ => self.lost_effects.unwrap_or(0).max(ledger.lost_effects + lacked),
         };
         self.lost_effects = Some(lost).filter(|&lost| lost != ledger.lost_effects);

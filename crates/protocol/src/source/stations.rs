@@ -38,8 +38,10 @@ pub(super) struct Stations {
     inherited: Index,
     /// The commit as of the last poll, if it may be noted.
     committed: Option<Rank>,
-    /// The last effect that it has.
+    /// How many effects it has, with `lost_effects`. Stations are told that sum, so that it outlasts the log.
     committed_effects: Seq,
+    /// See [`Note::LostEffects`](crate::Note::LostEffects). It never falls within a generation.
+    lost_effects: u64,
     /// See [`Facts::last_rejected`]. `None` until the state is loaded.
     last_rejected: Option<Seq>,
     ranks: Noting<Option<Rank>>,
@@ -48,7 +50,7 @@ pub(super) struct Stations {
     /// The last effect that was noted before another session took the state. A recovery since then gets no note of its own.
     effects_before_takeover: Seq,
     /// Some station has recorded a forced close, or another owner.
-    is_shut_out: bool,
+    pub is_shut_out: bool,
     /// The number in the last [`HostRequest::Check`] that was sent.
     check: Option<u64>,
 }
@@ -83,6 +85,7 @@ impl Stations {
             inherited: consensus.end().index - 1,
             committed: None,
             committed_effects: Seq(0),
+            lost_effects: 0,
             last_rejected: None,
             ranks: Noting::default(),
             effects: Noting::default(),
@@ -98,7 +101,8 @@ impl Stations {
     /// Call it at the start of each poll.
     pub fn observe(&mut self, ctx: &Context, member: &Member) {
         self.follow_list(ctx);
-        self.committed_effects = member.ledger().map_or(Seq(0), |ledger| ledger.effects.last());
+        self.lost_effects = member.ledger().filter(|_| member.is_confirmed()).map_or(0, |it| it.lost_effects);
+        self.committed_effects = member.ledger().map_or(Seq(0), |it| it.effects.last()) + self.lost_effects;
         self.last_rejected = member.ledger().map(Ledger::last_rejected);
         self.rejections.wanted = self.last_rejected.unwrap_or_default();
         // No turn can follow, and its clients have yet to be shown the close.
@@ -192,6 +196,7 @@ impl Stations {
 
     /// Whether this effect may be sent once it is committed. If not, the stations are asked to note it.
     pub fn await_effect(&mut self, effect: Seq) -> bool {
+        let effect = effect + self.lost_effects;
         self.effects.wanted = effect.min(self.committed_effects);
         (self.effects.noted >= effect && !self.awaits_rejection()) || self.effects_before_takeover >= effect
     }
@@ -228,7 +233,7 @@ impl Stations {
         Some(HostRequest::Grant { generation, rank: record.mark?, accepts_loss: false })
     }
 
-    /// The last effect that any source may have sent.
+    /// How many effects may have been sent, lost ones included.
     pub fn last_effect(&self) -> Seq {
         self.records().filter_map(|(_, record)| Some(record?.last_effect)).max().unwrap_or_default()
     }

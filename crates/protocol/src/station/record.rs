@@ -15,7 +15,7 @@ pub struct StationRecord {
     pub generation: Term,
     /// The highest rank that it has noted.
     pub mark: Option<Rank>,
-    /// The last effect that a source of the mark's generation may have sent. Its key must not be used again.
+    /// The last effect that a source of the mark's generation may have sent, plus the number that earlier ones lost.
     pub last_effect: Seq,
     /// The numbers of all the site's stations that a source has known. A recovery asks them too, even if its hosts
     /// have a configuration from before they were added. Empty until the record is [whole](Self::is_whole).

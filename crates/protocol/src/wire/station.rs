@@ -23,7 +23,7 @@ pub enum HostRequest {
     /// The session has been committed this far.
     Note {
         rank: Rank,
-        /// The last effect that those entries have made.
+        /// The last effect that those entries have made, plus the number that they count as lost.
         last_effect: Seq,
         /// The numbers of the site's stations, as the source knows them. The station's own list may be older.
         known: BTreeSet<u32>,
