@@ -6,7 +6,7 @@ as every crew does within minutes.
 
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 
 PUT_BACK, SPARE = (0, 1), (3, 4)
 
@@ -56,7 +56,6 @@ def mount_again(moves_on):
 
 
 @case("R1243", seconds=40)
-@expected_to_fail("does not reopen on its newest disks")
 def after_the_stopped_crew_has_moved():
     mount_again(moves_on=True)
 

@@ -1,4 +1,4 @@
-Open. **R1243: once a stopped crew has moved on, mounting the newest disks again no longer reopens its session.**
+Fixed. **R1243: once a stopped crew has moved on, mounting the newest disks again no longer reopens its session.**
 
 **Promise.** Q15 and Q23: a refused session whose data survives reopens with every acknowledged input. protocol.md says that it waits for "the newer disks", and sessions.md and `session show` say "start its hosts on their newest disks".
 
@@ -15,3 +15,13 @@ KNOWN.md's C13 is the same wait with only one newer disk. Here they are a majori
 Found by the tester of records.
 
     audit/cases/run newest_disks_return_too_late
+
+## Fix
+A restarted host whose log outranks a running, unconfirmed crew also asks the voters of its own last crew. If most of those outrank it too, they recover their own crew, and count the stopped crew's hosts as empty disks.
+That recovery is confirmed like any other, and the stations' grants shut the stopped crew out.
+
+## Cost
+None. One newer disk of three still reopens nothing, since it is no majority.
+
+## Test
+The case, and the story `the_newest_disks_reopen_a_session_whose_stopped_crew_has_moved_on`.

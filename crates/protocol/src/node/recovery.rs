@@ -54,6 +54,10 @@ pub(super) struct Recovery {
     site: SiteName,
     stopped_at: SkyTime,
     crew: Crew,
+    /// The rank of the asker's log, once most of its own crew have been found to outrank an unconfirmed recovery.
+    passes_over: Option<Rank>,
+    /// Some crew runs unconfirmed with less than the asker's log, so the asker's own crew is asked too.
+    outranks: bool,
     pub census: Option<Census>,
     /// A generation that a station is known to have granted.
     pub shut_out_by: Term,
@@ -88,6 +92,8 @@ impl Recovery {
             census: None,
             shut_out_by: Term(0),
             crew: metadata.newest_crew.clone(),
+            passes_over: None,
+            outranks: false,
             nonce: ctx.host.random(),
             since: ctx.now,
             asking_since: ctx.now,
@@ -183,6 +189,11 @@ impl Recovery {
     /// So does a host that has deleted the session by a close which has not reached a majority.
     fn spare_if_given_up(&self, host: HostId, holding: &Holding) -> Option<MemberId> {
         match holding {
+            Holding::Replica { crew, .. } | Holding::Retired(Tombstone { crew, ending: None, .. })
+                if self.is_passed_over(crew) =>
+            {
+                Some(MemberId::new(host, self.nonce))
+            }
             Holding::Recovered { log, stored, spare, .. } if log.end > self.crew.since => {
                 self.crew.has_given_up(&stored.0, log.end).then_some(*spare)
             }
@@ -200,7 +211,40 @@ impl Recovery {
     /// A crew that was recovered from old disks has a later term, and is not where the session has gone.
     fn may_follow(&self, crew: &Crew) -> bool {
         let (own, committed) = &self.own;
-        crew.since > self.crew.since && crew.is_well_formed() && !crew.lacks_work_of(own, *committed)
+        crew.since > self.crew.since
+            && crew.is_well_formed()
+            && !crew.lacks_work_of(own, *committed)
+            && !self.is_passed_over(crew)
+    }
+
+    fn is_passed_over(&self, crew: &Crew) -> bool {
+        !crew.is_confirmed() && Some(crew.rank()) < self.passes_over
+    }
+
+    /// A crew that was recovered from old disks goes on moving while it waits for the newer ones, and would never ask
+    /// their hosts again. So if those are most of the asker's own crew, they recover that, and the stations choose.
+    fn pass_over_an_outranked_crew(&mut self, now: Time, own: HeldLog) {
+        let (crew, rank) = (&self.own.0, self.own.0.rank_at(own.end));
+        let shown = self.answers.values().filter_map(|(holding, _)| match holding {
+            Holding::Replica { leader: Some(_), crew, .. }
+            | Holding::Retired(Tombstone { crew, ending: None, .. }) => Some(crew),
+            _ => None,
+        });
+        let outranked = shown
+            .max_by_key(|it| it.since)
+            .filter(|it| !it.is_confirmed() && it.rank() < rank && !self.is_passed_over(it));
+        self.outranks = outranked.is_some();
+        let Some(outranked) = outranked else { return };
+        let has_more = |voter: MemberId| match self.answer(voter.host()) {
+            Some(Holding::Recovered { log, stored, .. }) => {
+                !log.is_incomplete && stored.0.rank_at(log.end) > outranked.rank()
+            }
+            _ => voter.host() == self.member.host() && !own.is_incomplete,
+        };
+        if crew.majority(has_more) && outranked.majority(|it| !has_more(it)) {
+            (self.passes_over, self.shut_out_by) = (Some(rank), self.shut_out_by.max(outranked.since.term));
+            self.follow(now, crew.clone());
+        }
     }
 
     fn follow(&mut self, now: Time, newer: Crew) {
@@ -219,7 +263,8 @@ impl Recovery {
         if ctx.now > self.ask_at + ANSWER_LIFE / 2 {
             self.asking_since = ctx.now;
         }
-        if own.is_some() {
+        if let Some(own) = own {
+            self.pass_over_an_outranked_crew(ctx.now, own);
             self.take_census(ctx);
         }
         if ctx.is_due(self.ask_at) {
@@ -276,7 +321,9 @@ impl Recovery {
             call: ctx.call_state(),
         };
         let me = ctx.host.id;
-        for host in self.crew.hosts().into_iter().filter(|&host| host != me) {
+        let mut hosts = BTreeSet::from_iter(self.crew.hosts());
+        hosts.extend(self.own.0.electors().map(MemberId::host).filter(|_| self.outranks));
+        for host in hosts.into_iter().filter(|&host| host != me) {
             ctx.send(host, PeerBody::RecoveryProbe(probe.clone()));
         }
     }

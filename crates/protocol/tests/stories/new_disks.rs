@@ -4,6 +4,7 @@ use statite_protocol::wire::{Response, Resume, State};
 
 use crate::former_crews::{REAL, Story, hosts, moved_on};
 use crate::stage::{Disk, Stage};
+use crate::stations::serve_and_leave;
 
 /// The founders are back on old disks. These hosts of the later crew have empty ones, and the others are down.
 fn former_crew_beside_new_disks(emptied: &[usize]) -> Story {
@@ -99,4 +100,28 @@ fn a_recovery_without_a_revoked_voter_needs_no_operator() {
     stage.expect_no_service_for(3000);
     stage.revoke(2);
     stage.expect_service();
+}
+
+/// R1243. The newest disks may not know that their last entries were committed, and the third host may have left too.
+#[test]
+fn the_newest_disks_reopen_a_session_whose_stopped_crew_has_moved_on() {
+    for wanted in [[2, 3, 4], [3, 4, 5], [2, 3, 1]] {
+        for idle in [0, 1100] {
+            let mut stage = Stage::serving();
+            stage.run(600);
+            let old = serve_and_leave(&mut stage);
+            stage.run(idle);
+            let newest = stage.disks();
+            stage.restart_with_disks(old);
+            stage.await_being_behind_the_stations();
+            stage.wanted = wanted.into();
+            stage.move_to(wanted[0]);
+            stage.run(5000);
+            (0..2).for_each(|host| stage.restart_with(host, newest[host].clone()));
+            stage.run(8000);
+            assert_eq!(stage.state(), Some(State::Serving), "it moved to {wanted:?}, after {idle} ms");
+            stage.client_away = false;
+            stage.expect_service();
+        }
+    }
 }
