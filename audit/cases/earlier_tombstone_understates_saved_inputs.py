@@ -8,7 +8,7 @@ files/earlier-tombstone.tar.xz has that release's disks and save. From the proje
 import json
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, releases, wait_for
+from harness import Cluster, apps, case, demand, machine, need, releases, wait_for
 from harness.clients import Client
 from harness.headset import Radio
 from tombstone_understates_saved_inputs import RELAY
@@ -55,7 +55,6 @@ def come_back(disks):
 
 
 @case("O1271")
-@expected_to_fail("the headset was told `closed`")
 def closed_before_the_upgrade():
     old = machine.new_directory("earlier")
     shutil.unpack_archive(ARCHIVE, old)

@@ -11,7 +11,7 @@ Fixed. **O1163: a headset that returns over 10 s after `close --save` is told `c
 **Fix.** A tombstone keeps each client's last input, in place of its last failed one. A client that has not had that acknowledged is told `discarded`, as by a live source. The stored bytes have the same form.
 It is not told the stored count, since without its repeats no host can tell that those inputs were this process's. `restore --json` gives that count.
 
-**Cost.** A tombstone has about 8 more bytes for each client that sent inputs. It lists up to 1,024 clients, where it listed 64, and with more than that all who come late are told `discarded`. Tombstones of earlier releases answer as before.
+**Cost.** A tombstone has about 8 more bytes for each client that sent inputs. It lists up to 1,024 clients, where it listed 64, and with more than that all who come late are told `discarded`.
 A closed session is still not recovered after a power cut for acknowledgements alone. That now includes those of a failed input whose client never had an output, which is told `discarded`.
 
 **Test.** The case below.

@@ -35,7 +35,11 @@ impl Undelivered {
             may_lack_some.then_some(Owed { client, last_output, last_input: account.inputs })
         });
         // Their outputs were deleted, and are no longer counted.
-        let removed = clients.removed().map(|client| Owed { client, last_output: None, last_input: Seq(0) });
+        let removed = clients.removed().map(|client| Owed {
+            client,
+            last_output: None,
+            last_input: clients.saved_through(client),
+        });
         let listed: Vec<_> = owed.chain(removed).take(MOST_LISTED + 1).collect();
         Self((listed.len() <= MOST_LISTED).then_some(listed))
     }
@@ -44,13 +48,25 @@ impl Undelivered {
         self.0.as_ref().is_some_and(|listed| listed.iter().all(|it| it.last_output == Some(Seq(0))))
     }
 
+    /// How many of the session's `total` inputs are not listed, and so could be any client's.
+    pub(crate) fn unlisted_inputs(&self, total: u64) -> u64 {
+        self.0.iter().flatten().fold(total, |left, it| left.saturating_sub(it.last_input.0))
+    }
+
     /// How the close has ended for a client that has had so many acknowledgements and outputs.
-    pub(crate) fn ending(&self, client: ClientId, acknowledged: Seq, outputs: Seq) -> Ending {
+    pub(crate) fn ending(
+        &self,
+        client: ClientId,
+        acknowledged: Seq,
+        outputs: Seq,
+        unlisted_inputs: u64,
+    ) -> Ending {
         let lacks_some = |it: &Owed| {
             it.client == client
-                && (it.last_output.is_none_or(|last| outputs < last) || acknowledged < it.last_input)
+                && (it.last_output.is_none_or(|last| outputs < last)
+                    || acknowledged < it.last_input + unlisted_inputs)
         };
         let has_all = self.0.as_ref().is_some_and(|listed| !listed.iter().any(lacks_some));
-        if has_all { Ending::Closed } else { Ending::Discarded }
+        if has_all && acknowledged >= Seq(unlisted_inputs) { Ending::Closed } else { Ending::Discarded }
     }
 }

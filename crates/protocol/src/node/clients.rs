@@ -25,7 +25,10 @@ impl Node {
         }
         let applies = |it: &&Tombstone| it.ending.is_some();
         let closed = self.tombstones.get(&session).filter(applies);
-        let ending_by = |it: &Tombstone| it.undelivered.ending(client, hello.acknowledged, hello.outputs);
+        let ending_by = |it: &Tombstone| {
+            let unlisted = it.undelivered.unlisted_inputs(it.progress.as_ref().map_or(0, |it| it.inputs));
+            it.undelivered.ending(client, hello.acknowledged, hello.outputs, unlisted)
+        };
         let recovered = self.recovered_replicas.get(&session).and_then(|it| it.metadata.tombstone.as_ref());
         let recovered = recovered.filter(applies);
         // A client that has all its outputs need not wait for a recovery.
