@@ -1,4 +1,4 @@
-Partly fixed. **R908: A restore that a power cut interrupts stops its original at that and every later recovery.**
+Fixed. **R908: A restore that a power cut interrupts stops its original at that and every later recovery.**
 
 **Promises:** Q22 (P17), Q23, Q7 (true reason), Q100.
 
@@ -22,7 +22,8 @@ A host with a copy that has not been recovered asks the copy's stations which ep
 
 Without their answer, a copy of which the host has only the founding counts as never having owned the state. That covers a restore that was cut short, wherever its site is.
 
-Still open: a copy that was founded whole, was left `restoring`, and now cannot be recovered. A host that cannot hear all of that copy's stations reports it as ahead, and the message does not name it. A fix to try: have the host read the copy's log for an owner.
+A member of a copy also stores how far its log is known to name no owner. A log that ends there counts in the same way. That covers a copy that was founded whole and left `restoring`.
+If the log goes on beyond that and the copy's stations are silent, it may have taken over, so the original waits.
 
 ## Cost
 A read from each station, at most five times a second, while the original is being recovered.

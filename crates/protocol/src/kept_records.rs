@@ -115,6 +115,7 @@ mod tests {
             bounds: Default::default(),
             former_logs: Default::default(),
             divergences: Default::default(),
+            unowned_through: Default::default(),
         };
         with(wire::encode(&metadata), end)
     }

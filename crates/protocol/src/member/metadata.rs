@@ -22,9 +22,11 @@ pub struct ReplicaMetadata {
     pub(crate) versions: Versions,
     pub(crate) bounds: LogBounds,
     pub(crate) former_logs: FormerLogs,
-    #[serde(default, skip_serializing_if = "Divergences::is_empty")]
-    #[serde(deserialize_with = "crate::wire::appended::deserialize")]
+    #[serde(default, deserialize_with = "crate::wire::appended::deserialize")]
     pub(crate) divergences: Divergences,
+    /// The session was restored, and had not been made the owner of its state by this committed entry.
+    #[serde(default, deserialize_with = "crate::wire::appended::deserialize")]
+    pub(crate) unowned_through: Position,
 }
 
 impl ReplicaMetadata {

@@ -19,7 +19,7 @@ impl Node {
         }
     }
 
-    /// A copy whose epoch cannot be found out may have any, unless this host has only its founding.
+    /// A copy whose epoch cannot be found out may have any, unless this host's log of it is known to name no owner.
     fn copy_epoch(&mut self, now: Time, session: SessionId) -> Option<u64> {
         let is_copy = |spec: &SessionSpec| spec.ancestors.iter().any(|ancestor| ancestor.session == session);
         let joined = self.replicas.values().map(|it| &it.member).filter(|it| is_copy(&it.consensus.spec));
@@ -29,7 +29,7 @@ impl Node {
         let recovered = recovered.map(|(&copy, it)| {
             let site = it.metadata.spec.site;
             it.station_facts.refresh(&mut self.host.at(now, copy), site);
-            let unknown = if it.has_only_its_founding() { 0 } else { u64::MAX };
+            let unknown = if it.ends_before_any_owner() { 0 } else { u64::MAX };
             it.station_facts.epoch(self.host.stations.at(site)).unwrap_or(unknown)
         });
         joined.flatten().chain(recovered).max()

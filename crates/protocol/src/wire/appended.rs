@@ -1,7 +1,7 @@
 //! A last field that was added to a stored type, whose earlier records then need no conversion.
 //!
-//! It is left out while it is empty, so records from before it was added are read as having an empty one. The type must
-//! therefore come last in whatever is encoded.
+//! Records from before it was added are read as having an empty one. The type must therefore come last in whatever is
+//! encoded.
 
 use serde::{Deserialize, Deserializer};
 

@@ -39,6 +39,7 @@ impl Consensus {
             versions: self.versions.clone(),
             former_logs: self.former_logs.clone(),
             divergences: self.divergences.clone(),
+            unowned_through: self.unowned_through,
             bounds: LogBounds { committed: bounds.committed.max(self.committed_position()), ..bounds },
         }
     }

@@ -28,6 +28,7 @@ fn metadata(newest_crew: Crew) -> ReplicaMetadata {
         bounds: Default::default(),
         former_logs: Default::default(),
         divergences: Default::default(),
+        unowned_through: Default::default(),
     }
 }
 
