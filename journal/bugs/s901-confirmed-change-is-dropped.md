@@ -15,12 +15,14 @@ A station passed on only the version that it had at its start or at a command's 
 Counting no restarted host until it has caught up was rejected [as before](../majorities-and-lost-disks.md): after a power cut with one dead host, nobody could count again.
 - A cluster that lists no station is no exception, so a bare majority confirms nothing there.
 - A station says whether the host that relays its answer has taken what it offers (`StationInfo::is_spreading`). Until then a bare majority treats it as silent. This race was found by reading, and no test forces it.
+- A bare majority confirms an addition of stations, or a repeated `apply`, only once each site's first station has it. A rival has heard of one of those.
 
 ## What is left
 By reading, and not reproduced:
 - Two old disks lose a change that every station missed, while all other hosts that have it are silent. Nobody who answers has seen it, so this looks exactly like a power cut with one dead host, after which commands must work.
   Only refusing every confirmation while the stations are down would prevent it, and then dead stations could never be replaced.
-- A change that adds a station can be confirmed by that station alone, if all earlier ones fall silent during the command. A rival does not wait for a station that it has never heard of.
+- After an addition that was reported as not confirmed, a revocation can be confirmed by the added station alone. A rival does not wait for a station that it has never heard of.
+- The same holds for a cluster's first stations, since a rival that knows of none waits for none.
 
 ## Cost
 With one host of three down, `apply` and `revoke` exit with 1 unless a station answers. A change of the layout and `retire` are then refused while any station is silent.

@@ -57,6 +57,17 @@ impl Operator {
         is_stored
     }
 
+    /// Those of the sites' first stations that do not show the operator's version. If there are none, it is at a station
+    /// that every rival knows of, whichever stations it has added.
+    pub fn first_stations_lacking_configuration(&mut self) -> Vec<StationId> {
+        let (mut stations, own) =
+            (Vec::from_iter(self.cluster.file.stations()), self.cluster.configuration.stamp);
+        stations.dedup_by_key(|it| it.site);
+        let mut infos = self.info_of_stations(&stations).into_iter();
+        stations.retain(|_| !matches!(infos.next(), Some(Ok(info)) if !info.stamp.may_lack(&own)));
+        stations
+    }
+
     /// Whether `hosts` may have only one host in common with another majority, so that stations must cover for its disk.
     pub fn is_bare_majority(&self, hosts: &[ProcessId]) -> bool {
         !self.quorum().overlaps_twice(hosts, &self.catching_up)

@@ -89,6 +89,7 @@ pub fn apply(
     // What rival versions have added is signed into one, so that a single file has it all.
     let known = &change.operator.cluster().configuration;
     let is_signed = !known.stamp.is_unsigned && known.is_in_one_version();
+    let may_add_stations = changes.is_empty() || !file.book.stations.is_subset(&known.file.book.stations);
     let mut outcome = match () {
         () if only_merges => {
             out.say(ONLY_MERGES);
@@ -99,6 +100,9 @@ pub fn apply(
         () => change.apply(file)?,
     };
     change.tell_stations_if_confirmed(&mut outcome);
+    if may_add_stations {
+        outcome.require_earlier_stations(&mut change.operator);
+    }
     let mut json = outcome.json();
     json["changes"] = json!(changes);
     out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));

@@ -450,6 +450,20 @@ impl Outcome {
         }));
     }
 
+    /// For a version that may have added stations. A rival of a bare majority waits only for those that it has heard of.
+    pub fn require_earlier_stations(&mut self, operator: &mut Operator) {
+        if self.is_success()
+            && operator.is_bare_majority(&self.takers)
+            && let lacking @ [_, ..] = &operator.first_stations_lacking_configuration()[..]
+        {
+            self.problems.push(format!(
+                "it is not confirmed: only a bare majority of the hosts has it, and these stations do not show it: {}. Run \
+                 the command again when they or one more host answers",
+                list(lacking)
+            ));
+        }
+    }
+
     pub fn some_takers(&self) -> &[ProcessId] {
         &self.confirmed[..self.confirmed.len().min(ASKED)]
     }
