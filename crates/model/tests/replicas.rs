@@ -55,11 +55,11 @@ fn a_grant_or_a_close_counts_only_if_no_station_has_restarted_since_it_had_it() 
     needs_rule(Bounds { old_disks: 1, silences: 2, ..rollback() }, Flaw::NoSecondPass);
 }
 
-/// R1365.
+/// R1365. It also holds without fixed victims, which takes minutes.
 #[test]
 fn a_station_is_missed_although_no_record_lists_it() {
     needs_rule(
-        Bounds { revocations: 1, additions: 1, old_disks: 1, ..rollback() },
+        Bounds { revocations: 1, additions: 1, old_disks: 1, has_fixed_victims: true, ..rollback() },
         Flaw::UnlistedStationAgrees,
     );
 }
@@ -74,9 +74,10 @@ fn stations_that_may_all_have_forgotten_a_close_are_not_refilled() {
 #[test]
 fn a_revocation_makes_no_station_current_with_what_it_copied_before() {
     needs_rule(
-        Bounds { revocations: 1, additions: 1, empty_disks: 1, ..close() },
+        Bounds { revocations: 1, additions: 1, old_disks: 1, ..close() },
         Flaw::RevocationMakesCurrent,
     );
+    holds(Bounds { revocations: 1, additions: 1, empty_disks: 1, ..close() });
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct Bounds {
     pub unmounted_disks: u8,
     pub revocations: u8,
     pub additions: u8,
+    /// Only station 0 is put back, and only station 1 falls silent. That makes a search several times smaller.
+    pub has_fixed_victims: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -60,6 +60,7 @@ impl World {
                 (self.stations[2].disk.is_first, self.stations[2].is_in_doubt) = (true, true);
                 self.publish();
             }
+            Step::FallSilent(0 | 2) | Step::BackUp(1 | 2) if self.left.has_fixed_victims => return None,
             Step::FallSilent(station) => {
                 require(self.answers(station)).and(spend(&mut self.left.silences))?;
                 self.stations[station].is_silent = true;

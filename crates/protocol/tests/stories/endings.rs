@@ -4,6 +4,7 @@ use statite_protocol::wire::*;
 use statite_protocol::*;
 
 use crate::stage::{Disk, Stage};
+use crate::stations::give_word_that_disks_are_current;
 
 const COPY: SessionId = SessionId([9; 16]);
 const DISCARDED: Reason = Reason::Ended(Ending::Discarded);
@@ -92,7 +93,7 @@ fn a_station_does_not_take_one_hosts_tombstone_of_a_forced_close_for_the_session
     stage.isolate(2);
     stage.operate(2, Request::Discard(stage.spec.id()));
     stage.restart_stations_with(vec![Default::default(); 2]);
-    stage.run(5000);
+    give_word_that_disks_are_current(&mut stage);
     stage.expect_service();
 }
 

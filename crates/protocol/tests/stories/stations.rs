@@ -447,6 +447,7 @@ fn a_new_source_has_nothing_noted_until_all_that_it_inherited_is_committed() {
     stage.run(200);
     assert_eq!(stage.mark(0), None);
     stage.hosts[2].disk_stalled = false;
+    give_word_that_disks_are_current(&mut stage);
     stage.expect_service();
 }
 
@@ -570,6 +571,9 @@ fn a_restarted_station_lets_nothing_be_shown_until_the_other_has_been_heard_or_r
             stage.discard_lost_records();
         } else {
             stage.start_station(1)
+        }
+        if is_emptied && !is_revoked {
+            give_word_that_disks_are_current(&mut stage);
         }
         stage.expect_service();
     }
