@@ -56,7 +56,7 @@ pub(super) struct Recovery {
     crew: Crew,
     /// The rank of the asker's log, once most of its own crew have been found to outrank an unconfirmed recovery.
     passes_over: Option<Rank>,
-    /// Some crew runs unconfirmed with less than the asker's log, so the asker's own crew is asked too.
+    /// Some unconfirmed crew has less than the asker's log, so the asker's own crew is asked too.
     outranks: bool,
     pub census: Option<Census>,
     /// A generation that a station is known to have granted.
@@ -226,11 +226,13 @@ impl Recovery {
     fn pass_over_an_outranked_crew(&mut self, now: Time, own: HeldLog) {
         let (crew, rank) = (&self.own.0, self.own.0.rank_at(own.end));
         let shown = self.answers.values().filter_map(|(holding, _)| match holding {
-            Holding::Replica { leader: Some(_), crew, .. }
-            | Holding::Retired(Tombstone { crew, ending: None, .. }) => Some(crew),
+            Holding::Replica { crew, .. } | Holding::Retired(Tombstone { crew, ending: None, .. }) => {
+                Some(crew)
+            }
             _ => None,
         });
         let outranked = shown
+            .chain([&self.crew])
             .max_by_key(|it| it.since)
             .filter(|it| !it.is_confirmed() && it.rank() < rank && !self.is_passed_over(it));
         self.outranks = outranked.is_some();
