@@ -74,6 +74,8 @@ impl Node {
         if let Some(Replica { source: Some(source), wake, .. }) = self.replicas.get_mut(&session) {
             *wake = now;
             source.on_record(&self.host.at(now, session), from, report, relay);
+        } else if let Some(replica) = self.replicas.get_mut(&session) {
+            replica.handover.early_answers.insert(from, (now, report, relay));
         } else if let Some(recovered) = self.recovered_replicas.get_mut(&session) {
             recovered.wake = now;
             recovered.station_facts.on_answer(from, report.record.facts);

@@ -104,6 +104,18 @@ impl StationLink {
         (self.record, self.unanswered_since, self.relay) = (Some(record), None, relay);
     }
 
+    pub fn last_answer(&self) -> Option<StationReport> {
+        let &Self { start, refuses_refills, is_on_first_disk, is_in_doubt, .. } = self;
+        Some(StationReport {
+            record: self.record.clone()?,
+            start,
+            refuses_refills,
+            check: None,
+            is_on_first_disk,
+            is_in_doubt,
+        })
+    }
+
     pub fn on_note(&mut self, record: &StationRecord) {
         self.noted = self.noted.max(record.mark);
         self.noted_effects = self.noted_effects.max(record.last_effect);

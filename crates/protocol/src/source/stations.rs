@@ -175,6 +175,15 @@ impl Stations {
         self.links.values().map(|link| (link.id, link.record.as_ref()))
     }
 
+    pub fn answers_within(
+        &self,
+        now: Time,
+        span: Duration,
+    ) -> impl Iterator<Item = (StationId, StationReport)> {
+        let recent = self.links.values().filter(move |it| it.answered_at.is_some_and(|at| now < at + span));
+        recent.filter_map(|link| Some((link.id, link.last_answer()?)))
+    }
+
     pub fn committed(&self) -> Option<Rank> {
         self.committed
     }

@@ -11,8 +11,8 @@ use super::input_reports::InputReports;
 use super::stations::Stations;
 use super::{Handover, Source};
 use crate::context::Context;
-use crate::member::LocalClients;
-use crate::wire::{Emit, HostMessage, MemberMessage, Request, Shown};
+use crate::member::{LocalClients, Member};
+use crate::wire::{Emit, HostMessage, MemberMessage, PeerBody, Request, Shown};
 use crate::{ClientId, MemberId, Rank, Time};
 
 /// A message that has been held for this long is lost, and its client's stream repeats what it had.
@@ -154,7 +154,27 @@ impl Source {
         let held = self.unnoted.take_emits(ctx.now);
         if !held.is_empty() {
             ctx.tell(me, to, MemberMessage::Unnoted(held));
+            for (station, report) in self.stations.answers_within(ctx.now, PASS_ON_WITHIN) {
+                ctx.send(to.host(), PeerBody::FromStation(station, report.into()));
+            }
             handover.awaits_answers = Some((to.host(), ctx.now + PASS_ON_WITHIN));
+        }
+    }
+
+    pub(super) fn inherit_unnoted(&mut self, ctx: &Context, member: &Member, handover: &mut Handover) {
+        self.unnoted.inherit(std::mem::take(&mut handover.unnoted));
+        self.stations.inherit_late(std::mem::take(&mut handover.late_stations));
+        if handover.early_answers.is_empty() {
+            return;
+        }
+        // No answer counts as a note until there is a commit.
+        self.stations.observe(ctx, member);
+        while self.stations.committed().is_some()
+            && let Some((from, (at, report, relay))) = handover.early_answers.pop_first()
+        {
+            if ctx.now.since(at) < PASS_ON_WITHIN && self.stations.unread().contains(&from) {
+                self.on_record(ctx, from, report, relay);
+            }
         }
     }
 }

@@ -1,8 +1,10 @@
 //! The fence, the lease, and the conditions for every acknowledgement.
 
+use std::time::Duration;
+
 use statite_protocol::Notice;
 
-use crate::stage::{Fate, HOP, Stage, is_fence};
+use crate::stage::{Fate, HOP, NOTING, Stage, is_fence};
 
 fn fenced(stage: &mut Stage) -> bool {
     stage.noticed(0, |notice| matches!(notice, Notice::Fencing { .. }))
@@ -38,6 +40,48 @@ fn a_handover_does_not_wait_for_the_ground_even_if_a_station_is_down() {
         stage.run(500);
         assert!(stage.worst_wait <= usual + HOP + 1, "{} ms against the usual {usual}", stage.worst_wait);
     }
+}
+
+/// T1403. The input's message has one station's answer from before the fence, and gets the other's after it.
+#[test]
+fn a_handover_does_not_wait_for_the_ground_if_one_station_syncs_more_slowly() {
+    let wait_of_one_input = |offered_at: u64, moves: bool| {
+        let mut stage = Stage::serving();
+        (stage.client_idle, stage.stations[1].process.sync_time) = (true, Duration::from_millis(20));
+        stage.run(500);
+        let (start, mut fenced_at) = (stage.now, 0);
+        stage.worst_wait = 0;
+        for now in 0..1500 {
+            stage.wanted_source = (moves && now >= 100).then_some(1);
+            if now == offered_at {
+                stage.offer();
+            }
+            stage.run(1);
+            if !fenced(&mut stage) {
+                fenced_at = stage.now - start;
+            }
+        }
+        (stage.worst_wait, fenced_at)
+    };
+    let ((usual, _), (_, fenced_at)) = (wait_of_one_input(0, false), wait_of_one_input(0, true));
+    let (wait, _) = wait_of_one_input(fenced_at - 7 * HOP, true);
+    assert!(wait <= usual + HOP + 1, "{wait} ms against the usual {usual}");
+}
+
+/// T1403.
+#[test]
+fn a_successor_uses_the_answers_that_came_while_it_synced_its_log() {
+    let mut stage = Stage::serving();
+    stage.run(500);
+    let usual = stage.worst_wait;
+    stage.wanted_source = Some(1);
+    stage.run_until("host 0 has fenced", fenced);
+    stage.hosts[1].disk_stalled = true;
+    let stall = HOP + NOTING;
+    stage.run(stall);
+    stage.hosts[1].disk_stalled = false;
+    stage.run(500);
+    assert!(stage.worst_wait < usual + stall + HOP, "{} ms against the usual {usual}", stage.worst_wait);
 }
 
 #[test]
