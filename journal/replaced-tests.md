@@ -144,8 +144,9 @@ Nobody else has checked these:
 - The harness and the lab run `station --init` on a directory that does not exist.
 - The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.
 
-## Changes for O1405 and R1243
+## Changes for O1405, R1365 and R1243
 - Three stories restart every station with at least one disk empty, and expected service with no operator, which is O1405. They now demand the wait, give the word, and then demand service: `a_station_does_not_take_one_hosts_tombstone_...`, `a_new_source_has_nothing_noted_...` and `a_restarted_station_lets_nothing_be_shown_...`.
 - Three stories in `stations.rs` revoke a station that no other has copied. They now send what `--discard-records` sends, which the command needs there.
 - `a_crew_restarted_from_old_disks_does_not_release_a_real_member_that_asks_it` demanded that the real members' logs stay as they are. Those two now recover the session, so it demands that no entry changes until a crew has been confirmed with all of them.
-- The model's `a_revocation_makes_no_station_current_...` shows its rule with an old disk, since a record in doubt now stops the form with an empty one. That form must still hold.
+- The model's `a_revocation_makes_no_station_current_...` no longer shows that its rule is needed, since a record in doubt now stops the same histories. It demands that the properties hold, with an empty disk as before and with an old one.
+- `a_log_holds_the_marks_only_once_...` let a station that no record lists lack its record, which is R1365. It now allows that only on a first disk.

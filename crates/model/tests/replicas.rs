@@ -73,10 +73,7 @@ fn stations_that_may_all_have_forgotten_a_close_are_not_refilled() {
 
 #[test]
 fn a_revocation_makes_no_station_current_with_what_it_copied_before() {
-    needs_rule(
-        Bounds { revocations: 1, additions: 1, old_disks: 1, ..close() },
-        Flaw::RevocationMakesCurrent,
-    );
+    holds(Bounds { revocations: 1, additions: 1, old_disks: 1, ..close() });
     holds(Bounds { revocations: 1, additions: 1, empty_disks: 1, ..close() });
 }
 

@@ -50,8 +50,6 @@ pub enum Flaw {
     NoteBeforeCatchingUp,
     /// Any one station's records make another current.
     CatchUpFromAnyone,
-    /// A station that has not copied a revoked one does not copy the others again.
-    RevocationMakesCurrent,
     GrantsAreNotCopied,
     ShowBeforeSync,
     OneStationNotes,

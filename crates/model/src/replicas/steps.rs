@@ -99,9 +99,7 @@ impl World {
         }
         // `Site::follow_list`.
         for (number, station) in self.stations.iter_mut().enumerate() {
-            if station.disk.configuration.revoked & !(known[number] | station.copied) != 0
-                && flaw != Some(Flaw::RevocationMakesCurrent)
-            {
+            if station.disk.configuration.revoked & !(known[number] | station.copied) != 0 {
                 station.copied &= 1 << number;
             }
         }

@@ -145,7 +145,10 @@ fn a_log_holds_the_marks_only_once_all_are_read_and_one_is_relied_on() {
     let mut site = Site::new();
     site.hear(id(1), noted(5));
     assert_eq!(site.stations.marks(rank(5)), Marks::Unread(vec![id(2)]));
-    site.hear(id(2), StationRecord { is_relied_on: false, ..noted(3) });
+    let record = StationRecord { is_relied_on: false, ..noted(3) };
+    site.hear(id(2), record.clone());
+    assert_eq!(site.stations.marks(rank(5)), Marks::Missing);
+    site.hear_report(id(2), StationReport { record, is_on_first_disk: true, ..<_>::default() });
     assert_eq!(site.stations.marks(rank(5)), Marks::Held);
     site.hear(id(1), StationRecord::default());
     assert_eq!(site.stations.marks(rank(5)), Marks::Missing);
