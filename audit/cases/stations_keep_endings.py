@@ -47,6 +47,7 @@ def forget_a_silent_crew(has_old_disks):
         demand(told.status and "do not answer" in unwrapped(told), f"{words[1]} said: {told.text}")
 
     cluster.thaw(*crew)
+    cluster.stations.vouch_for_disks(session)
     wait_for(lambda: cluster.state(session) == "serving", "its return", every=0.2)
     time.sleep(3)
     cluster.freeze(*cluster.members(session))
