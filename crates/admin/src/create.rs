@@ -114,12 +114,10 @@ impl Operator {
         for cell in new.cell.map_or_else(|| self.cells_for(new.site), |cell| vec![cell]) {
             self.cell = cell;
             match self.choose_in_cell(new, &prepare) {
-                Ok(spec) if new.claims_name => {
-                    let claimed =
-                        self.claim_name(&spec).inspect_err(|_| self.cancel_reservations(spec.founders));
-                    return claimed.map(|()| spec);
+                Ok(spec) => {
+                    let told = if new.claims_name { self.claim_name(&spec) } else { self.announce(&spec) };
+                    return told.inspect_err(|_| self.cancel_reservations(spec.founders)).map(|()| spec);
                 }
-                Ok(spec) => return Ok(spec),
                 Err(failure) => _ = first_failure.get_or_insert(failure),
             }
         }

@@ -193,6 +193,14 @@ impl Operator {
         self.ask_for_records(&self.stations_at(site), request).ensure_all_answered()
     }
 
+    /// Begins the records of a session that claims no name. Stations could not otherwise tell it from one that they have
+    /// forgotten. One that is silent is refilled from another.
+    pub(super) fn announce(&mut self, spec: &SessionSpec) -> Result<(), OperatorError> {
+        let request = StationRequest::Announce(spec.id(), Box::default());
+        let records = self.ask_for_records(&self.stations_at(spec.site), request);
+        if records.has_any_answer() { Ok(()) } else { records.ensure_all_answered() }
+    }
+
     /// Records the name of a session that is about to be founded, and fails if another has it. Rivals at one site meet at
     /// its first station. Of rivals at two sites, at least one sees the other, since each reads after it has written.
     ///
