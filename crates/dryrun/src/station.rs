@@ -1,7 +1,7 @@
 //! Each site's two stations, which never fail.
 
-use statite_protocol::wire::ToStation;
-use statite_protocol::{Input, StationAction, StationInput, Time};
+use statite_protocol::wire::{StationRequest, ToStation};
+use statite_protocol::{Input, SessionId, StationAction, StationInput, Time};
 use statite_simhost::{Alarm, SimulatedStation};
 use statite_sky::{ProcessId, SiteId, StationId};
 
@@ -33,6 +33,16 @@ impl World<'_> {
         let input = StationInput::Host { from, message };
         self.stations.entry(id).or_default().process.handle(self.env.time(), input);
         self.poll_station(id);
+    }
+
+    /// `from` is the process through which the operator reaches them.
+    pub(crate) fn announce(&mut self, site: SiteId, from: ProcessId, session: SessionId) {
+        for id in self.env.setup.stations(site) {
+            let input =
+                StationInput::Operator { from, request: StationRequest::Announce(session, Box::default()) };
+            self.stations.entry(id).or_default().process.handle(self.env.time(), input);
+            self.poll_station(id);
+        }
     }
 
     pub(crate) fn sync_station(&mut self, id: StationId) {
