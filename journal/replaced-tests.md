@@ -133,3 +133,11 @@ Testers who wrote none of the changes read them up to `7e1004b6`, and named the 
 - **O2 after an upgrade** has no test: a save that an earlier release gave without stations, from a host that is now silent.
 - The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.
 - `while_every_host_fills_with_a_source` no longer needs the other sessions to grow, which the fix of H19 prevents. Its faults and its demand are the same.
+
+## Changes for O1405, R1365 and R1243
+- Three stories restart every station with at least one disk empty, and expected service with no operator, which is O1405. They now demand the wait, give the word, and then demand service: `a_station_does_not_take_one_hosts_tombstone_...`, `a_new_source_has_nothing_noted_...` and `a_restarted_station_lets_nothing_be_shown_...`.
+- Three stories in `stations.rs` revoke a station that no other has copied. They now send what `--discard-records` sends, which the command needs there.
+- `a_crew_restarted_from_old_disks_does_not_release_a_real_member_that_asks_it` demanded that the real members' logs stay as they are. Those two now recover the session, so it demands that no entry changes until a crew has been confirmed with all of them.
+- The model's `a_revocation_makes_no_station_current_...` no longer shows that its rule is needed, since a record in doubt now stops the same histories. It demands that the properties hold, with an empty disk as before and with an old one.
+- `a_log_holds_the_marks_only_once_...` let a station that no record lists lack its record, which is R1365. It now allows that only on a first disk.
+- `refused_create_ends_a_running_session`, and `forget_a_silent_crew` in `stations_keep_endings`, restart every station with a record lost. They now demand that the session asks for an operator's word, and give it. Their other demands are the same.

@@ -135,7 +135,7 @@ impl Operator {
     /// Adds what stations know of the wanted sessions to a survey, without waiting for any to be refilled.
     pub fn add_records(&mut self, survey: &mut Survey, wanted: Wanted) -> Records {
         let records = self.read_records(wanted);
-        (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted());
+        (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted(&self.cluster.file));
         if !survey.unheld().is_empty() {
             // Those sessions may have been founded since the hosts answered.
             let mut newer = BTreeMap::from_iter(self.survey_of(&survey.answering_in(None)).hosts);
@@ -191,6 +191,14 @@ impl Operator {
         self.ensure_site_has_stations(site)?;
         let request = StationRequest::Read(Wanted::Sessions(Vec::new()));
         self.ask_for_records(&self.stations_at(site), request).ensure_all_answered()
+    }
+
+    /// Begins the records of a session that claims no name. Stations could not otherwise tell it from one that they have
+    /// forgotten. One that is silent is refilled from another.
+    pub(super) fn announce(&mut self, spec: &SessionSpec) -> Result<(), OperatorError> {
+        let request = StationRequest::Announce(spec.id(), Box::default());
+        let records = self.ask_for_records(&self.stations_at(spec.site), request);
+        if records.has_any_answer() { Ok(()) } else { records.ensure_all_answered() }
     }
 
     /// Records the name of a session that is about to be founded, and fails if another has it. Rivals at one site meet at

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use miette::{IntoDiagnostic, Result, ensure};
+use miette::{IntoDiagnostic, Result, bail, ensure};
 use statite_admin::{Call, Operator, Reply};
 use statite_cluster::{Cluster, Revoked, RevokedClient};
 use statite_net::{Fingerprint, StationId, Trust};
@@ -63,7 +63,7 @@ pub struct StationArgs {
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<ExitCode> {
     let mut change = Change::begin_with_layout_kept(out, key)?;
-    let (mut revoked, mut barred) = (Revoked::default(), None);
+    let (mut revoked, mut barred, mut discards_at) = (Revoked::default(), None, None);
     match target {
         Target::Client { session, number } => {
             let session = session.parse().or_else(|_| change.operator.find(&session).map(|it| it.id()));
@@ -85,6 +85,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
                 ensure_station_may_go(&mut change.operator, &args)?;
             }
             revoked.stations.insert(station);
+            discards_at = args.discard_records.then_some(station.site);
         }
         Target::Credential { file_or_fingerprint: it } => {
             revoked.credentials = fingerprints(&it, &change.current().trust())?
@@ -97,6 +98,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
         if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
     outcome.require_majority(&change.operator);
     change.tell_stations_if_confirmed(&mut outcome);
+    if let Some(site) = discards_at {
+        change.operator.discard_lost_records(site);
+    }
 
     let (mut json, mut text) = (outcome.json(), outcome.text());
     if let Some((session, client)) = barred {
@@ -120,20 +124,36 @@ fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<
         "{station} is its site's last station, and nothing would be served without one. Run `statite cluster \
          add-stations` first. To shut it out at once, revoke its credential"
     );
+    let patience = if args.will_never_run { Duration::ZERO } else { DIALLING_TIME };
+    let is_running = operator.await_stations(&[station], patience).is_empty();
     ensure!(
-        args.will_never_run || operator.await_stations(&[station], DIALLING_TIME).is_empty(),
+        args.will_never_run || is_running,
         "nothing was changed, because {station} does not answer, and may be running out of reach. Start it; or \
          make sure that it never starts on its disk again, and give --will-never-run. To shut it out at once, revoke its \
          credential"
     );
+    let is_survived = |it: &mut Operator| it.is_survived(station, !args.discard_records);
     ensure!(
-        args.discard_records
-            || operator.within(COPYING_TIME, |it| it.is_copied(station).then_some(())).is_some(),
-        "nothing was changed, because no other station that answers has finished copying the records of {station}. \
+        args.discard_records || operator.within(COPYING_TIME, |it| is_survived(it).then_some(())).is_some(),
+        "nothing was changed, because no other station that answers has finished copying the records of {station}, \
+         but for any that is being revoked itself. \
          Without them a closed session could serve again. Start the site's stations and repeat the command; or give \
          --discard-records if those records are gone. To shut it out at once, revoke its credential"
     );
-    Ok(())
+    let mark = if is_running { operator.mark_as_leaving(station) } else { None };
+    ensure!(
+        args.will_never_run || mark.is_some(),
+        "nothing was changed, because {station} has not stored that it is being revoked. Try again; or stop it for good, \
+         and give --will-never-run"
+    );
+    if is_survived(operator) {
+        return Ok(());
+    }
+    mark.into_iter().for_each(|mark| operator.unmark_as_leaving(station, mark));
+    bail!(
+        "nothing was changed, because the station that would be left without {station} is being revoked too, or has \
+         just fallen silent. Run `statite cluster add-stations` for one more, or try again"
+    )
 }
 
 /// A mistyped number would leave the intended host trusted, and could never be used.
