@@ -1,0 +1,9 @@
+Open. **T1579: at a site that has had no session, the manual's steps for replacing a station are refused.**
+
+- **Promise.** Add the replacement, and then revoke the old one while it runs (stations.md). New clusters need no `--init`.
+- **Trigger.** Those two commands, before the site's first session.
+- **Harm.** The new station stays `catching-up` beside two that are `up`. `revoke` is refused, and advises starting stations that run. The first session ends that.
+- **Cause.** `add-stations` initialises only the new station. In `station/catch_up.rs`, `on_catch_up` then drops the others' pages, and their own `has_copied` is false since they are not initialised.
+- **Runs.** Case `station_replaced_before_the_first_session` failed in 3 of 3 runs, and its control passed in all.
+
+Found by the tester of the operator's tools.
