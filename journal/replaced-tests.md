@@ -128,13 +128,15 @@ Testers who wrote none of the changes read them up to `7e1004b6`, and named the 
 
 ### Still looser
 
-- **The simulator's seeds** lost their slowest hosts and a fifth of the mild storms, and its limit for promise 17 grew by the time to replay ([R130](bugs/r130-long-replay-delays-reopening.md)).
+- **The simulator's limit for promise 17** grew by the time to replay ([R130](bugs/r130-long-replay-delays-reopening.md)).
 - **The recovery model is gone** (`d9ac771d`). The model `objections` has taken up four of its rules.
 - **O2 after an upgrade** has no test: a save that an earlier release gave without stations, from a host that is now silent.
-- The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.
-- `while_every_host_fills_with_a_source` no longer needs the other sessions to grow, which the fix of H19 prevents. Its faults and its demand are the same.
 
-## Changes for O1405, R1365 and R1243
+## Changes for H19, O1405, R1365 and R1243
+
+The same second reader read these at `b40fcbd1`, but for `a_log_holds_the_marks_only_once_...` and `forget_a_silent_crew`. Each is as strict, or its old demand was the bug. The exception is the model's test, which no longer fails without its rule.
+
+- `while_every_host_fills_with_a_source` no longer needs the other sessions to grow, which the fix of H19 prevents. Its faults and its demand are the same. It has one try at the race, where it had up to eight.
 - Three stories restart every station with at least one disk empty, and expected service with no operator, which is O1405. They now demand the wait, give the word, and then demand service: `a_station_does_not_take_one_hosts_tombstone_...`, `a_new_source_has_nothing_noted_...` and `a_restarted_station_lets_nothing_be_shown_...`.
 - Three stories in `stations.rs` revoke a station that no other has copied. They now send what `--discard-records` sends, which the command needs there.
 - `a_crew_restarted_from_old_disks_does_not_release_a_real_member_that_asks_it` demanded that the real members' logs stay as they are. Those two now recover the session, so it demands that no entry changes until a crew has been confirmed with all of them.
