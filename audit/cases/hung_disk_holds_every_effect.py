@@ -29,7 +29,7 @@ def make_an_effect(has_called_before):
     made = 2 + has_called_before
     is_done = wait(lambda: service.applied(session) == made, 40)
     say(cluster.attempt("status").text)
-    demand(is_done, f"40 s after the session moved to a healthy host, the service has {service.applied(session)} of {made} effects")
+    demand(is_done, f"40 s after the move to a healthy host, the service has {service.applied(session)} of {made} effects")
 
 
 @case("H1593", seconds=60)

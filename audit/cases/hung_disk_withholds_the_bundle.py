@@ -3,6 +3,7 @@
 They have to fetch the app's bundle, which hosts 1 and 2 can give them. One fault must not stop the session.
 """
 
+import itertools
 import re
 import time
 
@@ -27,7 +28,7 @@ def move_on(hung):
     sleep_until(cluster.epoch + SETS_AT_S + 4)
     wait(lambda: client.output_at > time.time() - 0.2, 120)
     times = [began, *(event[0] for event in client.record.of("output", since=began)), time.time()]
-    gap = max(later - earlier for earlier, later in zip(times, times[1:]))
+    gap = max(later - earlier for earlier, later in itertools.pairwise(times))
     say("newcomers:", [re.findall(r"Seeding|CopyFailed|Hot", cluster.log(host)) for host in (3, 4, 5)])
     demand(not client.refusals(began), f"one hung disk stopped the session for {gap:.0f} s: {set(client.refusals(began))}")
 

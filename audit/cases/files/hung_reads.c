@@ -11,7 +11,7 @@ ssize_t pread64(int file, void *buffer, size_t count, off64_t offset) {
     char link[40], twin[4200] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, twin, 4096) > 0 && strrchr(twin, '/')) {
-        strcpy(strrchr(twin, '/'), ".hung");
+        snprintf(strrchr(twin, '/'), sizeof ".hung", ".hung");
         while (!access(twin, F_OK)) usleep(10000);
     }
     return syscall(SYS_pread64, file, buffer, count, offset);
