@@ -111,6 +111,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
 | [Simulating stations](simulating-stations.md) | The simulator runs the real station, and draws its faults with the hosts' |
+| [Clients' records](clients-records.md) | An independent check of 142 power cuts and 502 restarts on bad disks |
+| [Admitted weaknesses](admitted-weaknesses.md) | What became of those that had no bug's file |
 | [Racing commands](racing-commands.md) | A seed races, pauses and kills the real commands, under faults of hosts and stations |
 | [Replaced tests](replaced-tests.md) | An independent check that each is as strict as the one before |
 | [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |

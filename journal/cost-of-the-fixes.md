@@ -26,4 +26,13 @@ Every median over 3 ms is T13.
 Every input waits 8 to 9 ms longer, for a round trip to the ground and a sync. The pause broke its limit of 10 ms in two runs of three. Both are [T1403](bugs/t1403-notes-break-the-limits-on-time.md).
 The fix stays, since the loss of acknowledged inputs is worse. All inputs were served, and nobody was refused.
 
+`e2901d06` no longer makes a successor wait for notes that have been answered. The method is the same, on a quiet machine.
+
+| Commit | Pause p50, ms | Pause p95, ms | Median above the floor, ms | Worst above the floor, ms | The machine's CPU, s |
+|---|---|---|---|---|---|
+| `193c9407` | 5.27, 5.39, 5.33 | 7.62, 6.02, 6.10 | 3.04, 2.88, 2.92 | 17, 11, 105 | 3,179, 2,998, 3,005 |
+| `e2901d06` | 6.47, 6.15, 6.40 | 11.66, 21.01, 8.82 | 11.57, 11.57, 11.52 | 31, 121, 29 | 3,344, 3,342, 3,331 |
+
+So that did not bring the pause back under its limit, and a busy machine was the wrong guess. The typical handover costs only 1 ms more. With 24 handovers the p95 is the second worst, and what delays those has not been traced.
+
 These runs have no faults, so they do not show what the fixes cost in availability. Each bug's file says that.

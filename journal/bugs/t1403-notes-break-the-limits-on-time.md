@@ -1,4 +1,4 @@
-Partly fixed. **T1403: since both stations note, the farm's median is 11 to 13 ms above the floor, and its pause can be 16 ms at p95.** The limits are 3 and 10 ms.
+Partly fixed. **T1403: since both stations note, the farm's median is 11 to 13 ms above the floor, and its pause can be 21 ms at p95.** The limits are 3 and 10 ms.
 
 ## How it showed
 Found by the lead, while measuring what [R901's fix](r901-one-station-hides-a-rollback.md) costs. [The figures](../cost-of-the-fixes.md#both-stations-note) are of three pairs of runs.
@@ -11,7 +11,7 @@ A handover had a wrong wait too. The successor is given the messages that await 
 ## Fix
 The successor now gets and keeps both kinds of answer. In virtual time, with 4 ms to the ground and a log that takes 12 ms to sync, the pause fell from 21 to 14 ms.
 
-The farm has not been measured since. Its pause is the worst latency within a second, which now includes the slowest sync of either station, so it may still be over the limit on a busy machine.
+The farm's pause was still over the limit in two runs of three. It is the worst latency within a second, which now includes the slowest sync of either station. That is the next thing to check.
 
 ## Fix to try for the median
 Have the headset's station hold the message, and ask the other over the site's network. That saves the round trip, and leaves a sync.
