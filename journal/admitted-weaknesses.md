@@ -35,5 +35,5 @@ Each of these amounts to one old disk, or silences a witness that matters only i
 - A session with a backlog sometimes serves slowly for 10 to 20 s on a busy machine.
 - A fragmented JavaScript heap can fail a large input twice, and a copy is rebuilt every 5 s while memory is short.
 - A parcel stays on its first route.
-- The headset page uses one station, and `Retry-After` is forgotten when a source is lost.
+- Nobody has checked whether the headset page still uses one station, or `Retry-After` is still forgotten when a source is lost.
 - The test of ARM64 is not in CI, and has not been run since.

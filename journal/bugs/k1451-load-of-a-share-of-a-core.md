@@ -9,8 +9,11 @@ Their load is 45% of a core, at the best speed that the case has measured. The m
 ## Fix
 Until its fault, each case leaves out the inputs that fall due while three are unacknowledged. On a steady core that is the same load. The faults and demands have not changed.
 
+In the next run `dead_hosts_objection_stands:control` failed in its set-up, with every host stalling for 100 ms and more. A minute later the hypervisor was taking 53% of all time, and 45 cases were running.
+A fifth of the time still counted as idle, so the runner kept starting more. It now discounts idle time by what has been withheld.
+
 ## Cost
-None. The cases of T901 and T907 have loads of 56% and 60%, and so the same weakness. They have not been seen to fail, and their loads are part of their demands.
+On such a machine the cases take longer. The cases of T901 and T907 have loads of 56% and 60%, and so the same weakness. They have not been seen to fail, and their loads are part of their demands.
 
 ## Test
 `audit/cases/run T905 T906`. With `193c9407` both still break their demands.

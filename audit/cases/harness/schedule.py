@@ -15,6 +15,9 @@ from typing import Protocol
 # While the cores are busier than this, each case counts as CORES_WHEN_BUSY at least.
 BUSY_SHARE = 0.75
 CORES_WHEN_BUSY = 2
+# A hypervisor that withholds time from busy cores has none for the idle ones either. So each tick that it has withheld
+# cancels this many idle ones.
+IDLE_TICKS_PER_STOLEN = 3
 READING_EVERY_S, READINGS_AVERAGED = 0.2, 5
 
 
@@ -55,8 +58,8 @@ def busy_shares() -> Iterator[float]:
 
 
 def read_ticks() -> tuple[int, int]:
-    """Those that were idle or spent waiting for a disk, and all of them."""
+    """Those that were spare, as idle or spent waiting for a disk, and all of them."""
     ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     ticks = [[int(word) for word in row[1:9]] for row in rows if row[0] in ours]
-    return sum(each[3] + each[4] for each in ticks), sum(map(sum, ticks))
+    return sum(each[3] + each[4] - IDLE_TICKS_PER_STOLEN * each[7] for each in ticks), sum(map(sum, ticks))
