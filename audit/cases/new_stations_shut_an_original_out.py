@@ -31,6 +31,8 @@ def settled(cluster, client):
 def with_new_station_disks():
     cluster, client = restored()
     cluster.stations.forget()
+    wait_for(lambda: cluster.state("copy") == "unconfirmed", "the copy to need an operator too", 0.2)
+    cluster.stations.vouch_for_disks("job")
     return settled(cluster, client)
 
 
