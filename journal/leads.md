@@ -5,7 +5,6 @@ Testers noticed these while reading the fixes that followed `193c9407`. None has
 ## Leads
 - With power cuts every 2 s, the third host was seen never to trim its log.
 - After a bit flip at the source and a power cut, a session was still `loading` 8 s later, with no documented remedy.
-- `planted/emit-after-fence` and `copy-runs-before-it-owns` no longer apply.
 - A planned move with 64 effects or 4 MiB of outputs waiting may pause for a round trip to the ground (`station_outage.rs`).
 - A cell may miss a revocation.
 - [The unreleased work](unreleased/README.md) found K370, O450, O453, O532, T280, T300, T421 and T552, whose causes may be in today's code too. None has been run against it.
@@ -37,8 +36,42 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 - The model still accepts a loss without a bound, and `Grant::accepts_loss` is now true only in tests.
 - On overloaded cores three of the lab's tests failed after both stations began to note, one with a refusal. They were not traced.
 
-## Cases that failed by chance at `d9812f97`
-All three passed in the full run of its parent. Each failed in its set-up, and none has been traced.
-- `removed_sites_session_is_never_closed:after_a_forced_apply`: `session save` exited with 1, since no source logged the save.
-- `first_source_keeps_a_spoiled_session:control`: 907 of 908 inputs were acknowledged in its time.
-- `revocation_on_a_bare_mount_point:after_an_upgrade`: `revoke credential` ran at once after the start, and no station had stored it.
+## Since `0362d81b`
+- `stored_types.rs` does not notice a new variant after about the 26th: `Note::EventGivenUp` left its fingerprint unchanged.
+- A dispute that a cached position has caused stays after the cache is mended (H918).
+- A refused `resume --drop-event` is repeated until `--wait` is over before the reason is shown.
+- A gateway that answers 401, 403 or 302 for a while makes a service that keeps a position pass for one that keeps none. It then cannot object if the crew and every station were put back.
+- `session close --json` says `closed: true`, with status 1, while a silent station could still let a rollback undo it.
+- `pause_is_too_long:far_handovers_by_default` forces `far_handovers = "plain"`, which is no longer the default.
+- `dense_on_two_cores` leaves promise 4 unchecked on a busy machine, and why has not been traced.
+- Three cases each have a radio with a thin way up. Their timing differs, so they were not merged.
+- The model's `RevocationMakesCurrent` flaw no longer has a test that fails with it.
+- `status` says only `loading` or unreachable for a session that an objection has stopped; only logs and the `diverged` metric say why.
+- Damaged memory that no turn reads spreads by seeding until no right copy is left. A logged hash of the whole state after each seeding would find it.
+- A stored base from a donor whose disk hangs still takes the 60 s stall limit (by reading; H1590's kind).
+- A stream whose first item is large takes its time on the link for the path's delay (by reading).
+- Simulator seed 2058 fails (move to a standby that clients cannot hear) if the first directive is sent 45 ms sooner.
+- By reading: a closing log that has run its last turn is confirmed with no operator after both stations were emptied. If it has lost a rejection, that effect could be called again after later ones.
+- A release names no probe, so a host whose disk was put back would obey one from before its restart. Only the simulator's network can deliver that.
+- `harsh_seeds_keep_every_promise_of_safety` ignores failures of progress.
+- The lab's checker of promise 11 takes any two faults within 5 s for a cause, however harmless they are.
+- journal/simulator-excuses.md lists seeds that were not traced, and rules whose mutants still survive.
+- `.ci/run planted` checks only that the patches apply. `planted/run` was not run on the four that were remade.
+- A log with `Note::Final` is confirmed with no operator after every station has lost its record. It could lack a later `Note::Rejected`, and call that effect again.
+- A grant ends a station's doubt. A crew that was confirmed out of range can ask an old disk for one without an operator's word.
+- A source that has not heard of a revocation can have that station record a rejection after another source has made up for it.
+- `revoke station` that fails after marking its station leaves the mark. Only finishing it, or deleting the `.leaving` file while the station is stopped, removes that. `status` does not show it.
+- The model no longer shows that `Site::follow_list` needs to copy again after a revocation. The rule may be redundant.
+- If no entry arrives during a measuring window, `Forecast.behind` is `Duration::MAX`. Logs showed delta syncs that began on that, with no fault.
+- `StoredBases::newest` may keep sending a base that a recovery left out.
+- After a forced close of a diverged session, a client once heard `unreachable` for 8 to 15 s before `discarded`.
+- Clients heard `unreachable` after a host was frozen for 12 s, and under 2% of loss, in one run on crowded cores.
+- With a dead, revoked host, `create` took 8 s and `close --force` 6 s.
+
+Testers of the fixes in `e2901d06` suspect these, by reading:
+- O1414: with `--discard-records`, a silent station counts as the one that remains.
+- O1405: with three stations, one down and the others restarted in turn, a record's doubt may never end. And `unconfirmed` hides that an original is suspended, so its copy cannot be resumed.
+- T1413: answers from before a handover clear a station's lateness.
+- O1426: if the session failed on a step of an import, `--drop-event` drops a kept answer or timer, and the step fails again.
+- H1260: a second try that ran out of time does not collect, so a sound input can run out of memory.
+- O1428: a timer that is due can overtake the second try.

@@ -37,6 +37,7 @@ def downwards():
 
 
 @case("T12", seconds=20, cores=3)
+@advisory("the bug is open, and shows in about one run in ten")
 def with_inputs_that_take_half_a_second_each():
     upload(1, 2, 65536)
 

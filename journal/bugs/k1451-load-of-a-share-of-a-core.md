@@ -1,4 +1,4 @@
-Fixed. **K1451: the cases of T905 and T906 failed by chance, in their set-ups.**
+Partly fixed. **K1451: cases fail in their set-ups when a hypervisor slows the machine's cores.**
 
 ## How it showed
 Found by the lead. Each control failed in one full run of CI. In T905's logs the source found itself too slow, and moved the session to the host that the case was about to kill. T906's logs were not kept, and its message fits the same cause.
@@ -11,9 +11,10 @@ Until its fault, each case leaves out the inputs that fall due while three are u
 
 In the next run `dead_hosts_objection_stands:control` failed in its set-up, with every host stalling for 100 ms and more. A minute later the hypervisor was taking 53% of all time, and 45 cases were running.
 A fifth of the time still counted as idle, so the runner kept starting more. It now discounts idle time by what has been withheld.
+In the same minutes `first_source_keeps_a_spoiled_session:in_the_first_term` and T901's `it_cannot_be_moved` failed in their set-ups too. So a case that is already running can still fail when that begins.
 
 ## Cost
-On such a machine the cases take longer. The cases of T901 and T907 have loads of 56% and 60%, and so the same weakness. They have not been seen to fail, and their loads are part of their demands.
+On such a machine the cases take longer. The cases of T901 and T907 have loads of 56% and 60%, and so the same weakness. Their loads are part of their demands.
 
 ## Test
 `audit/cases/run T905 T906`. With `193c9407` both still break their demands.

@@ -1,4 +1,4 @@
-Fixed. **O121: if an app's timers went on producing more than its only client's link could carry, that client's inputs were never run.** It was told of congestion, and nothing was lost.
+Partly fixed. **O121: if an app's timers went on producing more than its only client's link could carry, that client's inputs were never run.** It was told of congestion, and nothing was lost.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -26,3 +26,6 @@ Timers are late by as long as such a client takes to get under 4 MiB, and a new 
 ## Attacks
 By reading, a client can still be kept over 4 MiB by what other clients' inputs, or the service's answers, go on causing.
 A tester had timers send 6.4 MB a second to a headset on 20 Mbit/s. Its input was served within 7 s with no fault, across a handover and across a restart of the source, and outputs went on afterwards.
+
+## What is left
+`on_twenty_megabits` failed once at `e2901d06`, while the hypervisor took half of the machine's time: the input waited through 500 outputs, with no move and no refusal. It passed three times on a calm machine. The cause has not been traced, and no test forces it.

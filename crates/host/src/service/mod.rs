@@ -8,7 +8,6 @@ mod http;
 mod requests;
 mod resolver;
 mod trim;
-mod uncached;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
