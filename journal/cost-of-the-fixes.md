@@ -35,4 +35,13 @@ The fix stays, since the loss of acknowledged inputs is worse. All inputs were s
 
 So that did not bring the pause back under its limit, and a busy machine was the wrong guess. The typical handover costs only 1 ms more. With 24 handovers the p95 is the second worst, and what delays those has not been traced.
 
-These runs have no faults, so they do not show what the fixes cost in availability. Each bug's file says that.
+## Under faults
+`statite run scenarios/station-faults.toml --duration 140s`, in three alternating pairs on the same kind of machine. Each run had the scenario's first 12 faults, served all 4,479,935 inputs and refused nobody.
+
+| Commit | Median time to resume, s | Slowest, s | Median above the floor, ms | CPU for an input, µs |
+|---|---|---|---|---|
+| `193c9407` | 0.07, 0.07, 0.07 | 0.86, 0.85, 0.86 | 2.69, 2.59, 2.63 | 188, 174, 174 |
+| `98c718bc` | 0.27, 0.27, 0.27 | 0.89, 0.88, 0.88 | 10.02, 10.05, 10.34 | 184, 185, 192 |
+
+The 0.2 s is the wait before a source goes on with one station. No promise of safety was broken, and the second was not tested. The lab failed all six runs, since later faults never fell due.
+Each bug's file says what else its fix costs in availability.
