@@ -1,0 +1,13 @@
+Open. **H1626: an input never gets its second try if the session moves during each collection's steps.**
+
+- **Promise.** docs/app-interface.md: the event is tried once more, after any steps that the collection leaves. An app cannot tell that its session has moved.
+- **Trigger.** No fault. A collection's steps last longer than a stay.
+- **Harm.** The app collects again and again, and the input is neither acknowledged nor failed.
+- **Cause.** `Collections::made_for` is in no log or base, so `prepare_collection` begins another on each new source. The fix of O1428 brought this in.
+- **Runs.** Every run.
+
+Found by the tester of the fixes to apps and effects.
+
+    audit/cases/run moves_repeat_a_collection
+
+Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it.
