@@ -68,10 +68,9 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 - Clients heard `unreachable` after a host was frozen for 12 s, and under 2% of loss, in one run on crowded cores.
 - With a dead, revoked host, `create` took 8 s and `close --force` 6 s.
 
-Testers of the fixes in `e2901d06` suspect these, by reading:
-- O1414: with `--discard-records`, a silent station counts as the one that remains.
-- O1405: with three stations, one down and the others restarted in turn, a record's doubt may never end. And `unconfirmed` hides that an original is suspended, so its copy cannot be resumed.
-- T1413: answers from before a handover clear a station's lateness.
-- O1426: if the session failed on a step of an import, `--drop-event` drops a kept answer or timer, and the step fails again.
-- H1260: a second try that ran out of time does not collect, so a sound input can run out of memory.
-- O1428: a timer that is due can overtake the second try.
+Testers of the fixes in `e2901d06` saw these, and had no time to repeat them:
+- A session that an objection has stopped is saved from a disputed host, with no word of the divergence. One such save came from the wrongly seeded voter, and was restored, presumably with the wrong state.
+- With the source's disk hung, `save` and `upgrade` take 30 s.
+- With six clients and a collection of three slow steps, 6 of 150 inputs failed. Another client's input may overtake a second try.
+- `restore` does not say that the new session starts suspended.
+- After stations have lost their records, `resume` says that a running session "was recovered from disks". It once also said that the hosts had not recorded the owner.

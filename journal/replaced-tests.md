@@ -143,3 +143,13 @@ The same second reader read these at `b40fcbd1`, but for `a_log_holds_the_marks_
 - The model's `a_revocation_makes_no_station_current_...` no longer shows that its rule is needed, since a record in doubt now stops the same histories. It demands that the properties hold, with an empty disk as before and with an old one.
 - `a_log_holds_the_marks_only_once_...` let a station that no record lists lack its record, which is R1365. It now allows that only on a first disk.
 - `refused_create_ends_a_running_session`, and `forget_a_silent_crew` in `stations_keep_endings`, restart every station with a record lost. They now demand that the session asks for an operator's word, and give it. Their other demands are the same.
+
+## A reading of the changes up to `98c718bc`
+Two testers who wrote none of them found these less strict:
+- `check/src/safety/kept.rs` calls promise 4 untested if a record ends within 2 s of a reopening, even for receipts that have been missing for longer.
+- No test of the model needs the rule of `RevocationMakesCurrent`, and R1365's search has fixed victims.
+- `former_crews.rs` cuts the real crew off from the stations before the loss is accepted.
+- The simulator's timing of a power cut skips clients that have an excuse.
+- T906's case does not check how many inputs `most_waiting` left out, so on a slow machine it can pass with too little to replay.
+
+Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a_second_each`, or the simulator's wider excuse for a closing log after its last turn.

@@ -10,4 +10,4 @@ Found by the tester of the fixes to apps and effects.
 
     audit/cases/run moves_repeat_a_collection
 
-Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it.
+Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

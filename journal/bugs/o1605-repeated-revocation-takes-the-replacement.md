@@ -1,0 +1,13 @@
+Open. **O1605: if `193c9407` revoked a token, repeating that after the upgrade revokes its replacement.**
+
+- **Promise.** A token that is issued after a revocation works (changing-a-cluster.md, O1007).
+- **Trigger.** The earlier release revokes a token. This build issues the replacement, and `revoke credential` is repeated with the stolen file.
+- **Harm.** The honest client is ended with `bad_token`, and the command does not say so.
+- **Cause.** Since the fix of S1586, `fingerprints` in `cluster/revoke.rs` revokes the first of the client's series. The replacement has that one, since the earlier release revoked none of the series.
+- **Runs.** It failed in 3 runs of 3, and the control passed as often. It also failed with both binaries live. It passes on the build before that fix.
+
+Found by the tester of stations.
+
+    audit/cases/run repeated_revocation_takes_the_replacement
+
+Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

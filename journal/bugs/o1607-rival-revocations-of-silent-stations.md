@@ -1,0 +1,13 @@
+Open. **O1607: two `revoke station --discard-records` at once take both of a site's stations, if both are down.**
+
+- **Promise.** Two commands cannot take both of a site's stations (stations.md, O1414).
+- **Trigger.** Both stations are down, and each is revoked at the same time with both flags.
+- **Harm.** The site has no station left. The flags had already given up the records.
+- **Cause.** With `--discard-records`, `Operator::is_survived` in `admin/src/departure.rs` counts a silent station as staying, and a silent one gets no mark.
+- **Runs.** It failed in 3 runs of 3, and the control passed as often.
+
+Found by the tester of stations.
+
+    audit/cases/run rival_revocations_of_silent_stations
+
+Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

@@ -1,0 +1,13 @@
+Open. **R1612: if a site's highest-numbered station was revoked under `193c9407`, the upgrade stops even the sessions that were created later.**
+
+- **Promise.** A recovery waits only if the session has not served since a revocation. CHANGELOG.md does warn that such a site may meet this wait.
+- **Trigger.** The earlier release revokes farm/3 of three, and then creates a session. Everything is upgraded.
+- **Harm.** The session is `unconfirmed` until an operator's word.
+- **Cause.** Since the fix of R1365, a record must make up for every revoked station. `infer_revoked` in `station/src/records/mod.rs` infers only those below the last that the record lists.
+- **Runs.** It failed in 3 runs of 3, and the control passed as often. With both binaries live it failed once, and the build before that fix served that session.
+
+Found by the tester of stations.
+
+    audit/cases/run upgrade_after_the_last_station_was_revoked
+
+Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.
