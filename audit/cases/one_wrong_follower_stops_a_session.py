@@ -1,0 +1,73 @@
+"""A spare replaces a lost follower, and the session moves. Later one bit flips in a follower, which saves a base before any turn
+reads that bit.
+
+The source and the other follower are right, and agree. One fault must not stop the session.
+"""
+
+import os
+
+from dead_hosts_objection_stands import flip_a_bit, trim_all_so_far, with_failing_memory
+from harness import apps, case, demand, expected_to_fail, need, say, wait, wait_for
+
+# It ignores long inputs, and counts the others just after the mark of files/flipped_memory.c.
+APP = f"""(module {apps.IMPORTS} (memory 37)
+ (func (export "statite_start") (param i32) (i64.store (i32.const 0) (i64.const 0x1122334455667788)))
+ (func (export "statite_input") (param $client i32) (param $len i32)
+  (br_if 0 (i32.gt_u (local.get $len) (i32.const 1000)))
+  (i64.store (i32.const 8) (i64.add (i64.load (i32.const 8)) (i64.const 1)))
+  (drop (call $send (local.get $client) (i32.const 8) (i32.const 8)))))"""
+SPARE = 3
+
+
+def repair_and_move():
+    """Also returns the two followers: the first source, and the spare's donor."""
+    cluster = with_failing_memory(4)
+    cluster.start(0, 1, 2, "t0")
+    session, client = cluster.serve("turbine", apps.from_text(APP))
+    first = client.source
+    donor, lost = (host for host in (0, 1, 2) if host != first)
+    trim_all_so_far(cluster, session, client)
+    cluster.start(SPARE)
+    cluster.kill(lost)
+    wait_for(lambda: cluster.with_a_base(session) == sorted([first, donor, SPARE]), "the crew to be repaired")
+    need(f"donor: HostId({donor})" in cluster.log(SPARE), "the follower did not seed the spare")
+    cluster.operate("session", "move", session, "--to", SPARE)
+    client.must_be_served()
+    return cluster, session, client, first, donor
+
+
+def save_a_base(cluster, session, client, *hosts):
+    bases = lambda: [it["base"]["index"] for host, it in sorted(cluster.members(session).items()) if host in hosts]
+    before = bases()
+    is_saved = lambda: all(new > old for new, old in zip(bases(), before, strict=True))
+    wait_for(lambda: client.must_be_served(*(os.urandom(1 << 16) for _ in range(64))) or is_saved(), "a new base")
+
+
+def flip_before_a_base(is_in_the_donor):
+    cluster, session, client, first, donor = repair_and_move()
+    faulty = donor if is_in_the_donor else first
+    flip_a_bit(cluster, faulty)
+    save_a_base(cluster, session, client, faulty)
+    client.send(b"this reads the bit")
+    wait_for(lambda: "Diverged" in cluster.log(faulty), "the divergence")
+    client.stream(10, b"later")
+    return cluster, session, client, faulty
+
+
+def demand_service(cluster, session, client, faulty):
+    wait(client.refusals, 5)
+    is_served = client.is_served(10)
+    say(f"host {faulty} is wrong:", cluster.attempt("session", "show", session).text, cluster.attempt("status").text)
+    demand(is_served and not client.refusals(), f"one follower's flipped bit has stopped the session: {client}")
+
+
+@case("T1635", seconds=25, cores=1)
+@expected_to_fail("one follower's flipped bit has stopped the session")
+def in_the_follower_that_seeded_nobody():
+    demand_service(*flip_before_a_base(is_in_the_donor=False))
+
+
+@case("T1635", cores=1)
+def control():
+    """The same fault in the other follower."""
+    demand_service(*flip_before_a_base(is_in_the_donor=True))
