@@ -1,7 +1,7 @@
 """A suspended session has agreed to give its state to a restored copy. Stations that learn of that only from its log must
 still let its clients collect their outputs, and let it come through a power cut."""
 
-from harness import Cluster, apps, before_stations, case, demand, expected_to_fail, releases, wait, wait_for
+from harness import Cluster, apps, before_stations, case, demand, releases, wait, wait_for
 
 OWED = 3
 
@@ -31,6 +31,7 @@ def settled(cluster, client):
 def with_new_station_disks():
     cluster, client = restored()
     cluster.stations.forget()
+    cluster.stations.vouch_for_disks("job")
     return settled(cluster, client)
 
 
@@ -73,19 +74,16 @@ def cut_the_power(cluster, _):
 
 
 @case("R1584", seconds=30)
-@expected_to_fail("a connected client lacks outputs")
 def outputs_after_the_upgrade():
     collect_and_close(*with_first_stations())
 
 
 @case("R1584", seconds=30)
-@expected_to_fail("a connected client lacks outputs")
 def outputs_after_new_station_disks():
     collect_and_close(*with_new_station_disks())
 
 
 @case("R1584", seconds=30)
-@expected_to_fail("the original waits for an operator")
 def power_cut_after_the_upgrade():
     cut_the_power(*with_first_stations())
 

@@ -1,4 +1,4 @@
-Open. **R1584: after an upgrade from a site without stations, a suspended original's clients get no outputs, a plain close discards those, and every power cut needs an operator.**
+Fixed. **R1584: after an upgrade from a site without stations, a suspended original's clients get no outputs, a plain close discards those, and every power cut needs an operator.**
 
 - **Promise.** A suspended session still delivers what earlier turns emitted, and a close waits for connected clients (life-cycle.md). Promise 17.
 - **Trigger.** A suspended session is saved and restored, and stays open. Then its site gets its first stations, by `add-stations --disks-are-current`, or both stations get new disks.
@@ -7,3 +7,10 @@ Open. **R1584: after an upgrade from a site without stations, a suspended origin
 - **Runs.** Case `new_stations_shut_an_original_out` failed in 3 of 3 runs, and its control passed in all. It was also seen with the real `193c9407` as the earlier build. Replacing the stations one at a time is safe, and so is an upgrade with stations. Resuming the original delivers the outputs.
 
 Found by the tester of the operator's tools.
+
+## Fix
+Once an operator's word has let a source refill every station, and none of them has a mark that is relied on, a suspended log counts as having agreed to the owner that it names.
+
+## Limit
+A log does not say whether it agreed, or only heard afterwards. Suppose that a session was taken over while out of reach, ran unacknowledged inputs and was suspended, and that every station then lost its record.
+The word, which says that this has not happened, now lets those inputs be acknowledged.

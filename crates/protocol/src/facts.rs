@@ -22,7 +22,8 @@ pub struct Facts {
     /// The newest owner of its state.
     pub owner: Option<Owner>,
     /// The epoch of the newest owner that its confirmed log agreed to while it was stopped. Only the operator who saw
-    /// that can tell: a log also records an owner that it hears of afterwards.
+    /// that can tell: a log also records an owner that it hears of afterwards. Stations that have all lost this
+    /// take a suspended log to have agreed.
     pub logged_epoch: u64,
     /// A save has been begun, so a close must keep what that save may lack.
     pub is_saved: bool,

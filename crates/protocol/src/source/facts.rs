@@ -48,6 +48,12 @@ impl Source {
         facts.logged_epoch = self.facts.heard.logged_epoch;
         if member.is_confirmed() {
             (facts.crew, facts.last_rejected) = (Some(LastCrew::of(crew)), Some(committed.last_rejected()));
+            // No mark is left that a takeover could have frozen, and a suspended session gives its state up by agreement.
+            let has_no_mark =
+                self.stations.records().all(|(_, it)| it.is_some_and(|it| it.is_whole() && !it.is_relied_on));
+            if let Some(owner) = facts.owner.filter(|_| has_no_mark && committed.suspension.is_some()) {
+                facts.logged_epoch = facts.logged_epoch.max(owner.epoch);
+            }
         }
         if committed.closure == Closure::Closed || life_cycle.is_ready_to_close() {
             facts.end = End::Closed;

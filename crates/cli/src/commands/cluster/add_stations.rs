@@ -44,8 +44,8 @@ pub struct Args {
     // It reopens sessions that no station can vouch for. There is no gain to measure. It is off because only the operator
     // knows whether disks were put back. Give it after an upgrade from a build without stations. See journal/stations.md.
     /// Also reopen the sessions whose record some station lacks. This is your word that no host has been put back on
-    /// an older disk, and that none of those sessions has been closed by force or restored. Otherwise acknowledged inputs
-    /// may be lost, or two copies may run
+    /// an older disk, and that none of those sessions was closed by force or restored while its hosts were out of reach.
+    /// Otherwise acknowledged inputs may be lost, or two copies may run
     #[arg(long)]
     disks_are_current: bool,
 }

@@ -49,8 +49,8 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         ),
         Some(State::Unmarked { has_stations: true }) => {
             "an operator, because no station has a record of how far it had got, or one has lost its record or been \
-             revoked. If no host's disk was put back, and it has not been closed by force or restored, run \
-             `statite cluster add-stations --disks-are-current`".into()
+             revoked. If no host's disk was put back, and it was not closed by force or restored while its hosts were out of \
+             reach, run `statite cluster add-stations --disks-are-current`".into()
         }
         Some(State::Unmarked { has_stations: false }) => {
             format!("an operator, because {} has no station. Run `statite cluster add-stations`", session.status().site)
