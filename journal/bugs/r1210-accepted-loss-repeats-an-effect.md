@@ -24,7 +24,6 @@ No design can keep `193c9407`'s key of two parts. After a loss that nobody sees,
 ## Limits
 - An effect is the same only by its number and bytes. Nothing else tells a repeat from a new one.
 - A lost effect that an earlier release sent had no digest, so it is applied again. `resume` says so.
-- The count of lost effects is forgotten if the source changes between the two entries of a confirmation. The next recovery may then be `disputed`, and need a restore.
 
 ## Cost
 A service that parses the key meets its third part with the first effect, and no longer only after a recovery. One that goes by the whole key needs no change.

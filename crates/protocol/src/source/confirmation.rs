@@ -118,6 +118,7 @@ impl Confirmation {
     pub fn follow(&mut self, crew: &Crew) {
         if crew.confirmed >= self.reformed {
             (self.rank, self.needs_no_mark) = (crew.rank(), true);
+            self.keeps_lost_effects = true;
         }
     }
 
@@ -362,18 +363,18 @@ impl Confirmation {
     }
 
     /// The stations have noted `lacked` effects beyond those that the log has or counts as lost.
-    pub fn count_lost_effects(&mut self, ledger: &Ledger, lacked: u64, position: Option<ServicePosition>) {
-        let lost = match position {
-            Some(position) if ledger.accounts_for(position) => {
-                if self.keeps_lost_effects {
-                    ledger.lost_effects
-                } else {
-                    0
-                }
-            }
-            _ => self.lost_effects.unwrap_or(0).max(ledger.lost_effects + lacked),
-        };
+    /// Returns whether the count can start again from zero.
+    pub fn count_lost_effects(
+        &mut self,
+        ledger: &Ledger,
+        lacked: u64,
+        position: Option<ServicePosition>,
+    ) -> bool {
+        let is_none_lost = !self.keeps_lost_effects && position.is_some_and(|it| ledger.accounts_for(it));
+        let lost =
+            if is_none_lost { 0 } else { self.lost_effects.unwrap_or(0).max(ledger.lost_effects + lacked) };
         self.lost_effects = Some(lost).filter(|&lost| lost != ledger.lost_effects);
+        is_none_lost
     }
 
     /// What the ledger must be told of the confirmation.

@@ -42,6 +42,10 @@ pub(super) struct Stations {
     committed_effects: Seq,
     /// See [`Note::LostEffects`](crate::Note::LostEffects). It never falls within a generation.
     lost_effects: u64,
+    /// A station's count begins again with each generation. So until the log has that count, notes repeat it.
+    carries_count: bool,
+    /// The service has shown that it has no effect which the recovered log lacks.
+    pub forgets_lost_effects: bool,
     /// See [`Facts::last_rejected`]. `None` until the state is loaded.
     last_rejected: Option<Seq>,
     ranks: Noting<Option<Rank>>,
@@ -86,6 +90,8 @@ impl Stations {
             committed: None,
             committed_effects: Seq(0),
             lost_effects: 0,
+            carries_count: false,
+            forgets_lost_effects: false,
             last_rejected: None,
             ranks: Noting::default(),
             effects: Noting::default(),
@@ -103,6 +109,13 @@ impl Stations {
         self.follow_list(ctx);
         self.lost_effects = member.ledger().filter(|_| member.is_confirmed()).map_or(0, |it| it.lost_effects);
         self.committed_effects = member.ledger().map_or(Seq(0), |it| it.effects.last()) + self.lost_effects;
+        let carries_count = !member.is_confirmed() && !self.forgets_lost_effects;
+        if std::mem::replace(&mut self.carries_count, carries_count) && !carries_count {
+            self.ranks.sent = None;
+        }
+        if carries_count {
+            self.committed_effects = self.committed_effects.max(self.last_effect());
+        }
         self.last_rejected = member.ledger().map(Ledger::last_rejected);
         self.rejections.wanted = self.last_rejected.unwrap_or_default();
         // No turn can follow, and its clients have yet to be shown the close.
@@ -277,6 +290,10 @@ impl Stations {
             }
         }
         for number in due {
+            if self.carries_count && self.links[&number].record.is_none() {
+                self.send(ctx, number, HostRequest::Read);
+                continue;
+            }
             // A grant would end the station's doubt.
             let link = &self.links[&number];
             if let Some(grant) = self.late_grant(link).filter(|_| !link.is_in_doubt) {
