@@ -1,7 +1,7 @@
 """Once every station has lost its records, only hosts know of names, saves, closes and owners. No command may take their
 silence for absence."""
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, changes, demand, wait, wait_for
 from harness.histories import FIRST, back_up, put_the_backups_back
 
 
@@ -31,7 +31,6 @@ def a_silent_crew_keeps_its_name():
 
 
 @case("O1541", seconds=25)
-@expected_to_fail("the note was deleted")
 def a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine():
     cluster = Cluster(4)
     elsewhere = changes.other_operator(cluster, "elsewhere")

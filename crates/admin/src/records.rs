@@ -11,7 +11,7 @@ use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
 use statite_protocol::{End, Facts, Index, Rank, Seq, SessionId, SiteRecords, StationRecord, Term};
 
-use super::{Operator, OperatorError, SessionSurvey};
+use super::{Operator, OperatorError, SessionSurvey, Survey};
 
 /// A station needs this long to dial a host that has just started. A command waits that long only once for each.
 const DIALLING_TIME: Duration = Duration::from_millis(1500);
@@ -186,6 +186,24 @@ impl Operator {
         let again = self.ask_for_records(&stations, StationRequest::Read(Wanted::Sessions(Vec::new())));
         written.keep_starts_of(&again);
         written
+    }
+
+    /// Whether only a silent host could know that the session has been saved. Ask before its stations are refilled.
+    pub fn may_hide_a_save(&mut self, survey: &Survey, session: &SessionSurvey) -> bool {
+        let answering = survey.answering_in(None);
+        let mut silent = self.unrevoked_processes();
+        silent.retain(|it| it.cell == session.cell && !answering.contains(it));
+        if silent.is_empty() {
+            return false;
+        }
+        let records = self.read_records(Wanted::Sessions(vec![session.id()]));
+        records.is_any_lost(session.id(), &self.cluster.file)
+            && silent.into_iter().any(|it| !records.covers(session.status().site, it))
+    }
+
+    /// A plain close then deletes nothing that a save could lack.
+    pub fn assume_a_save(&mut self, site: SiteName, session: SessionId) {
+        self.record(site, session, Facts { is_saved: true, ..Facts::default() });
     }
 
     pub fn highest_mark(&mut self, session: SessionId) -> Option<Rank> {

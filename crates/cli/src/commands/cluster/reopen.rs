@@ -7,7 +7,7 @@ use miette::{IntoDiagnostic, Result};
 use statite_admin::{Call, Operator, OperatorError, SessionSurvey};
 use statite_protocol::SessionId;
 use statite_protocol::wire::{Request, State};
-use statite_sky::ProcessId;
+use statite_sky::{ProcessId, SiteName};
 
 use crate::commands::session::describe;
 use crate::operator_args::OperatorArgs;
@@ -19,13 +19,16 @@ const CREW: usize = 3;
 #[derive(Default)]
 pub struct Reopening {
     seeded: BTreeSet<SessionId>,
+    /// Those of them that a silent host may have given a save of. Their sites may have no station yet.
+    may_be_saved: BTreeSet<(SiteName, SessionId)>,
     left: Vec<SessionSurvey>,
     silent: Vec<ProcessId>,
 }
 
 /// It does not wait for the sessions of a site without stations. Call it again once those are listed.
 pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -> Result<()> {
-    let Reopening { seeded, left, silent } = so_far;
+    let Reopening { seeded, may_be_saved, left, silent } = so_far;
+    may_be_saved.iter().for_each(|&(site, session)| operator.assume_a_save(site, session));
     *left = operator.survey().into_diagnostic()?.sessions();
     // A request is lost if its source fails, so it is repeated for as long as the session waits for it.
     let outcome = operator.within(wait, |operator| {
@@ -38,6 +41,10 @@ pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -
                 Err(error @ OperatorError::UnlistedStation { .. }) => return Some(Err(error)),
                 Err(_) => continue,
                 Ok(()) => {}
+            }
+            if operator.may_hide_a_save(&survey, session) {
+                may_be_saved.insert((session.status().site, session.id()));
+                operator.assume_a_save(session.status().site, session.id());
             }
             let call = Call::Node(Request::SeedMark(session.id()));
             if session
@@ -56,7 +63,7 @@ pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -
 }
 
 /// Returns whether it is sure that no session is left unconfirmed.
-pub fn report(out: &OperatorArgs, Reopening { seeded, left, silent }: Reopening) -> bool {
+pub fn report(out: &OperatorArgs, Reopening { seeded, left, silent, .. }: Reopening) -> bool {
     out.say(&format!("Took your word for {}", count(seeded.len() as u64, "session")));
     if !left.is_empty() {
         eprintln!("Some sessions have not reopened.{}", describe::waiting(&left, &[]));

@@ -167,6 +167,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             }
             take_over(operator, &survey, &session, &args)?;
         }
+        if awaits_confirmation(&session) && operator.may_hide_a_save(&survey, &session) {
+            operator.assume_a_save(session.status().site, session.id());
+        }
         session = ask_until_changed(operator, session, &resume, &args)?;
     }
 
