@@ -1,6 +1,6 @@
 """A station that `apply` has agreed to list must not make a power cut need an operator (promise 17)."""
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, machine, wait_for
+from harness import Cluster, apps, case, changes, demand, machine, wait_for
 
 
 def list_a_station(is_initialized):
@@ -25,7 +25,6 @@ def list_a_station(is_initialized):
 
 
 @case("T1576", seconds=25)
-@expected_to_fail("a power cut then stopped the site")
 def started_on_an_empty_directory():
     list_a_station(is_initialized=False)
 

@@ -1,4 +1,4 @@
-Open. **T1576: `apply` lists a station that is not initialised, and the next power cut stops its whole site.**
+Fixed. **T1576: `apply` lists a station that is not initialised, and the next power cut stops its whole site.**
 
 - **Promise.** Promise 17.
 - **Trigger.** `keys station farm/3`, a start on an empty directory, and an `apply` that adds it to `book.stations`. The refusal of a silent station says only "start it before you list it". Later the power is cut.
@@ -7,3 +7,6 @@ Open. **T1576: `apply` lists a station that is not initialised, and the next pow
 - **Runs.** Case `apply_lists_an_uninitialized_station` failed in 3 of 3 runs, and its control passed in all.
 
 Found by the tester of the operator's tools.
+
+## Fix
+`apply` and `diff` refuse such a station, and say to initialise it.

@@ -156,6 +156,13 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     for station in operator.await_stations(&added, DIALLING_TIME) {
         mistakes.push(format!("station {station} does not answer; start it before you list it"));
     }
+    for (station, info) in added.iter().zip(operator.info_of_stations(&added)) {
+        if info.is_ok_and(|it| !it.is_initialized) {
+            mistakes.push(format!(
+                "station {station} is not initialised; run its command once with --init before you list it"
+            ));
+        }
+    }
     Ok(Review {
         mistakes,
         stranded: operator.stranded_after_closes(&survey, &in_force, &new),
