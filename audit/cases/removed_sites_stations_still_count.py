@@ -1,6 +1,6 @@
 """A site is removed as the manual says, by editing the sky, and its stations are switched off. Nothing may wait for them."""
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail, still_sky
+from harness import Cluster, apps, case, changes, demand, still_sky
 
 
 def without_north(is_book_edited=False):
@@ -32,13 +32,11 @@ def change_the_sky_with_a_host_down(cluster):
 
 
 @case("T1577")
-@expected_to_fail("north/2")
 def restore():
     restore_at_the_farm(without_north())
 
 
 @case("T1577", seconds=20)
-@expected_to_fail("north/2")
 def one_host_down():
     change_the_sky_with_a_host_down(without_north())
 

@@ -1,4 +1,4 @@
-Open. **T1577: the stations of a removed site block restores and changes of the layout, and the last of them cannot be revoked.**
+Fixed. **T1577: the stations of a removed site block restores and changes of the layout, and the last of them cannot be revoked.**
 
 - **Promise.** To remove a site, "edit the sky, and apply" (changing-a-cluster.md).
 - **Trigger.** A site is removed in that way, and its stations are switched off.
@@ -7,3 +7,6 @@ Open. **T1577: the stations of a removed site block restores and changes of the 
 - **Runs.** Case `removed_sites_stations_still_count` failed in 3 of 3 runs, and its control passed in all.
 
 Found by the tester of the operator's tools.
+
+## Fix
+The last station of a site that has left the sky can be revoked, with `--discard-records`, so the refusals' advice works. Until then they still count, since they may have the only record of a close or of a confirmed change.

@@ -119,8 +119,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
 /// Stations alone know of a close by force or a takeover while the session's crew is out of reach.
 fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<()> {
     let station = args.station;
+    let is_last = operator.stations_at(station.site) == [station];
     ensure!(
-        operator.stations_at(station.site) != [station],
+        !is_last || operator.cluster().sky.site_named(&station.site).is_none(),
         "{station} is its site's last station, and nothing would be served without one. Run `statite cluster \
          add-stations` first. To shut it out at once, revoke its credential"
     );
@@ -146,7 +147,7 @@ fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<
         "nothing was changed, because {station} has not stored that it is being revoked. Try again; or stop it for good, \
          and give --will-never-run"
     );
-    if is_survived(operator) {
+    if is_last || is_survived(operator) {
         return Ok(());
     }
     mark.into_iter().for_each(|mark| operator.unmark_as_leaving(station, mark));
