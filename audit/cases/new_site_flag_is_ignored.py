@@ -1,6 +1,6 @@
 """`station --init --new-site` lets a site have sessions before all its hosts have run. If it succeeds, that must be so."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, wait_for
+from harness import Cluster, apps, case, demand, machine, wait_for
 
 
 def init(stations, name):
@@ -28,13 +28,11 @@ def start_and_stop(stations, name):
 
 
 @case("O1578")
-@expected_to_fail("cannot tell whether there is an open session")
 def after_a_first_start():
     create_after(start_and_stop)
 
 
 @case("O1578")
-@expected_to_fail("cannot tell whether there is an open session")
 def repeated():
     create_after(init)
 

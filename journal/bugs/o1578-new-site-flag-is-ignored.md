@@ -1,4 +1,4 @@
-Open. **O1578: `station --init --new-site` succeeds and does nothing if the station has been started before, and a repeat takes the first one back.**
+Fixed. **O1578: `station --init --new-site` succeeds and does nothing if the station has been started before, and a repeat takes the first one back.**
 
 - **Promise.** If `create` fails at a new site, "run each station once with `--init --new-site`" (CHANGELOG.md).
 - **Trigger.** The operator meets that refusal, which needs running stations, and follows the advice. Or a script runs the command twice.
@@ -7,3 +7,6 @@ Open. **O1578: `station --init --new-site` succeeds and does nothing if the stat
 - **Runs.** Case `new_site_flag_is_ignored` failed in 3 of 3 runs, and its control passed in all.
 
 Found by the tester of the operator's tools.
+
+## Fix
+The flag now holds for any directory that has no record and no damage. On any other the command fails, and says why.

@@ -24,6 +24,8 @@ pub enum StationError {
     InUse(PathBuf),
     #[error("{} is in a format that this build cannot read; run the build that wrote it, or a later one", .0.display())]
     OtherFormat(PathBuf),
+    #[error("{} has had records of sessions, so its site is not new; leave out --new-site", .0.display())]
+    SiteIsNotNew(PathBuf),
     #[error("cannot use {}: {cause}", path.display())]
     Disk { path: PathBuf, cause: io::Error },
     #[error(transparent)]

@@ -48,19 +48,23 @@ pub struct Station {
 
 impl Station {
     /// Takes an operator's word that the station has no other disk to return to, so that it may be refilled on this one.
-    /// `is_site_new` adds that its site has had no session. A directory that has been used takes no such word.
+    /// `is_site_new` adds that its site has had no session. That fails if the directory has had any record.
     pub fn init(
         cluster: &Cluster,
         credential: &Credential,
         directory: &Path,
         is_site_new: bool,
     ) -> Result<(), StationError> {
-        let directory = Directory::claim(directory, id_of(credential)?, &cluster.file)?;
-        if !directory.was_used {
-            records::open(&directory, &<_>::default())?;
+        let id = id_of(credential)?;
+        let directory = Directory::claim(directory, id, &cluster.file)?;
+        if !directory.was_used || is_site_new {
+            let revoked = configuration::revoked_at(&configuration::recall(&directory, cluster), id.site);
+            let (records, _) = records::open(&directory, &revoked)?;
             directory.mark()?;
+            if is_site_new && (!records.is_empty() || directory.has_kept_damage()) {
+                return Err(StationError::SiteIsNotNew(directory.path));
+            }
         }
-        let is_site_new = is_site_new && !directory.was_used;
         directory.set_initialization(if is_site_new {
             Initialization::OfNewSite
         } else {
