@@ -50,9 +50,17 @@ impl Stations {
         }
         let (rank, effect) = (self.ranks.overdue(now), self.effects.overdue(now));
         let rejection = self.rejections.overdue(now);
+        let on_time = self
+            .links
+            .values()
+            .filter(|it| self.relied_on.contains(&it.id.number) && !it.is_late)
+            .filter_map(|it| it.noted)
+            .max();
         for link in self.links.values_mut() {
+            // An earlier source's commit may have reached the others long ago.
+            let is_ahead = link.noted.filter(|it| it.end.index >= self.inherited) > on_time;
             let made_up = link.lacks.take_if(|(lacked, _)| link.noted >= Some(*lacked));
-            if made_up.is_some_and(|(_, since)| now < since + LATE_AFTER) || link.noted > self.ranks.noted {
+            if made_up.is_some_and(|(_, since)| now < since + LATE_AFTER) || is_ahead {
                 link.is_late = false;
             }
             link.is_late |= Some(link.noted) < rank
