@@ -260,8 +260,9 @@ impl World {
         disk.configuration = disk.configuration.merged(other.disk.configuration);
         *copied |= if flaw == Some(Flaw::CatchUpFromAnyone) { FOUNDERS | ADDED } else { other.copied };
         let configuration = disk.configuration;
-        if configuration.listed() == 1 << station | 1 << from && !self.has_lost_a_record(flaw, configuration)
-        {
+        let are_all_kept = configuration.listed() == 1 << station | 1 << from
+            && !self.has_lost_a_record(flaw, configuration);
+        if are_all_kept || !other.is_in_doubt {
             self.stations[station].is_in_doubt = false;
         }
         Some(())

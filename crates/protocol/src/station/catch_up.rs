@@ -132,7 +132,10 @@ impl<P: Clone> Station<P> {
             {
                 return;
             }
-            PeerStationMessage::Page { includes, from, records, next, .. } => (includes, from, records, next),
+            PeerStationMessage::Page { includes, from, records, checked, next, .. } => {
+                self.checked.extend(checked);
+                (includes, from, records, next)
+            }
         };
         for (session, copied) in records {
             let both = self.site.own.zip(self.records.get(&session)).into_iter().chain([(other, &copied)]);
@@ -168,7 +171,7 @@ impl<P: Clone> Station<P> {
     fn page(&self, from: SessionId, start: StartId) -> PeerStationMessage {
         let (mut records, mut bytes, mut next) = (Vec::new(), 0, None);
         for (&session, record) in self.records.range(from..) {
-            bytes += wire::encode(&(session, record)).len();
+            bytes += wire::encode(&(session, record, session)).len();
             if bytes > PAGE_BYTES && !records.is_empty() {
                 next = Some(session);
                 break;
@@ -181,6 +184,7 @@ impl<P: Clone> Station<P> {
             includes,
             is_initialized: self.is_initialized(),
             from,
+            checked: records.iter().map(|&(session, _)| session).filter(|it| !self.is_in_doubt(it)).collect(),
             records,
             next,
         }

@@ -219,6 +219,7 @@ fn copy(station: &mut Station<()>, other: u32, start: StartId, includes: &[u32])
         is_initialized: true,
         from,
         records: Vec::new(),
+        checked: Vec::new(),
         next: None,
     };
     send(station, ms(0), HostRequest::FromStation(other, page.into()));

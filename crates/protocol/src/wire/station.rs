@@ -74,6 +74,8 @@ pub enum PeerStationMessage {
         is_initialized: bool,
         from: SessionId,
         records: Vec<(SessionId, StationRecord)>,
+        /// Those of them that are not [in doubt](StationReport::is_in_doubt).
+        checked: Vec<SessionId>,
         next: Option<SessionId>,
     },
 }
