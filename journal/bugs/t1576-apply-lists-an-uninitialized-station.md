@@ -10,3 +10,5 @@ Found by the tester of the operator's tools.
 
 ## Fix
 `apply` and `diff` refuse such a station, and say to initialise it.
+
+`apply` also marks the directory as the station's first, as `add-stations` does. Since R1365's fix, a power cut just after it had otherwise needed an operator, and the case's control failed now and then.

@@ -123,10 +123,12 @@ impl Dish {
                         None
                     }
                     StationCall::Init => {
-                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
                         // The operator's configuration may be older than the station's.
                         let is_listed = self.cluster.file.book.stations.contains(&self.id);
                         let word = if is_listed { Initialization::Done } else { Initialization::FirstDisk };
+                        let is_initialized = *witness.stored_initialization.lock() == word;
+                        let info = StationInfo { is_initialized, ..self.info(witness, from.process) };
+                        self.reply(from, StationReply::Info(info));
                         Some(StationInput::Initialization(word))
                     }
                     StationCall::Departure(departure) => {

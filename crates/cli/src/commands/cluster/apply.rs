@@ -32,6 +32,8 @@ struct Review {
     stranded: Vec<String>,
     answering: Vec<ProcessId>,
     checked: Checked,
+    /// The new stations of sites that have others.
+    added: Vec<StationId>,
     /// The file is only an outdated version, and `pull` cannot replace it until the rival versions are signed into one.
     only_merges: bool,
 }
@@ -70,13 +72,17 @@ pub fn apply(
     let is_delivery = Configuration::load(out.cluster_path()).is_ok_and(|it| !it.stamp.is_unsigned);
     let mut change =
         if is_delivery { Change::begin_delivery(out, key, force) } else { Change::begin(out, key) }?;
-    let Review { mut file, changes, mistakes, stranded, answering, checked, only_merges } =
+    let Review { mut file, changes, mistakes, stranded, answering, checked, added, only_merges } =
         review(&mut change.operator, path)?;
     if !mistakes.is_empty() {
         bail!("nothing was changed:\n{}", mistakes.join("\n"));
     }
     if !stranded.is_empty() && !force {
         bail!("nothing was changed, because it would strand sessions:\n{}", stranded.join("\n"));
+    }
+    // A recovery would otherwise take their lack of records for a loss.
+    if let Some(station) = change.operator.init_new_stations(&added, DIALLING_TIME).first() {
+        bail!("nothing was changed, because station {station} does not answer");
     }
     let checked = Some(Checked { may_strand: force, ..checked });
     change.layout_change = LayoutChange { answering, needs_majority: !without_majority, checked };
@@ -168,6 +174,7 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
         stranded: operator.stranded_after_closes(&survey, &in_force, &new),
         answering: operator.answering_with_removed(&survey),
         checked: Checked { old: in_force, new, may_strand: false },
+        added,
         changes,
         file,
         only_merges,
