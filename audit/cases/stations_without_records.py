@@ -46,8 +46,11 @@ def a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine(
     client.must_be_served(apps.note("after the save"))
     closed = cluster.attempt("session", "close", "job", file=elsewhere)
     demand(closed.status == 1, f"the note was deleted: {closed.text}")
-    client.must_be_served(apps.note("after the refusal"))
     cluster.operate("session", "close", "job", "--save", cluster.directory / "last", file=elsewhere)
+    cluster.start(giver)
+    wait_for(lambda: not cluster.show(session).get("holders"), "its deletion", every=0.5)
+    cluster.operate("session", "restore", "copy", "--from", cluster.directory / "last")
+    demand(apps.note_count(cluster.client("copy").must_be_answered(b"count")) == 1, "the last save lacks the note")
 
 
 def close_elsewhere(drained):
