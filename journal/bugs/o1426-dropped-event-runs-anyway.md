@@ -11,9 +11,10 @@ Found by the tester of effects and apps.
 ## Fix
 The kept event is dropped wherever it waits. That is a new note, `EventGivenUp`, since logs that have the old one must replay as they ran.
 
-In two other forms nothing can be dropped, and the source now refuses the flag, says why, and stays suspended:
+In three other forms nothing can be dropped, and the source now refuses the flag, says why, and stays suspended:
 
 - The app has handled a part of the event and has steps left. To skip those would leave it in the middle of that event: the JavaScript runtime would never run a promise's job again. An upgrade abandons them.
+- A command has failed at the end of a sleep, which begins again. It would otherwise never wake. This form was found by reading.
 - The event only waits for the hosts' memory. It used to run if it then found some. This form was found by reading.
 
 ## Cost

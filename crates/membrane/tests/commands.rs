@@ -346,6 +346,7 @@ fn wasm_toolchain_a_sleep_whose_last_turn_has_failed_begins_again() {
     let moved = restored(&moving.bundle, Engine::Winch, &moving.source.image().unwrap());
     for copy in [&moving.unmoved, &moved] {
         assert_eq!(copy.next_timer(), Some((0, Duration::ZERO)), "nothing would wake the program");
+        assert!(copy.has_steps(), "an operator would be told that the timer is dropped");
     }
     assert_eq!([moving.turn(&wake), moving.turn(&wake)], [&[][..], &7u64.to_le_bytes()]);
 }
