@@ -6,14 +6,13 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import Cluster, apps, case, demand, say, wait, wait_for
 
 
 def restore(is_revoked):
     cluster, applied, rejected, is_up = Cluster(7, start=False, has_network=True), [], [], threading.Event()
     stations, saved = cluster.stations, cluster.directory / "saved"
-    for index, name in enumerate(stations.names):
-        stations.flags[name] = ["--bind", f"127.{cluster.net}.0.{FIRST_STATION + index}"]
+    stations.join_network()
     cluster.start(*cluster.hosts, "t0")
 
     class Service(BaseHTTPRequestHandler):
@@ -55,7 +54,6 @@ def restore(is_revoked):
 
 
 @case("O1415", seconds=50)
-@expected_to_fail("and then called again")
 def with_no_flag():
     restore(is_revoked=True)
 

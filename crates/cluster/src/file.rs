@@ -105,6 +105,7 @@ impl ClusterFile {
             revoked_stations: self.revoked.stations.clone(),
             revoked_keys: self.revoked.credentials.clone(),
             retired: self.revoked.authorities.clone(),
+            dials_only_retired: false,
         }
     }
 
@@ -202,8 +203,10 @@ fn create_anew(path: &Path, mode: u32) -> io::Result<fs::File> {
     fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)
 }
 
+/// Without the byte-order mark and the carriage returns that an editor may have added.
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|cause| FileError::Read { path: path.to_owned(), cause })
+    let text = fs::read_to_string(path).map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
+    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n"))
 }
 
 pub(crate) fn wrong(path: &Path, problem: impl Display) -> FileError {

@@ -33,6 +33,8 @@ pub struct Bounds {
     pub unmounted_disks: u8,
     pub revocations: u8,
     pub additions: u8,
+    /// Only station 0 is put back, and only station 1 falls silent. That makes a search several times smaller.
+    pub has_fixed_victims: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,12 +42,14 @@ pub enum Flaw {
     /// A recovery goes ahead although a station has lost its record.
     EmptyStationAgrees,
     RevokedStationAgrees,
+    /// A recovery misses only the stations that some record lists.
+    UnlistedStationAgrees,
+    /// A running crew refills stations that have all restarted, although one has lost its record.
+    RefillInDoubt,
     RefillNamesNoStart,
     NoteBeforeCatchingUp,
     /// Any one station's records make another current.
     CatchUpFromAnyone,
-    /// A station that has not copied a revoked one does not copy the others again.
-    RevocationMakesCurrent,
     GrantsAreNotCopied,
     ShowBeforeSync,
     OneStationNotes,

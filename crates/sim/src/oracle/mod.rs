@@ -14,14 +14,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use statite_protocol::wire::{self, Emit, HostMessage};
 use statite_protocol::{
-    Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Policy, Position, Seq, Term,
+    Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Note, Policy, Position,
+    Recording, Seq, Term,
 };
 
 use self::entries::Entries;
 use self::history::History;
 pub use self::history::OperatorRequests;
 use self::marks::Marks;
-use crate::report::{Checked, Promise, ensure};
+use crate::excuse::Excuse;
+use crate::report::{Checked, Promise, Tally, ensure};
 
 /// How many entries the oracle keeps, if the plan has it forget old ones.
 const MEMORY: u64 = 2_000;
@@ -48,8 +50,8 @@ pub struct Oracle {
     pub sink_keeps_position: bool,
     /// Where sources' logs ended when they were told the sink's position.
     pub sink_heard_at: Vec<Position>,
-    /// The session has gone back behind its sink, as the fault model allows, so it uses keys again.
-    pub has_lost_effects: bool,
+    /// The excuses that it has used.
+    pub tally: Tally,
     /// Clients that saw something which a recovery then left out. They must never be served again.
     contradicted: BTreeSet<ClientProcess>,
     abandoned: Vec<Abandoned>,
@@ -83,7 +85,7 @@ impl Oracle {
             sink_seen: Index(0),
             sink_keeps_position: true,
             sink_heard_at: Vec::new(),
-            has_lost_effects: false,
+            tally: Tally::default(),
             contradicted: BTreeSet::new(),
             abandoned: Vec::new(),
             acknowledged_entries: BTreeSet::new(),
@@ -203,8 +205,18 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn sink_applied(&mut self, number: Seq) {
-        self.sink_seen = self.sink_seen.max(self.history.effects.index_of(number));
+    pub fn sink_applied(&mut self, term: Term, number: Seq) {
+        let forks = self.abandoned_since(term).iter().map(|old| old.fork);
+        let kept = forks.fold(self.history_of(term).effects.index_of(number), Index::min);
+        self.sink_seen = self.sink_seen.max(kept);
+    }
+
+    /// Whether no rollback between these terms has lost the effect.
+    pub fn share_effect(&self, terms: [Term; 2], effect: Seq) -> bool {
+        let [a, b] = terms.map(|term| self.abandoned.len() - self.abandoned_since(term).len());
+        self.abandoned[a.min(b)..a.max(b)].iter().all(|Abandoned { history, fork }| {
+            effect <= history.effects.last() && history.effects.index_of(effect) <= *fork
+        })
     }
 
     /// The history of `term` must have run these very bytes as this input. Returns whether the app failed on them.
@@ -299,6 +311,7 @@ impl Oracle {
             }
             _ => {}
         }
+        self.tally.excuse(Excuse::TermFell, earlier.is_some_and(|(newest, _)| newest > term));
         self.follow(host, log)?;
         self.terms.insert(term, self.abandoned.len());
         Ok(())
@@ -327,22 +340,27 @@ impl Oracle {
     /// sink did not say so in time. A client that received something which is lost must be refused.
     fn roll_back(&mut self, fork: Position, loss_accepted: Term, has_heard_sink: bool) -> Checked {
         let is_accepted = self.requests.accepted_loss && loss_accepted > fork.term;
-        let marks = self.check_marks_are_kept(fork);
+        let (end, marks) = (self.end(), self.check_marks_are_kept(fork));
         let is_unseen = marks.is_ok() && !(has_heard_sink && self.sink_keeps_position);
         ensure!(
             self.sink_seen <= fork.index || is_unseen || (is_accepted && !self.sink_keeps_position),
             HonestRefusal,
             "the session went back to {fork}, behind its sink"
         );
-        self.has_lost_effects |= self.sink_seen > fork.index;
+        let was_shown = self.seen.values().chain([&self.sink_seen]).any(|&seen| seen > fork.index);
+        self.tally.excuse(Excuse::UnseenRollback, was_shown && !is_accepted);
+        self.tally.excuse(Excuse::BehindTheService, self.sink_seen > fork.index);
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
         let history = std::mem::replace(&mut self.history, History::new(self.policy));
         self.abandoned.push(Abandoned { history, fork: fork.index });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;
-        // A closed log is never confirmed, and no turn can have followed it.
-        if is_accepted || self.closure() == Closure::Closed { Ok(()) } else { marks }
+        let has_ended = self.history.is_final || self.closure() == Closure::Closed;
+        let mut lost = self.entries.back_from(end).take(end.index.beyond(fork.index) as usize);
+        let is_harmless = has_ended && !was_shown && lost.all(|it| is_logged_again(&it.entry));
+        self.tally.excuse(Excuse::AfterTheLastTurn, is_harmless && !is_accepted && marks.is_err());
+        if is_accepted || is_harmless { Ok(()) } else { marks }
     }
 
     /// Takes entries from a host's log into history until `enough` holds.
@@ -379,6 +397,19 @@ impl Oracle {
         }
         Ok(())
     }
+}
+
+/// Whether a closing session that has lost this entry finds out all that it said again.
+fn is_logged_again(entry: &Entry) -> bool {
+    use Note::{Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
+    let is_repeated = |note: &Note| {
+        let is_of_client = matches!(note, Claimed(..) | Confirmed(..) | Left(_) | Returned(_));
+        is_of_client || matches!(note, Answered(_) | Served { .. } | Vouched(_) | Note::Closure(_))
+    };
+    entry.kind != EntryKind::Turns
+        || entry.data.is_empty()
+        || wire::decode::<Recording>(&entry.data)
+            .is_ok_and(|it| it.turns.is_empty() && it.notes.iter().all(is_repeated))
 }
 
 #[cfg(test)]
@@ -423,6 +454,16 @@ mod tests {
         let oracle = &mut world.sessions[0].oracle;
         (0..2).for_each(|station| oracle.station_holds(station, None).unwrap());
         assert!(oracle.roll_back(Position::GENESIS, Term(0), false).is_err());
+    }
+
+    #[test]
+    fn a_close_excuses_no_lost_save() {
+        let is_excused =
+            [Note::Left(ClientId(0)), Note::Saving(statite_protocol::Saving::Awaited)].map(|note| {
+                let data = wire::encode(&Recording { notes: vec![note], ..Recording::default() });
+                is_logged_again(&Entry { position: Position::GENESIS, kind: EntryKind::Turns, data })
+            });
+        assert_eq!(is_excused, [true, false]);
     }
 
     #[test]
