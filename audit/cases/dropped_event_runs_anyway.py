@@ -20,13 +20,18 @@ def version(service, on_timer="", on_import="", on_step=""):
     return apps.from_text(text, f'clock = true\ntimers = true\nservice = "{service.url}"')
 
 
-def upgrade_and_drop(on_import, moves=False):
-    cluster = Cluster()
-    service = Service(cluster)
+def suspend_and_upgrade(cluster, service, **handlers):
     session, client = cluster.serve("job", version(service, on_timer="unreachable"))
     client.must_be_served(b"T")
     wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
-    cluster.operate("session", "upgrade", session, "--app", version(service, on_import=on_import))
+    cluster.operate("session", "upgrade", session, "--app", version(service, **handlers))
+    return session, client
+
+
+def upgrade_and_drop(on_import, moves=False):
+    cluster = Cluster()
+    service = Service(cluster)
+    session, client = suspend_and_upgrade(cluster, service, on_import=on_import)
     if moves:
         cluster.operate("session", "move", session, "--to", (cluster.show(session)["source"] + 1) % 3)
     resumed = cluster.attempt("session", "resume", session, "--drop-event")
@@ -51,6 +56,20 @@ def a_step_of_the_event_always_traps():
     cluster = Cluster()
     session, client = cluster.serve("job", version(Service(cluster), on_timer="(call $continues)", on_step="unreachable"))
     client.send(b"T")
+    demand_a_refusal(cluster, session)
+
+
+@case("O1480")
+def a_step_of_the_import_traps():
+    """The operator means that step, and must not lose the timer that waits behind it."""
+    cluster = Cluster()
+    session, _ = suspend_and_upgrade(cluster, Service(cluster), on_import="(call $continues)", on_step="unreachable")
+    cluster.attempt("session", "resume", session)
+    wait_for(lambda: "later step" in str(cluster.show(session)), "the import to fail", every=0.2)
+    demand_a_refusal(cluster, session)
+
+
+def demand_a_refusal(cluster, session):
     wait_for(lambda: cluster.state(session) == "suspended", "the suspension", every=0.2)
     resumed = cluster.attempt("session", "resume", session, "--drop-event", "--wait", "5s")
     demand(resumed.status != 0 and "cannot be dropped" in one_line(resumed.text, 900), f"it said: {resumed.text}")

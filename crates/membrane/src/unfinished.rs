@@ -79,8 +79,18 @@ impl Unfinished {
         self.has_steps
     }
 
+    /// Not if a step has failed since, such as one of an import.
+    pub fn has_failed_on_kept_event(&self) -> bool {
+        self.find_next_event().is_some() && !(self.has_steps && self.failures > 0)
+    }
+
+    /// Only a collection or an import can leave steps while an event is kept.
+    pub fn collects_for_kept_event(&self) -> bool {
+        self.has_steps && self.find_next_event() == Some(0)
+    }
+
     /// The place of the kept event that the app is to be given next.
-    pub fn find_next_event(&self) -> Option<usize> {
+    fn find_next_event(&self) -> Option<usize> {
         self.events.iter().position(|event| !matches!(event, Event::Upgrade { .. }))
     }
 
