@@ -47,7 +47,7 @@ def control():
 
 @case("H1260", seconds=40, cores=3, online=True)
 def after_a_first_try_that_ran_out_of_time():
-    """As on a slow host. The second try then has no threshold, and must still collect when memory is short."""
+    """As on a slow host. The second try must still collect."""
     cluster, app = Cluster(engines=["winch"]), apps.javascript()
     (app / "statite.toml").write_text((app / "statite.toml").read_text() + 'turn_time = "4s"\n')
     slow_until = "const verb = 'report';\n  if (Date.now() < Number(statite.text(payload))) for (;;);"

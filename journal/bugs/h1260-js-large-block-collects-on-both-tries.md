@@ -15,7 +15,7 @@ Fixed. **H1260: a JavaScript input that takes over half as much memory as the he
 Found by the tester of apps and connectors.
 
 ## Fix
-`statite_collect` is now told, by its payload, if the first try ran out of time. Only then does the runtime lift the threshold, and only for that turn. It keeps the threshold if most blocks were garbage, since the next collection is then much quicker.
+`statite_collect` is now told, by its payload, if the first try ran out of time. If the collection then takes over half of `turn_time`, the runtime lifts the threshold until a turn succeeds. Without that condition it gave [O1623](o1623-js-second-try-keeps-its-garbage.md). It keeps the threshold if most blocks were garbage, since the next collection is then much quicker.
 The second try still collects when memory is short: near the limit, when a buffer does not fit, or when it has made several large strings or arrays and has no room for another.
 
 ## Cost

@@ -49,7 +49,8 @@ STATITE_HANDLER(statite_import)(size_t len);
 __attribute__((export_name("statite_retry"))) int32_t statite_retry(int32_t failures);
 
 /* For an app with a garbage collector. If a turn runs out of memory or time, it is undone, this is called in a turn of
- * its own, and the event is tried once more. The payload is "time" if that is known to have run out, and else empty. */
+ * its own, and the event is tried once more. If it is known to have run out of time, the payload is the limit in
+ * nanoseconds, as a uint64_t. Otherwise it is empty. */
 __attribute__((export_name("statite_collect"))) void statite_collect(void);
 
 /* Host calls. */

@@ -88,7 +88,7 @@ static bool has_room(size_t size) {
 static uint64_t memory_limit;
 /* The bytes that this turn has taken, and not freed, in blocks too large for `collect_in_time` to keep room for. */
 static uint64_t large_bytes;
-/* This turn has run out of time once, perhaps in a collection. So it makes none unless memory is short. */
+/* This turn has run out of time once, and a collection takes most of that. So it makes none unless memory is short. */
 static bool lacks_time;
 
 static void end_second_try(void) {
@@ -549,7 +549,9 @@ int32_t statite_retry(int32_t failures) {
 /* This stands in for every collection that is due, since the next turn may have no time for one. But if most
  * blocks were garbage, the next collection is much quicker than any that the first try made. */
 void statite_collect(void) {
-    lacks_time = collect(js) && statite_payload(NULL, 0);
+    uint64_t turn_time = UINT64_MAX, began = statite_clock();
+    statite_payload(&turn_time, sizeof turn_time);
+    lacks_time = collect(js) && statite_clock() - began > turn_time / 2;
     if (!lacks_time) collect_as_usual(js);
     large_bytes = 0;
     collect_in_time(0);

@@ -133,7 +133,7 @@ fn a_kept_event_that_never_fits_suspends_the_session_again_although_collections_
 /// H1260.
 #[test]
 fn a_collection_is_told_whether_the_first_try_ran_out_of_time() {
-    for (number, length) in [(1, 0), (9, 4)] {
+    for (number, length) in [(1, 0), (9, 8)] {
         let mut pair = Pair::with(
             r#"(func (export "statite_collect") (call $say (i64.extend_i32_u (call $payload (i32.const 0) (i32.const 0)))))"#,
         );
