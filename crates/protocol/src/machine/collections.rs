@@ -54,6 +54,11 @@ impl<A: App> Machine<A> {
         Some(collection)
     }
 
+    /// Whether this event has had its collection, and waits for nothing else.
+    pub(super) fn can_try_again(&self, queued: Option<&Event>) -> bool {
+        queued.is_some_and(|event| self.collections.is_made_for(event)) && !self.app.holds_inputs()
+    }
+
     /// Call it once the attempt is in the base's metadata.
     pub(super) fn note_cause(&mut self, failure: &Failure) {
         self.collections.on_run(&failure.event);
