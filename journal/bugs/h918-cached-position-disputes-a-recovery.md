@@ -10,17 +10,20 @@ The request has `Cache-Control: no-cache, no-store`. But a cache may ignore that
 A service raises its term to the request's, so a position with another term may be a cache's. The host then asks once more, with a random query, and concludes nothing meanwhile.
 If that gets no position, the first stands. So a service that compares the whole path keeps its check, and no proof of a rollback is thrown away.
 
-**Still open:** such a cache in front of a service that knows no address with a query, or one that ignores queries too. Every request then gets the bytes that a service which is ahead would send, so the session is `disputed` unless the service says `no-store`.
+Some caches ignore queries too, and some services know no address with one. So if that request does not bring the right term either, the host asks with a random choice of the path's letters percent-encoded.
+That is the same path to most servers, and a new one to a cache that goes by the request's bytes. An answer counts only if it has the request's term, which no stored copy can have.
+
+**Still open:** a cache that also decodes paths, or one that ignores queries in front of a service that does not decode them. No request then reaches the service. Each gets the bytes that a service which is ahead and does not raise its term would send, so the session is `disputed` unless the service says `no-store`.
+A `POST` would pass any cache, but a service could take it for an effect.
 
 ## Cost
-One more request in such a recovery, which waits up to 5 s for it.
+Up to two more requests in such a recovery, which waits up to 5 s for each. There are 32,768 spellings, so two sessions can draw the same one.
 
 ## Tests
 `audit/cases/run H918`.
 
 ## A fix that was undone
 `b20520d0` asked again, with a random query, if a position came with `Age`. A tester read that this throws away a fresh position that proves a rollback, so old disks could serve if the second request was late. That was not run, but would be worse than this bug.
-`audit/cases/run H918` has caches with and without `Age`, and rollbacks whose second request is refused or late. `behind_a_cache_that_ignores_queries_too` is expected to fail.
+`audit/cases/run H918` has caches with and without `Age`, and rollbacks whose second request is refused or late. `behind_a_cache_that_also_decodes_paths` is expected to fail.
 
-## An attempt that was undone
-`94e9dc8c` asked again with letters of the path percent-encoded, which got past a cache that ignores queries. A tester of that fix found, by reading, that it held back an answer which proved a rollback, and lost it if a later request was slow. That is worse than this bug.
+`94e9dc8c` made the requests with a query and a spelling in one call. That gave [R1620](r1620-late-spelling-loses-a-rollbacks-proof.md) and [H1621](h1621-distant-cache-gets-no-other-spelling.md), and was undone too.

@@ -20,6 +20,7 @@ use ureq::{Agent, Body, RequestBuilder, Timeout};
 
 use super::answer;
 use super::gate::{self, LeaseEnd};
+use super::position_paths;
 use super::resolver::RememberingResolver;
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
@@ -96,10 +97,9 @@ impl ServiceClient {
         gate::open_until(not_after.into());
         let outcome = match call {
             Call::Effect { number, suffix, effect } => self.post(term, *number, *suffix, effect),
-            Call::Position => self.position(self.session, term, ""),
-            Call::UncachedPosition => {
-                self.position(self.session, term, &format!("?{:016x}", rand::random::<u64>()))
-            }
+            Call::Position => self.position(self.session, term, position_paths::PLAIN),
+            Call::UncachedPosition => self.position(self.session, term, &position_paths::with_query()),
+            Call::RespelledPosition => self.position(self.session, term, &position_paths::respelled()),
         };
         // The service's authority may have been unreadable, or not yet installed.
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
@@ -178,7 +178,7 @@ impl ServiceClient {
         let stated = rejection.headers().get("Statite-Stale-Term");
         let stated = stated.and_then(|value| value.to_str().ok()?.parse().ok()).map(Term);
         let is_later = |seen: &Term| *seen > rejected;
-        let asked = || match self.position(ancestor, rejected, "") {
+        let asked = || match self.position(ancestor, rejected, position_paths::PLAIN) {
             Ok(ServiceAnswer::Position(Some(position))) => Some(position.term).filter(is_later),
             _ => None,
         };
@@ -191,12 +191,11 @@ impl ServiceClient {
         self.inherited_terms.lock().entry(ancestor).and_modify(|known| *known = term.max(*known));
     }
 
-    fn position(&self, session: SessionId, term: Term, query: &str) -> Result<ServiceAnswer, Unanswered> {
+    fn position(&self, session: SessionId, term: Term, path: &str) -> Result<ServiceAnswer, Unanswered> {
         if !has_valid_origin(&self.address) {
             return Ok(ServiceAnswer::Position(None));
         }
-        let request =
-            self.with_timeouts(self.agent.lock().get(format!("{}/.statite/position{query}", self.address)));
+        let request = self.with_timeouts(self.agent.lock().get(format!("{}{path}", self.address)));
         // A cache's answer may be old or another session's, and would not raise the term.
         let request = request.header("Cache-Control", "no-cache, no-store").header("Pragma", "no-cache");
         let mut response =

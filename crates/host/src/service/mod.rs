@@ -5,6 +5,7 @@ mod answer;
 mod budget;
 mod gate;
 mod http;
+mod position_paths;
 mod requests;
 mod resolver;
 mod trim;
@@ -123,7 +124,7 @@ impl ServiceCallers {
             caller.telemetry.metrics.calls.inc();
             let outcome = match (caller.service(&bundle), &call) {
                 (Ok(Some(service)), _) => caller.attempt(service, id, term, call, not_after, report.clone()),
-                (Ok(None), Call::Position | Call::UncachedPosition) => {
+                (Ok(None), Call::Position | Call::UncachedPosition | Call::RespelledPosition) => {
                     return report(ServiceAnswer::Position(None));
                 }
                 (Ok(None), Call::Effect { .. }) => Err("the manifest grants no service".into()),

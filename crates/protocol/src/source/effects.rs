@@ -26,8 +26,10 @@ pub(super) struct Effects {
     pub position: Option<Option<ServicePosition>>,
     /// The term in which that was asked for.
     asked_in: Term,
-    /// A position with another term, which may be a cache's. It stands unless one more request gets a position.
+    /// A position with another term, which may be a cache's. It stands unless a further request gets a position.
     doubted: Option<ServicePosition>,
+    /// The request with a query has not ended that doubt.
+    has_tried_query: bool,
 }
 
 pub(super) enum Answered {
@@ -45,6 +47,7 @@ impl Effects {
             position: None,
             asked_in: Term(0),
             doubted: None,
+            has_tried_query: false,
         }
     }
 
@@ -91,12 +94,12 @@ impl Effects {
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
         if self.position.is_none() && self.is_due(ctx, Seq(0)) {
             self.asked_in = term;
-            self.call(
-                ctx,
-                term,
-                lease,
-                if self.doubts_position() { Call::UncachedPosition } else { Call::Position },
-            );
+            let call = match self.doubted {
+                None => Call::Position,
+                Some(_) if self.has_tried_query => Call::RespelledPosition,
+                Some(_) => Call::UncachedPosition,
+            };
+            self.call(ctx, term, lease, call);
         }
     }
 
@@ -133,12 +136,15 @@ impl Effects {
                 body.truncate(MAX_PAYLOAD);
                 return Some(self.take(Rejected { is_cut: true, ..Rejected::whole(status, body) }));
             }
-            ServiceAnswer::Position(Some(position))
-                if position.term != self.asked_in && self.doubted.is_none() =>
-            {
-                self.doubted = Some(position);
+            ServiceAnswer::Position(Some(position)) if position.term == self.asked_in => {
+                self.position = Some(Some(position))
             }
-            ServiceAnswer::Position(position) => self.position = Some(position.or(self.doubted)),
+            ServiceAnswer::Position(None) if self.doubted.is_none() => self.position = Some(None),
+            ServiceAnswer::Position(position) if !self.has_tried_query => {
+                self.has_tried_query = self.doubted.is_some();
+                self.doubted = position.or(self.doubted);
+            }
+            // Some caches undo a spelling, so the answer to that counts only if it has this term.
             _ if self.doubts_position() => self.position = Some(self.doubted),
             _ => {}
         }
