@@ -3,7 +3,7 @@
 This app has room for one piece of garbage. An input needs that room, and a tick every 10 ms takes it if it is free.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail
+from harness import Cluster, apps, case, demand
 
 
 def send_three(steps):

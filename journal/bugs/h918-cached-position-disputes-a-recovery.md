@@ -26,4 +26,4 @@ Up to two more requests in such a recovery, which waits up to 5 s for each. Ther
 `b20520d0` asked again, with a random query, if a position came with `Age`. A tester read that this throws away a fresh position that proves a rollback, so old disks could serve if the second request was late. That was not run, but would be worse than this bug.
 `audit/cases/run H918` has caches with and without `Age`, and rollbacks whose second request is refused or late. `behind_a_cache_that_also_decodes_paths` is expected to fail.
 
-`94e9dc8c` made the requests with a query and a spelling in one call. That gave [R1620](r1620-late-spelling-loses-a-rollbacks-proof.md) and [H1621](h1621-distant-cache-gets-no-other-spelling.md), and was undone too.
+`94e9dc8c` made the requests with a query and a spelling in one call. That gave [R1620](r1620-late-spelling-loses-a-rollbacks-proof.md), and was undone too.

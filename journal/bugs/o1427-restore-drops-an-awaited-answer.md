@@ -18,6 +18,6 @@ To give the restored version the event again was rejected: an app that held its 
 Such a session needs `session resume` after its restore.
 
 ## Tests
-`audit/cases/run O1427` also has a second restore, and the earlier release's disks.
+`audit/cases/run O1427` also has a second restore, and the earlier release's disks. The latter passes without the fix too, since this release keeps the event as it recovers them. A save that the earlier release had made was restored once with the fix and once without, and lost its timer only without. No case has such a save.
 
     audit/cases/run restore_drops_an_awaited_answer

@@ -12,4 +12,4 @@ Those batches bring the input, and it runs in the same one as the last step.
 That batch can be one turn longer. An input that back pressure holds meanwhile can still be overtaken.
 
 ## Test
-`audit/cases/run O1622`.
+`audit/cases/run O1622`. The form with 200 steps failed without the fix, and that with one did not.
