@@ -143,3 +143,4 @@ The same second reader read these at `b40fcbd1`, but for `a_log_holds_the_marks_
 - The model's `a_revocation_makes_no_station_current_...` no longer shows that its rule is needed, since a record in doubt now stops the same histories. It demands that the properties hold, with an empty disk as before and with an old one.
 - `a_log_holds_the_marks_only_once_...` let a station that no record lists lack its record, which is R1365. It now allows that only on a first disk.
 - `refused_create_ends_a_running_session`, and `forget_a_silent_crew` in `stations_keep_endings`, restart every station with a record lost. They now demand that the session asks for an operator's word, and give it. Their other demands are the same.
+- `diverged_source_ends_a_session` gives `--accept-divergence` once a plain restore has refused, and now also counts the restored inputs.

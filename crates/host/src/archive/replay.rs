@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Read};
 use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
 use statite_protocol::{
     BaseMetadata, BundleHash, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position, Seq,
-    SessionSpec, Suspension, wire,
+    SessionSpec, Suspension, Trusting, wire,
 };
 use statite_store::{BaseReader, Bundles};
 use statite_transfer::Base;
@@ -57,13 +57,14 @@ impl Archive {
         let archive = self.current()?;
         let saved = archive.verify()?;
         let mut failed_turns = Vec::new();
-        let Run { machine, turns, divergence, .. } = archive.run(&saved, engine, |app, mut turn| {
-            if turn.here.is_none() {
-                turn.here = run_again(app, &turn)?;
-            }
-            failed_turns.push(turn);
-            Ok(())
-        })?;
+        let Run { machine, turns, divergence, .. } =
+            archive.run(&saved, engine, Trusting::Source, |app, mut turn| {
+                if turn.here.is_none() {
+                    turn.here = run_again(app, &turn)?;
+                }
+                failed_turns.push(turn);
+                Ok(())
+            })?;
         let through = machine.base_metadata.position;
         let image = machine.app.into_image().map_err(app_error)?;
         let state = Digest::default().chain(image.header()).chain(image.memory());
@@ -75,6 +76,7 @@ impl Archive {
         &self,
         saved: &Saved,
         engine: Engine,
+        trusted: Trusting,
         mut on_failure: impl FnMut(&Wasm, FailedTurn) -> Result<(), ArchiveError>,
     ) -> Result<Run, ArchiveError> {
         let mut machine = self.load(saved, engine)?;
@@ -94,8 +96,10 @@ impl Archive {
         let mut committed_effects =
             if is_base_committed { machine.base_metadata.ledger.effects.last() } else { Seq(0) };
         while let Some(entries) = self.next_part(&mut log)? {
-            for entry in &entries {
-                let outcome = match machine.replay(entry) {
+            for entry in
+                entries.iter().filter(|it| trusted == Trusting::Source || it.position <= saved.through)
+            {
+                let outcome = match machine.replay_trusting(entry, trusted) {
                     Ok(outcome) => outcome,
                     Err(unable) if unable.is_hosts_fault => return Err(app_error(unable.why)),
                     Err(divergence) => {

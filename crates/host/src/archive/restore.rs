@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use statite_admin::{NewSession, Operator, OperatorError};
 use statite_membrane::Engine;
-use statite_protocol::{Ancestor, BaseMetadata, Ledger, Needs, Seq, SessionSpec, SiteId, Term, wire};
+use statite_protocol::{
+    Ancestor, BaseMetadata, Divergence, Ledger, Needs, Seq, SessionSpec, SiteId, Term, Trusting, wire,
+};
 use statite_transfer::Base;
 
 use super::replay::{Run, app_error};
@@ -19,6 +21,8 @@ pub struct SavedState {
     /// How many of the unanswered effects may never have been committed. The original may have made others under their
     /// keys, and the service would give the answers to those.
     pub doubtful_effects: u64,
+    /// The entry that even a trusted replay could not run. The state ends before it.
+    pub stopped_by: Option<Divergence>,
     bundle: Bytes,
     base_metadata: BaseMetadata,
     first_base: Base,
@@ -26,10 +30,25 @@ pub struct SavedState {
 
 impl Archive {
     pub fn final_state(&self, engine: Engine) -> Result<SavedState, ArchiveError> {
+        self.final_state_trusting(engine, Trusting::Source)
+    }
+
+    pub fn final_state_trusting(
+        &self,
+        engine: Engine,
+        trusted: Trusting,
+    ) -> Result<SavedState, ArchiveError> {
         let archive = self.current()?;
-        let saved = archive.verify()?;
-        let Run { mut machine, divergence, committed_effects, .. } =
-            archive.run(&saved, engine, |_, _| Ok(()))?;
+        let mut saved = archive.verify()?;
+        let term = saved.through.term;
+        let mut run = archive.run(&saved, engine, trusted, |_, _| Ok(()))?;
+        let stopped_by = run.divergence.take_if(|_| trusted == Trusting::Replay);
+        if stopped_by.is_some() {
+            // That entry has left the app half changed.
+            saved.through = run.machine.base_metadata.position;
+            run = archive.run(&saved, engine, trusted, |_, _| Ok(()))?;
+        }
+        let Run { mut machine, divergence, committed_effects, .. } = run;
         if let Some(divergence) = divergence {
             return Err(ArchiveError::Diverged(divergence));
         }
@@ -50,10 +69,11 @@ impl Archive {
         let first_base =
             Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
         Ok(SavedState {
-            term: saved.through.term,
+            term,
             saved,
             ledger,
             doubtful_effects,
+            stopped_by,
             bundle,
             base_metadata,
             first_base,

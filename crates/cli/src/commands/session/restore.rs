@@ -9,10 +9,10 @@ use serde_json::json;
 use statite_admin::{
     Awaited, Call, CallError, Liveness, Operator, OwnerError, Search, SessionSurvey, Survey,
 };
-use statite_host::archive::{Archive, SavedState};
+use statite_host::archive::{Archive, ArchiveError, SavedState};
 use statite_membrane::Engine;
 use statite_protocol::wire::{Request, SessionStatus, State};
-use statite_protocol::{End, MemberId, Position, Progress, SessionId};
+use statite_protocol::{End, MemberId, Position, Progress, SessionId, Trusting};
 
 use super::close::unrecorded_close;
 use super::create::{NameCheck, namesakes, site_in_force};
@@ -60,6 +60,12 @@ pub struct Args {
     /// unanswered effects may have been rejected since, where that cannot be found out. They are called again
     #[arg(long)]
     accept_doubtful_effects: bool,
+    // It restores a session whose source had damaged memory. There is no gain to measure. It is off because the damage
+    // may instead be in the save's base. Use it if every host has diverged. See journal/bugs/r1595-diverged-source-ends-a-session.md.
+    /// Restore a save whose replay differs from what its source recorded, with the state that replay gives. Clients and the
+    /// service may have been sent other outputs and effects than that state has made
+    #[arg(long)]
+    accept_divergence: bool,
     #[command(flatten)]
     name_check: NameCheck,
     /// The engine that replays the save here
@@ -72,7 +78,7 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
-    let mut state = Archive::at(&args.from).final_state(args.engine).into_diagnostic()?;
+    let mut state = replay(&args, out)?;
     doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
     let mut survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
@@ -174,6 +180,21 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     });
     out.print(json, &text);
     Ok(exit::verdict(durable))
+}
+
+fn replay(args: &Args, out: &OperatorArgs) -> Result<SavedState> {
+    let trusted = if args.accept_divergence { Trusting::Replay } else { Trusting::Source };
+    let state =
+        Archive::at(&args.from).final_state_trusting(args.engine, trusted).map_err(|error| match error {
+            ArchiveError::Diverged(_) => {
+                miette!("{error}. If the source was the one at fault, give --accept-divergence")
+            }
+            _ => Report::from_err(error),
+        })?;
+    if let Some(divergence) = &state.stopped_by {
+        out.warn(&format!("The replay {divergence}. That entry and all later ones are left out."));
+    }
+    Ok(state)
 }
 
 /// Until an earlier attempt that was cut short has settled, nobody can tell that it runs nothing.
