@@ -7,7 +7,7 @@ import re
 import time
 
 from forwarder import FIRST_HOST
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait
+from harness import Cluster, apps, case, demand, say, wait
 
 INPUTS_A_SECOND, SHARE_OF_A_CORE, FROZEN_S = 100, 0.27, 15
 
@@ -37,7 +37,6 @@ def catch_up(tables=""):
 
 
 @case("T1592", seconds=75, cores=8)
-@expected_to_fail("has not caught up")
 def by_default():
     catch_up()
 
