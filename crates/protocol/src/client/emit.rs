@@ -46,7 +46,7 @@ impl Client {
         let waits_for_nothing = (outputs_flow && !self.waiting) || expects_no_service;
         self.outage.inputs.on_echo(emit.echo.min(now));
         if let Some(served_at) = if waits_for_nothing { Some(now) } else { progress } {
-            self.on_service(now, served_at);
+            self.on_service(now, served_at, emit.produced);
         }
 
         self.report_failures(take(&mut emit.also_failed), take(&mut emit.failed), self.acknowledged + saved);
@@ -110,12 +110,15 @@ impl Client {
         self.source_window = emit.window;
     }
 
-    fn on_service(&mut self, now: Time, served_at: Time) {
+    fn on_service(&mut self, now: Time, served_at: Time, produced: Seq) {
         self.outage.on_service(now, served_at);
         // Old inputs were being served when a client was refused as behind, so they do not end that refusal.
         let is_over = |it: &mut Refusal| it.reason != Reason::Behind || !self.outage.awaits_new_input();
-        if now < self.outage.silent_at() && !self.halted && self.refusal.take_if(is_over).is_some() {
-            self.outage.on_reopened(now);
+        if now < self.outage.silent_at()
+            && !self.halted
+            && let Some(ended) = self.refusal.take_if(is_over)
+        {
+            self.outage.on_reopened(now, if ended.reason == Reason::Behind { Seq(0) } else { produced });
             self.events.push_back(ClientEvent::Reopened);
         }
     }

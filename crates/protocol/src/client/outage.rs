@@ -35,6 +35,8 @@ pub(super) struct OutageDetector {
     faults: VecDeque<Deadline>,
     /// An earlier fault came before this client began, or while it was refused.
     open_since: Time,
+    /// The last output that was waiting when service came back after a refusal.
+    missed: Seq,
 }
 
 impl OutageDetector {
@@ -53,6 +55,7 @@ impl OutageDetector {
             gap: None,
             faults: (!unserved.is_zero()).then_some(inherited).into_iter().collect(),
             open_since: now,
+            missed: Seq(0),
         }
     }
 
@@ -121,6 +124,11 @@ impl OutageDetector {
         let is_met = |deadline: &Deadline| self.inputs.caught_up_at() > deadline.offered_after;
         self.gap.take_if(|it| is_met(it));
         self.faults.retain(|it| !is_met(it));
+        // Outputs that it has missed end a refusal, but they serve no input, and may take long.
+        if arrived < self.missed && self.faults.is_empty() {
+            let (offered_after, due) = (self.inputs.caught_up_at(), self.live_at() + REFUSE_AFTER);
+            self.faults.push_back(Deadline { offered_after, due, silent_at: None });
+        }
     }
 
     pub fn awaits_new_input(&self) -> bool {
@@ -168,8 +176,8 @@ impl OutageDetector {
     }
 
     /// The refusal that has just ended answered every fault so far.
-    pub fn on_reopened(&mut self, now: Time) {
-        (self.gap, self.open_since) = (None, now);
+    pub fn on_reopened(&mut self, now: Time, missed: Seq) {
+        (self.gap, self.open_since, self.missed) = (None, now, missed);
         self.faults.clear();
     }
 }

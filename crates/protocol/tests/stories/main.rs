@@ -37,6 +37,7 @@ mod repair;
 mod rollbacks;
 mod second_recoveries;
 mod slow_hosts;
+mod slow_links;
 mod stage;
 mod stalls;
 mod stations;

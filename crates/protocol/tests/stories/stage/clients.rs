@@ -7,6 +7,7 @@ use statite_protocol::*;
 use super::Stage;
 use super::app::Tally;
 use super::packet::{HOP, Packet};
+use super::radio::Radio;
 
 /// One of [`Stage::processes`].
 pub type Pid = usize;
@@ -19,6 +20,8 @@ pub struct Process {
     pub hoards: bool,
     /// It stays connected, and every datagram with an output for it is lost.
     pub starves: bool,
+    pub uplink: Radio,
+    pub downlink: Radio,
     /// These two include what it resumed from.
     pub inputs: Vec<Bytes>,
     pub outputs: Vec<Digest>,
@@ -53,6 +56,15 @@ impl Process {
     pub fn point(&self, inputs: usize, outputs: usize) -> Start {
         let digest = Some(self.outputs[..outputs].last().copied().unwrap_or_default());
         Start::At { acknowledged: Seq(inputs as u64), outputs: Seq(outputs as u64), digest }
+    }
+
+    fn receive(&mut self, millisecond: u64, now: Time) {
+        while let Some(Packet::To(_, from, message)) = self.downlink.receive(millisecond) {
+            let is_lost = self.starves && matches!(&message, HostMessage::Emit(it) if !it.outputs.is_empty());
+            if !self.cut_off && !is_lost {
+                self.client.handle(now, HostId(from as u32), message);
+            }
+        }
     }
 
     fn step(&mut self, now: Time) -> Vec<(HostId, ClientMessage)> {
@@ -105,6 +117,8 @@ impl Stage {
             cut_off,
             hoards,
             starves,
+            uplink: Radio::default(),
+            downlink: Radio::default(),
             inputs,
             outputs,
             acknowledged,
@@ -222,10 +236,9 @@ impl Stage {
         let now = self.time();
         for &pid in &self.running {
             let process = &mut self.processes[pid];
-            let is_lost =
-                process.starves && matches!(message, HostMessage::Emit(it) if !it.outputs.is_empty());
-            if process.id == client && !process.cut_off && !is_lost {
-                process.client.handle(now, HostId(from as u32), message.clone());
+            if process.id == client {
+                process.downlink.send(self.now, Packet::To(client, from, message.clone()));
+                process.receive(self.now, now);
             }
         }
     }
@@ -238,9 +251,12 @@ impl Stage {
         let now = self.time();
         for &pid in &self.running {
             let process = &mut self.processes[pid];
+            process.receive(self.now, now);
             let sent = if process.cut_off { Vec::new() } else { process.step(now) };
             let packet = |(to, message): (HostId, _)| Packet::From(process.id, to.0 as usize, message);
-            self.in_flight.extend(sent.into_iter().map(|it| (self.now + HOP, packet(it))));
+            sent.into_iter().for_each(|it| process.uplink.send(self.now, packet(it)));
+            let crossed = std::iter::from_fn(|| process.uplink.receive(self.now));
+            self.in_flight.extend(crossed.map(|it| (self.now + HOP, it)));
         }
     }
 }
