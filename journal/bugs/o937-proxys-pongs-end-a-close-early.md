@@ -15,6 +15,7 @@ That left a headset which confirms nothing, behind such a proxy. Pongs now only 
 until its Close frame is answered or the connection ends. A repeated confirmation, which the library sends while a large output arrives, also counts as confirming, for up to 33 s.
 
 ## What cannot be fixed
+This is a limit of the fault model.
 The protocol does not oblige a headset to confirm, and promises one that does not that its close ends. A proxy that answers pings and the Close frame sends the terminal the very bytes that such a headset would,
 while its own headset may lack outputs. The first needs the close to end, and the second needs it to wait. docs/terminal-protocol.md therefore asks for a proxy that passes bytes through.
 

@@ -13,7 +13,7 @@ Partly fixed. **S902: One client's corrupt record stops a healthy session.** It 
 **Fix.** Only the client can know that its record is damaged. The library's `Position` now has a checksum, and one that fails it is presented without its seal, so that client is refused alone.
 docs/terminal-protocol.md asks other clients to do the same. A page that edits a `Position`'s counts loses its seal too.
 
-**Why the session cannot do it.** Take two histories. In one, a client had input 1 acknowledged, and a bit turns its count into 3. In the other, it had inputs 2 and 3 acknowledged too, which made no outputs,
+**Why the session cannot do it.** This is a limit of the fault model. Take two histories. In one, a client had input 1 acknowledged, and a bit turns its count into 3. In the other, it had inputs 2 and 3 acknowledged too, which made no outputs,
 and then every host and both stations were put back to before them. Every disk, and the client's `open`, has the same bytes in both. The second must stop (R221, promise 7), so the first does.
 
 - Refusing the client alone when every station has a mark would serve the second history from older state, and tell nobody.

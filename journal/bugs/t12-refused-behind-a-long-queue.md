@@ -58,6 +58,13 @@ The route under loss is `a_lossy_link_gets_no_longer_a_queue`, which failed with
 
 The stories in `batches.rs` need 64 KiB of inputs to arrive at once. Their client now sends one large input beforehand, and they expect the same batches.
 
+`tests/stories/slow_links.rs` has a whole crew and a client behind a slow link, in virtual time. `a_backlog_that_fills_either_way_is_no_fault` decides what `upwards` and `downwards` cannot.
+`nor_is_a_large_payload_among_small_ones` and `nor_is_one_that_fills_a_narrow_link_both_ways` are expected to fail.
+
+## Attempts that failed
+- A large payload was compared with the next 24 KiB of small ones. A backlog that began with the large one was still refused. By reading, a stream takes its first item's time for the path's, and then keeps a queue of 1 s.
+- With a least window of 2 KiB, [as tried for T15](t15-window-shrinks-on-a-longer-path.md#a-smaller-least-window), a link of 500 kbit/s that was full both ways was still refused.
+
 ## Attacks
 Links of 1 to 10 Mbit/s with queues of 1 or 2 s were given 5 s of work in payloads of 1 or 8 kB, upwards, downwards and both ways: seven kinds of run. Without the fix each was refused, and at least four of them also moved the session. With it none was, in two runs of each.
 A rise in delay broke the fix, which is T15. A round trip of 150 ms from the start carried 600 kB a second, and 300 kB got through 40 ms of jitter or a tenth of the packets lost, with no refusal.

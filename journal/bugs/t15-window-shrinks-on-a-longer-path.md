@@ -149,3 +149,10 @@ These are from `a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate
 
 **An attempt for narrow links failed.** Without the rule that a narrow link measures nothing, the narrow test ends 0.2 s behind in place of 21 s. But hellos on a link of 600 kbit/s that is full both ways then take 368 ms in place of 202, which is T12 again.
 Lifting the rule only while the client's own other way is idle would do the same to two clients that share a link.
+
+## A smaller least window
+Commit `b38d524f` has a least window of 2 KiB and pacing, and no rules for starved streams or narrow links. That was tried again on the present streams, and not kept.
+
+Every test of the streams passed with it, the narrow link's too. It was then compared on 864 links in virtual time: 1 to 100 Mbit/s, up to 80 ms of jitter, up to 2% of loss, up to 300 ms more delay, and items of 1 to 64 kB.
+A stream that needed at most 60% of its link ended over 2.5 s behind on 94 of them, where the present code does so on 140.
+But with 80 ms of jitter it also fell behind on links of up to 4 Mbit/s whose delay had not risen at all, which the present code never did. Left to try: allow for jitter before the window goes below 12 KiB.

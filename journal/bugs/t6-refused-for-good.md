@@ -116,3 +116,6 @@ Waiting longer for followers was tried on those four seeds, and not kept. These 
 
 Left to try: keep a lost learner that has a base while the source is leaving, and stop turns for it too (`source/stranding.rs` ignores lost followers).
 The draw is now the case `followers_behind_full_links`, with 20 seeds, and is expected to fail.
+
+Commit `b38d524f` traced those silences to Raft sending a follower's whole backlog at once, with heartbeats behind it, and limits the appends in flight across thin links.
+That rule passes the stories on the present code too. It was not kept, since the draws have not been run with it.
