@@ -73,7 +73,8 @@ def from_a_save():
 
 @case("R1595", seconds=40)
 def with_a_turn_that_only_the_damaged_state_can_run():
-    trap = "(if (i32.and (i64.gt_u (i64.load (i32.const 16)) (i64.const 200)) (i64.eqz (i64.load (i32.const 8)))) (then unreachable))"
+    is_late = "(i64.gt_u (i64.load (i32.const 16)) (i64.const 200))"
+    trap = f"(if (i32.and {is_late} (i64.eqz (i64.load (i32.const 8)))) (then unreachable))"
     cluster, session, _ = serve(flips=True, app=APP.replace("(drop (call $send", f"{trap} (drop (call $send"))
     cluster.attempt("session", "save", session, "--out", cluster.directory / "save")
     cluster.operate("session", "close", session, "--force")
