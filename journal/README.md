@@ -110,6 +110,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The time that CI takes](ci-time.md) | Its steps overlap, and cases start by what they use |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
+| [The simulator's excuses](simulator-excuses.md) | Each is bounded, listed in the promises and counted. With the seeds and mutants that were run afterwards |
 | [Simulating stations](simulating-stations.md) | The simulator runs the real station, and draws its faults with the hosts' |
 | [Racing commands](racing-commands.md) | A seed races, pauses and kills the real commands, under faults of hosts and stations |
 | [Replaced tests](replaced-tests.md) | An independent check that each is as strict as the one before |

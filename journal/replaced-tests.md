@@ -128,7 +128,8 @@ Testers who wrote none of the changes read them up to `7e1004b6`, and named the 
 
 ### Still looser
 
-- **The simulator's seeds** lost their slowest hosts and a fifth of the mild storms, and its limit for promise 17 grew by the time to replay ([R130](bugs/r130-long-replay-delays-reopening.md)).
+- **The simulator's limit for promise 17** grew by the time to replay ([R130](bugs/r130-long-replay-delays-reopening.md)). Its slowest hosts and its storms are back.
+- **The simulator's excuse for a closed log** now also covers one that has only run its last turn, but no longer a lost save, owner or rejection. [The simulator's excuses](simulator-excuses.md) has the rest.
 - **The recovery model is gone** (`d9ac771d`). The model `objections` has taken up four of its rules.
 - **O2 after an upgrade** has no test: a save that an earlier release gave without stations, from a host that is now silent.
 - The search of the model `replicas` that finds R1365 is not in CI. That bug's story is.

@@ -1,4 +1,4 @@
-Fixed. **K12: safety conditions that no test would miss.** Nine that were found while looking for more still have no test, and are listed below.
+Fixed. **K12: safety conditions that no test would miss.**
 
 ## How it showed
 An independent review of `bf8c219` planted two faults, and both passed every test of the protocol and the simulator. H11's only case was advisory.
@@ -22,19 +22,22 @@ The guess was that stories would hold such rules. They do not, since a station i
 |---|---|
 | 54 | Fail a new test |
 | 5 | Fail one of the other stories |
-| 9 | Are left |
+| 9 | Got tests later, or their code has gone |
 
-`propose_crew` also has a debug assertion of `can_change_crew` now, for all of its callers.
+`propose_crew` also asserts `can_change_crew`, for all of its callers and in release builds too.
 
-Left, with the reasons, which are argued and not tested:
+The tests for the last nine are in `source/stations/tests/confirming.rs`, unless the table says otherwise.
 
-- `log_confirmation`, `end_other_histories` and `log_findings` without their wait for an earlier lease. No story gets there. A seed that does will fail the assertion.
-- Confirming a log that a station shows to be closed. Turns, upgrades and resumption are each refused by themselves.
-- Treating unread marks as agreeing. The grants wait for the same records.
-- Noting the position at which a session starts, taking a first mark from a client's message, and not syncing a first mark for its own sake.
-  Nothing is shown until the station is relied on, which is synced.
-- Choosing a generation without regard to those that hosts remember. That matters only if every station has forgotten one.
-  One story was tried, in which a host of the later crew returns. With or without the fault, the old crew stops and waits for the later one's other hosts.
+| Fault | Test |
+|---|---|
+| `log_confirmation` without its wait for an earlier lease, or of a log that a station shows to be closed | `a_confirmation_waits_for_an_earlier_lease_and_is_never_logged_after_a_close` |
+| `end_other_histories` without that wait | `an_accepted_loss_waits_for_an_earlier_lease_and_for_the_confirmation` |
+| `log_findings` without it | `a_host_that_is_ahead_is_logged_only_after_an_earlier_lease` |
+| Treating unread marks as agreeing | `a_record_that_came_after_the_marks_were_compared_confirms_nothing` |
+| Noting the position at which a session starts | `the_position_at_which_a_session_starts_is_not_noted` |
+| Choosing a generation without regard to those that hosts remember | `a_recovery_goes_above_a_generation_that_only_a_host_remembers` |
+| Not syncing a first mark | `every_mark_and_grant_is_synced_before_the_answer`, among the station's tests |
+| Taking a first mark from a client's message | Stations no longer take any mark from those |
 
 ## raft-rs 0.7.0
 **557** can happen here, since messages are reordered and take several routes. A late rejection makes the leader probe from before what the follower has acknowledged.
@@ -44,6 +47,5 @@ The follower's answer moves the probe on but does not unpause it, so it gets not
 **589** does no harm. The wrapper empties the buffer after every step, so it keeps no payload, and has room for at most the largest single append.
 `raft_buffers_no_more_than_one_append_however_far_the_disk_is_behind` keeps it so.
 
-## Left alone
-Every patch in `planted/` applies again, but CI does not check that. It would stop anyone who edits a line near one.
-`for it in planted/*.patch; do git apply --check $it; done` does it in a moment, and belongs in `.ci/run` once the recovery code has settled.
+## The patches
+`.ci/run planted` checks that every patch in `planted/` applies, and so does `fuzz/unchecked.patch`. It does not build them.

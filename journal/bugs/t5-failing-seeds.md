@@ -51,6 +51,8 @@ The simulator had taken a host that had rejoined for the voter that it was, and 
 Just before the pre-vote was fixed, 41039770 was the only one of the 17 seeds left above that still failed. The others now draw other runs, so their causes may remain. 1320003312 was the one failure among 4,000 fresh seeds.
 In 41039770 the slow voter has the whole log and a base, and the learner that should have replaced it is too slow as well. A second one has just joined when the time is up.
 
+[A later sweep](../simulator-excuses.md#the-seeds) has more seeds, with their causes where those were traced.
+
 ## Fix
 See the first table. Left to try: have a winner that is being removed hand over before it completes the change.
 Giving a hot learner its vote against the advice does not help `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time`, where the hops alone take too long.

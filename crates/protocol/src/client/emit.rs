@@ -23,6 +23,7 @@ impl Client {
             return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
         }
         self.follow_source(now, from, &emit);
+        self.refusal_hint.take_if(|(reason, _)| *reason == Reason::TooManyClients);
 
         // A source that is congested drops inputs on purpose.
         let has_gap = !emit.inputs.holes.is_empty() || self.inbound.skips_to(emit.first);

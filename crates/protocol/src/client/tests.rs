@@ -86,6 +86,31 @@ fn a_client_that_has_heard_of_a_recovery_delivers_nothing_more_from_before_it() 
     assert_eq!(outputs, [ClientEvent::Output { number: Seq(1), payload: "kept".into() }]);
 }
 
+/// T1524.
+#[test]
+fn a_client_that_has_been_admitted_is_not_told_that_the_session_is_full() {
+    let is_called_full = [false, true].map(|is_admitted| {
+        let at = crate::fixtures::ms;
+        let mut client = Client::new(Start::Fresh, ClientSettings::default(), 0, at(0));
+        client.set_hosts_in_range(&[HostId(0)]);
+        client.offer(Bytes::new()).unwrap();
+        client.poll(at(0), &mut Vec::new());
+        let (emit, refusal) =
+            (emit(1, 0, 0), Refusal { reason: Reason::TooManyClients, saved_through: Seq(0) });
+        client.handle(
+            at(1750),
+            HostId(0),
+            HostMessage::Refused { term: Term(1), holder: emit.holder, refusal },
+        );
+        if is_admitted {
+            client.handle(at(1790), HostId(0), HostMessage::Emit(emit));
+        }
+        client.poll(at(1800), &mut Vec::new());
+        client.refusal().unwrap().reason == Reason::TooManyClients
+    });
+    assert_eq!(is_called_full, [true, false]);
+}
+
 /// The audit met each of these between faults that came in quick succession.
 #[test]
 fn only_service_of_a_new_input_puts_off_a_refusal() {

@@ -42,3 +42,18 @@ fn one_slow_voter_does_not_delay_a_reopening() {
         assert!(stage.processes[client].is_saved(), "it has not reopened 5 s after the power cut");
     }
 }
+
+/// Known issue R1523: each source begins the wait for the service again.
+#[test]
+#[should_panic(expected = "it has not reopened 5 s after the power cut")]
+fn moves_do_not_keep_a_recovery_from_being_confirmed() {
+    let mut stage = Stage::serving();
+    (stage.sink_away, stage.client_away) = (true, true);
+    stage.cut_power();
+    for _ in 0..6 {
+        stage.run(900);
+        let next = (stage.source().unwrap() + 1) % 3;
+        stage.move_to(next);
+    }
+    assert!(stage.status(0).unwrap().crew.is_confirmed(), "it has not reopened 5 s after the power cut");
+}

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::Crew;
+use crate::member::tests::winner_before_a_lease_ends;
 
 #[test]
 fn a_commit_after_a_close_is_not_noted_until_both_stations_have_the_close() {
@@ -17,6 +18,46 @@ fn a_commit_after_a_close_is_not_noted_until_both_stations_have_the_close() {
         site.stations.is_noted(rank(5))
     });
     assert_eq!(is_noted, [false, false, true]);
+}
+
+fn emptied_after_the_other_answered() -> Site {
+    let mut site = Site::new();
+    (site.stations.committed, site.stations.last_rejected) = (Some(rank(5)), Some(Seq(0)));
+    site.hear(id(1), noted(5));
+    hear_at(&mut site, 10, 2, StationRecord::default());
+    site
+}
+
+fn hear_at(site: &mut Site, now: u64, number: u32, record: StationRecord) {
+    let (ctx, report) = (
+        &site.host.at(ms(now), spec().id()),
+        StationReport { is_in_doubt: !record.is_whole(), record, ..<_>::default() },
+    );
+    site.stations.on_answer(ctx, id(number), report, None, &Facts::default());
+}
+
+#[test]
+fn a_refill_waits_for_a_new_answer_from_a_whole_record_and_has_its_facts() {
+    let mut site = emptied_after_the_other_answered();
+    let refill = |site: &Site| site.stations.refill_for(&site.stations.links[&2]);
+    assert_eq!(refill(&site), None);
+    let facts = Facts { is_saved: true, ..Facts::default() };
+    hear_at(&mut site, 20, 1, StationRecord { facts, ..noted(5) });
+    assert!(refill(&site).unwrap().facts.is_saved);
+}
+
+#[test]
+fn a_source_without_its_lease_refills_nothing() {
+    let refills = [100, 0].map(|earlier| {
+        let (_, consensus, now) = winner_before_a_lease_ends(&Crew::founding(&spec()));
+        let mut site = emptied_after_the_other_answered();
+        hear_at(&mut site, 20, 1, noted(5));
+        site.stations.send_notes(&mut site.host.at(ms(now - earlier), spec().id()), &consensus);
+        site.actions().iter().any(|it| {
+            matches!(it, Action::SendToStation { message, .. } if matches!(message.request, HostRequest::Refill(_)))
+        })
+    });
+    assert_eq!(refills, [true, false]);
 }
 
 #[test]

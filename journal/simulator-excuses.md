@@ -1,0 +1,59 @@
+# The simulator's excuses
+
+The simulator had passed 100,000 seeds at a time while real processes lost data, since it excused those losses.
+Each excuse was taken out or narrowed, and fresh seeds were run. [The promises](../docs/promises.md#what-the-simulator-excuses) list those that stay, and a test compares that list with the code.
+
+| Before | Now |
+|---|---|
+| After a rollback behind the service, all that the service reported was discarded | Nothing is. The service goes by keys, and knows which effects a rollback lost |
+| A mark counted once it was written | It counts once it is synced |
+| A station's simulated disk copied a record from its memory when only the mark was written | It stores only what was written |
+| A mark bound nothing if its station had forgotten a grant | Removed. No seed needed it |
+| A closed log could lack any marked entry | Removed at first. Two seeds then lost entries after a closing session's last turn, so those are excused, if they hold nothing that a source would not log again |
+| A removed client could be served after any two damaged disks | Only after a rollback |
+| A reopening was not timed if any client lied, or a close had been asked for | It is, unless liars alone dispute the log, or the close is committed |
+| Service after a power cut was timed for one client, in plans without incidents | For every client that is present and has no other excuse |
+| Power cuts had no slow hosts and no loss on laser links, and replaced a fifth of the mild storms | They have both, and follow the storm as a second run |
+| A lower term, a long replay, a refusal that was due, a release on its way | As they were, but listed and counted |
+
+The oracle does not take the commits of an unconfirmed crew on stale disks for history. That is no excuse: whatever such a crew emits or deletes is still checked.
+
+A second reader judged `crates/check/src/service/rare_refusal.rs`, and found no excuse beyond promise 11. After a fatal fault it skips the limit on reopening, but reports "not tested".
+It is generous in two ways. A fault counts for 5 s after its end, and any two faults excuse a refusal, even a clock's jump beside a slow service.
+
+## The seeds
+From 1520000000 on, 52,000 plain seeds and 13,000 harsh ones were run, and 6,500 plans with a power cut in place of their faults. That is short of the 100,000 that were wanted.
+They ran on three builds that follow `147c32f1`, without the fixes of stations and apps that were made beside them. 22 failed, so a seed may do something else today.
+
+| Seeds, less 1520000000 | What failed | Cause |
+|---|---|---|
+| 243438 | A host deleted the last copy of an acknowledged input | It had been rightly released. Then its crew's three disks were emptied, all eight disks were put back, and the network delivered the release again, 36 s late and to a new process. By reading, QUIC cannot do that. The oracle still reports it |
+| 122075, 300055 | A closing session went back behind a mark | In the first, both stations had been emptied, and the lost entry said that a client had left. See the table above |
+| Power cut 50430 | Late reopening | [R1521](bugs/r1521-lost-votes-restart-a-recovery.md), fixed |
+| Power cut 20328 | Late reopening | [R1522](bugs/r1522-slow-voter-delays-reopening.md) |
+| 151239, and power cuts 140107, 290336 and 320127 | Late reopening | No source had a hot copy for over 3 s. Probably R1522 too |
+| Power cuts 230091 and 230424 | Late reopening | [R1523](bugs/r1523-moves-restart-a-confirmation.md) |
+| 241350, and power cut 50309 | Late reopening | A slow replay was followed by handovers. Not traced further. The simulator gives a crew that has set no time to move a base, although promise 17 does |
+| 123729 | Late reopening | The session was serving a backlog of 1,000 inputs. The check now leaves out the backlog of a client that has been away |
+| 152481, 242458 | A needless refusal | [T1524](bugs/t1524-admitted-client-told-session-is-full.md), fixed |
+| 33346 | Neither a new input served nor a refusal within 2 s | A voter died 60 ms before its planned removal. The source never noticed, so a client behind a backlog was not told. Open, under [T5](bugs/t5-failing-seeds.md) |
+| 122448, and harsh 100304 and 340290 | The same | In the first two, a client was behind a backlog through several faults. Not traced further. T5 |
+| Power cut 140458 | A client was told nothing for 2.02 s | It was told that the session had reopened, and stayed congested with no input served. T5 |
+| 273779 | An input waited 2.01 s | 18 clients joined a source that was too slow. T5 |
+
+## The mutants
+In 25 files on stations, confirmation, owners, effects, divergence and lines, each condition was forced to be true and to be false, and each assignment or method call that is a statement was left out.
+An environment variable chose the mutant, so one build served for all. Each got the protocol's unit tests and stories in which it changes a value, cheapest first, for up to 6 s.
+
+| Of 1,512 | |
+|---|---|
+| 967 | Failed a test |
+| 237 | Passed every test that reaches them |
+| 308 | Passed those for which there was time |
+
+None was given the simulator, the other crates' tests or the cases, so that overstates the gap. Many survivors change only when a request is repeated.
+But no test of the protocol had a rejected effect, a damaged record, or a refill without a lease. Survivors that seemed to matter to safety got unit tests, in
+`station/tests/records.rs`, `source/stations/tests/`, `source/tests/calls.rs` and `source/life_cycle/tests/`.
+
+These may matter to safety too, and still have no test in the protocol: the effects that are sent after a takeover (`effects_before_takeover`), a later owner that a census finds (`node/owner.rs`),
+a forced close that an unconfirmed crew hears of (`heed_stations`), a confirmation in a joint crew, and the seal of a late objection. The code that copies lines, in `crates/transfer`, was not mutated.
