@@ -49,9 +49,14 @@ fn one_slow_voter_does_not_delay_a_reopening() {
 fn moves_do_not_keep_a_recovery_from_being_confirmed() {
     let mut stage = Stage::serving();
     (stage.sink_away, stage.client_away) = (true, true);
+    stage.kill_station(1);
     stage.cut_power();
-    for _ in 0..6 {
-        stage.run(900);
+    // Every voter has a hot copy by the time that the last station is up.
+    stage.run(9000);
+    stage.start_station(1);
+    let due = stage.now + 5000;
+    while stage.now < due {
+        stage.run(700);
         let next = (stage.source().unwrap() + 1) % 3;
         stage.move_to(next);
     }
