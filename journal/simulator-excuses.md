@@ -22,7 +22,7 @@ A second reader judged `crates/check/src/service/rare_refusal.rs`, and found no 
 It is generous in two ways. A fault counts for 5 s after its end, and any two faults excuse a refusal, even a clock's jump beside a slow service.
 
 ## The seeds
-From 1520000000 on, 52,000 plain seeds and 13,000 harsh ones were run, and 6,500 plans with a power cut in place of their faults. That is short of the 100,000 that were wanted.
+From 1520000000 on, 52,000 plain seeds and 13,000 harsh ones were run, and 6,500 plans with a power cut in place of their faults.
 They ran on three builds that follow `147c32f1`, without the fixes of stations and apps that were made beside them. 22 failed, so a seed may do something else today.
 
 | Seeds, less 1520000000 | What failed | Cause |
@@ -41,6 +41,16 @@ They ran on three builds that follow `147c32f1`, without the fixes of stations a
 | Power cut 140458 | A client was told nothing for 2.02 s | It was told that the session had reopened, and stayed congested with no input served. T5 |
 | 273779 | An input waited 2.01 s | 18 clients joined a source that was too slow. T5 |
 
+With those other fixes merged, 20,000 more plain seeds and 10,000 harsh ones were run from 1521000000 on, which makes 101,500 runs in all. Eight failed, and none has been traced to its cause.
+
+| Seeds, less 1521000000 | What failed |
+|---|---|
+| 160717 | **A false reason, which breaks promise 7.** In a storm, which damages one disk at most, a client was told that too few disks are left. That refusal can reopen |
+| 1341 | Late reopening, after a replay of 2.6 s |
+| 1406, 40011 | A client was refused after a single fault |
+| 21261, and harsh 170444 and 190227 | Neither a new input served nor a refusal within 2 s |
+| 121878 | A voter was not whole 20 s after the last fault |
+
 ## The mutants
 In 25 files on stations, confirmation, owners, effects, divergence and lines, each condition was forced to be true and to be false, and each assignment or method call that is a statement was left out.
 An environment variable chose the mutant, so one build served for all. Each got the protocol's unit tests and stories in which it changes a value, cheapest first, for up to 6 s.
@@ -53,7 +63,7 @@ An environment variable chose the mutant, so one build served for all. Each got 
 
 None was given the simulator, the other crates' tests or the cases, so that overstates the gap. Many survivors change only when a request is repeated.
 But no test of the protocol had a rejected effect, a damaged record, or a refill without a lease. Survivors that seemed to matter to safety got unit tests, in
-`station/tests/records.rs`, `source/stations/tests/`, `source/tests/calls.rs` and `source/life_cycle/tests/`.
+`station/tests/records.rs`, `source/stations/tests/`, `source/tests/calls.rs` and `source/life_cycle/tests/`. 93 of the 545 were then seen to fail one of those.
 
 These may matter to safety too, and still have no test in the protocol: the effects that are sent after a takeover (`effects_before_takeover`), a later owner that a census finds (`node/owner.rs`),
 a forced close that an unconfirmed crew hears of (`heed_stations`), a confirmation in a joint crew, and the seal of a late objection. The code that copies lines, in `crates/transfer`, was not mutated.
