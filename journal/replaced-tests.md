@@ -90,7 +90,7 @@ Testers who wrote none of the changes read them up to `7e1004b6`, and named the 
 | `position_calls` | It missed the uncached question | It counts both |
 | Races of restores, in `owners.rs` and the audit | None had a kept event | `of_restores_and_resumptions_that_race_with_a_kept_event_one_serves` |
 | `cells.rs`, `endings.rs` and `saves.rs` | A plain `resume` | `cells.rs` has one again. `of_restores_that_race…` has one after a closed copy |
-| `a_source_that_inherits_an_accepted_loss_keeps_the_keys`, deleted | That the next source counts the lost effects | A story for that found [R1540](bugs/r1540-lost-source-forgets-the-lost-effects.md) |
+| `a_source_that_inherits_an_accepted_loss_keeps_the_keys`, deleted | That the next source counts the lost effects | A story for that found R1540 |
 | S2 | It had no failing test | `from_hosts_that_missed_the_new_key_too` |
 
 ### Why the old demand is wrong

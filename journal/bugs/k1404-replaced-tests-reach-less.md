@@ -14,4 +14,4 @@ Two of those fail, and are open as [O1541](o1541-emptied-stations-forget-a-save.
 Seven more cases.
 
 ## Test
-`audit/cases/run stations_without_records restore_beside_revoked_hosts set_crew_loses_its_name`. The first two demand the words that only those rules give. No rule was taken out of a build to see them fail.
+`audit/cases/run stations_without_records restore_beside_revoked_hosts set_crew_loses_its_name`. In a build without `gap_hiding_an_end`, `hosts_before_a_gap` and the rule for former hosts in `Ownership::with`, five of the six cases that were run failed. `after_the_crew_has_moved_to_removed_hosts` still passed.

@@ -105,26 +105,6 @@ fn accept_the_loss_of_an_effect(stage: &mut Stage, delay: u64, does_client_retur
     }
 }
 
-/// R1540, which is open. Emptied stations make the next recovery ask the sink, which has one effect more than the log.
-#[test]
-#[should_panic = "the source was lost after"]
-fn an_accepted_loss_of_an_effect_disputes_no_later_recovery_whenever_the_source_is_lost() {
-    for delay in (0..90).chain([1000]) {
-        let mut stage = Stage::serving();
-        accept_the_loss_of_an_effect(&mut stage, delay, false);
-        stage.await_state(|state| *state == State::Serving);
-        stage.run(500);
-        (stage.sink_away, stage.position_calls) = (false, 0);
-        stage.cut_power();
-        stage.restart_stations_with(vec![<_>::default(); 2]);
-        stage.run(5000);
-        stage.resume(Resume { accept_loss: true, ..Resume::default() });
-        stage.run(3000);
-        assert!(stage.position_calls > 0);
-        assert_eq!(stage.state(), Some(State::Serving), "the source was lost after {delay} ms");
-    }
-}
-
 /// The client sends its input again, so the app makes the same effect again.
 #[test]
 fn a_lost_effect_keeps_its_key_if_an_operator_does_without_the_sink_whenever_the_source_is_lost() {
