@@ -185,7 +185,6 @@ fn a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate() {
 }
 
 #[test]
-#[should_panic(expected = "falls ever further behind")]
 fn a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate() {
     let way = Way { kbit: 1500, bytes_a_second: 120_000, ..IDLE };
     let outcome = run([Way { kbit: 800, ..way }, IDLE], [Way { delay_ms: 200, ..way }, IDLE]);
@@ -222,4 +221,51 @@ fn a_lossy_link_gets_no_longer_a_queue() {
             assert!(outcome.slowest_hello_ms < SLOWEST_HELLO_MS, "{ways:?}: {outcome:?}");
         }
     }
+}
+
+#[test]
+fn repeats_do_not_fill_a_link_that_many_share() {
+    let ways = [full(1000), IDLE];
+    let outcome = run_with(8, ways, ways);
+    assert!(outcome.slowest_hello_ms < crate::timing::REFUSE_AFTER.as_millis() / 2, "{outcome:?}");
+}
+
+#[test]
+#[ignore = "it only prints a comparison"]
+fn grid() {
+    let mut n = 0;
+    for kbit in [1000, 1500, 4000, 100_000] {
+        for jitter_ms in [0, 20, 80] {
+            for loss_percent in [0, 2] {
+                for item_bytes in [1000, 8000, 65536] {
+                    for mode in 0..3 {
+                        let way = Way {
+                            kbit,
+                            jitter_ms,
+                            loss_percent,
+                            item_bytes,
+                            bytes_a_second: (kbit as usize * 75).min(300_000),
+                            ..IDLE
+                        };
+                        let stuck = Vec::from_iter([0, 120, 200, 300].into_iter().filter(|ms| {
+                            let before =
+                                if mode == 1 { Way { kbit: kbit.min(4000) / 2, ..way } } else { way };
+                            let after = Way { delay_ms: 5 + ms / 2, ..way };
+                            let mut o = [[before; 2], [after; 2]];
+                            if mode == 2 {
+                                o[0][1].bytes_a_second = 0;
+                                o[1][1].bytes_a_second = 0;
+                            }
+                            run(o[0], o[1]).behind_ms > 2500
+                        }));
+                        n += stuck.len();
+                        if !stuck.is_empty() {
+                            println!("{kbit} j{jitter_ms} l{loss_percent} i{item_bytes} m{mode} {stuck:?}");
+                        }
+                    }
+                }
+            }
+        }
+    }
+    println!("stuck {n}");
 }

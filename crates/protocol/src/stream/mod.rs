@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use self::path::{PathDelay, Restraint};
-use self::window::{InFlight, MOST_BYTES, SendWindow};
+use self::path::PathDelay;
+use self::window::{InFlight, LARGE_BYTES, MOST_BYTES, SendWindow};
 use crate::wire::Received;
 use crate::{Seq, Time};
 
@@ -68,7 +68,8 @@ impl Inbound {
     /// Takes items numbered from `first`, and delivers those that are now in order.
     pub fn accept(&mut self, now: Time, first: Seq, items: Vec<Bytes>, mut deliver: impl FnMut(Seq, Bytes)) {
         let horizon = self.through + 2 * WINDOW_ITEMS;
-        if self.skips_to(first) {
+        // A window holds only a few large items, so their sender is waiting for the report.
+        if self.skips_to(first) || items.iter().any(|item| item.len() >= LARGE_BYTES) {
             self.report_by = now;
         } else if !items.is_empty() {
             self.report_by = self.report_by.min(now + REPORT_DELAY);
@@ -174,6 +175,8 @@ pub(crate) struct Outbound {
     round_trip: Duration,
     /// When items last arrived, or the timer last ran out.
     timer_from: Time,
+    /// The timer has repeated items, and no report has shown that they have left the link's queue.
+    awaits_repeats: bool,
     probe: u32,
 }
 
@@ -194,6 +197,7 @@ impl Outbound {
             inherited: through,
             round_trip: FIRST_ROUND_TRIP,
             timer_from: Time::ZERO,
+            awaits_repeats: false,
             probe: 0,
         }
     }
@@ -223,11 +227,14 @@ impl Outbound {
 
     pub fn has_room(&self) -> bool {
         let is_draining = self.path.awaits_probe() && !self.flights.is_empty();
-        self.restraint() == Restraint::None && (self.flights.len() as u64) < WINDOW_ITEMS && !is_draining
+        !self.is_full()
+            && self.window.paused_until().is_none()
+            && (self.flights.len() as u64) < WINDOW_ITEMS
+            && !is_draining
     }
 
-    fn restraint(&self) -> Restraint {
-        self.window.restraint(self.bytes, self.bytes - self.early_bytes)
+    fn is_full(&self) -> bool {
+        self.window.is_full(self.bytes, self.bytes - self.early_bytes)
     }
 
     /// The run of these `numbers` was returned at the start of `wait`, and has left only at its end.
@@ -244,6 +251,7 @@ impl Outbound {
         if let Some((before, after)) = self.path.on_report(now, received.probe, self.probe) {
             self.window.on_longer_path(before, after);
         }
+        self.awaits_repeats &= received.probe != self.probe;
         self.on_arrived(now, received.through.beyond(self.through).min(self.flights.len() as u64) as usize);
         self.through = self.through.max(received.through);
         while self.lost.first().is_some_and(|&number| number <= self.through) {
@@ -267,10 +275,7 @@ impl Outbound {
     }
 
     fn on_arrived(&mut self, now: Time, count: usize) {
-        let (mut newest, mut has_repair, restraint) = (None, false, self.restraint());
-        // One report covers what arrived within its delay, counted from the end of the first item.
-        let together = self.flights.range(..count).skip(1).filter(|it| !it.is_early && !it.repeated);
-        self.path.on_carried(together.map(|flight| flight.bytes).sum(), REPORT_DELAY);
+        let (mut newest, mut has_repair, is_full) = (None, false, self.is_full());
         for flight in self.flights.drain(..count) {
             (self.bytes, self.timer_from) = (self.bytes - flight.bytes, now);
             has_repair |= flight.repeated;
@@ -283,12 +288,12 @@ impl Outbound {
                 newest = Some(flight);
             }
         }
-        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, has_repair));
+        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, is_full, has_repair));
     }
 
     /// Whatever comes before the end of the last hole, and is in none, has arrived.
     fn on_arrived_early(&mut self, now: Time, holes: &[Range<Seq>]) {
-        let (mut newest, restraint) = (None, self.restraint());
+        let (mut newest, is_full) = (None, self.is_full());
         let end = holes.last().map_or(Seq(0), |hole| hole.end).min(self.next_unsent());
         self.reported = self.reported.max(self.through);
         while self.reported.next() < end {
@@ -301,20 +306,16 @@ impl Outbound {
         }
         // With more holes than a report names, an item may have arrived long before.
         let is_cut_short = holes.last().is_some_and(|hole| !hole.is_empty());
-        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, is_cut_short));
+        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, is_full, is_cut_short));
     }
 
-    fn on_round_trip(&mut self, now: Time, flight: Flight, restraint: Restraint, followed_a_repair: bool) {
+    fn on_round_trip(&mut self, now: Time, flight: Flight, is_full: bool, followed_a_repair: bool) {
         if flight.is_inherited {
             return;
         }
         let took = now.since(flight.sent);
-        self.path.on_carried(flight.in_flight.bytes, took.max(flight.in_flight.span).max(REPORT_DELAY));
-        // On a very long path the timer repeats something in each round trip, so the window never shrinks to the least.
-        let is_stuck = followed_a_repair && restraint == Restraint::HeldBack;
-        let restraint = if is_stuck { Restraint::Starved } else { restraint };
         // The window must cover the time for which items are held. But that comes and goes, so it is no part of the path.
-        self.path.on_round_trip(now, took.saturating_sub(flight.held), restraint);
+        self.path.on_round_trip(now, took.saturating_sub(flight.held), is_full);
         self.window.on_round_trip(flight.in_flight, took, self.path.get() + flight.held, followed_a_repair);
         if !followed_a_repair {
             self.round_trip = (self.round_trip * 7 + took.min(10 * FIRST_ROUND_TRIP)) / 8;
@@ -336,24 +337,29 @@ impl Outbound {
         self.spared = self.next_unsent() - 1;
     }
 
-    /// When the timer runs out, if nothing more is reported to have arrived.
+    /// When [`next_run`](Self::next_run) is next due, if nothing more is reported to have arrived.
     pub fn deadline(&self) -> Time {
+        self.window.paused_until().into_iter().fold(self.times_out_at(), Time::min)
+    }
+
+    fn times_out_at(&self) -> Time {
         let timeout = self.round_trip * 2 + 2 * REPORT_DELAY;
         self.flights.front().map_or(Time::NEVER, |oldest| oldest.sent.max(self.timer_from) + timeout)
     }
 
     /// Repeats the oldest item, and the last so that the receiver learns of every hole between them. Returns whether
-    /// either is too long for that, so that a probe must ask.
+    /// a probe must ask instead, because either is too long or the last repeats may still be queued.
     fn on_timeout(&mut self, now: Time) -> bool {
         self.timer_from = now;
         let mut must_ask = false;
         for offset in [0, self.flights.len() - 1] {
-            if self.flights[offset].is_one_packet() {
+            if self.flights[offset].is_one_packet() && !self.awaits_repeats {
                 self.lost.insert(self.through.next() + offset as u64);
             } else {
                 must_ask = true;
             }
         }
+        self.awaits_repeats = true;
         must_ask
     }
 
@@ -365,7 +371,8 @@ impl Outbound {
         fresh: bool,
         item: impl Fn(Seq) -> Option<&'a [u8]>,
     ) -> Option<(Seq, Vec<Bytes>)> {
-        if now >= self.deadline() && self.on_timeout(now) {
+        self.window.resume_if_due(now);
+        if now >= self.times_out_at() && self.on_timeout(now) {
             self.probe = self.probe.wrapping_add(1);
             return Some((self.next_unsent(), Vec::new()));
         }
@@ -390,9 +397,7 @@ impl Outbound {
                 let oldest = self.flights.get(self.reported.beyond(self.through) as usize);
                 let span = oldest.map_or(Duration::ZERO, |oldest| now.since(oldest.first_sent));
                 let (in_flight, probe) = (InFlight { bytes: self.bytes - self.early_bytes, span }, None);
-                if span <= REPORT_DELAY {
-                    self.path.on_sent_at_once(in_flight.bytes);
-                }
+                self.window.on_sent(now, bytes);
                 self.flights.push_back(Flight {
                     first_sent: now,
                     sent: now,

@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use super::path::Restraint;
+use crate::Time;
 use crate::timing::SEARCH_AFTER;
 
 /// It paces the burst after an outage.
 pub(super) const MOST_BYTES: usize = 256 << 10;
 /// A stream starts with this, which takes [`QUEUE_TARGET`] on a link of 1 Mbit/s.
-const LEAST_BYTES: usize = 12 << 10;
+const FIRST_BYTES: usize = 12 << 10;
+/// Small enough that several streams can share such a link.
+const LEAST_BYTES: usize = 2 << 10;
 /// How long a full window may wait in a link's queue.
 const QUEUE_TARGET: Duration = Duration::from_millis(100);
 const _: () =
@@ -21,7 +23,7 @@ const SHORTEST_SAMPLE: Duration = super::REPORT_DELAY;
 
 /// An item of this size travels in many packets, and is lost with any of them. On a thin link a full window of those
 /// overflows the queue every time, so each repeat halves the limit for loss, down to the least.
-const LARGE_BYTES: usize = 16 << 10;
+pub(super) const LARGE_BYTES: usize = 16 << 10;
 const LEAST_AFTER_LOSS: usize = 64 << 10;
 /// That limit then grows by a byte for this many that arrive at the first try.
 const BYTES_PER_GROWTH: usize = 16;
@@ -38,13 +40,24 @@ pub(super) struct InFlight {
 pub(super) struct SendWindow {
     by_delay: usize,
     by_loss: usize,
+    /// It follows a fall at once, and a rise slowly.
+    round_trip: Duration,
+    /// When what has been sent would have left, at an even pace.
+    paced_to: Time,
+    is_paused: bool,
 }
 
 impl SendWindow {
     /// `size` is what an earlier stream to or from the same client had reached, or zero.
     pub fn starting_at(size: u8) -> Self {
-        let by_delay = ((usize::from(size) + 1) << 10).max(LEAST_BYTES);
-        Self { by_delay, by_loss: MOST_BYTES }
+        let by_delay = ((usize::from(size) + 1) << 10).max(FIRST_BYTES);
+        Self {
+            by_delay,
+            by_loss: MOST_BYTES,
+            round_trip: Duration::ZERO,
+            paced_to: Time::ZERO,
+            is_paused: false,
+        }
     }
 
     /// The limit for delay, in KiB less one.
@@ -53,16 +66,27 @@ impl SendWindow {
     }
 
     /// Of the `outstanding` bytes, those that have arrived behind a hole are no longer `on_the_link`.
-    pub fn restraint(&self, outstanding: usize, on_the_link: usize) -> Restraint {
+    pub fn is_full(&self, outstanding: usize, on_the_link: usize) -> bool {
         // The receiver has room for twice the largest window, and the last item may overshoot.
-        let most_outstanding = 2 * self.by_loss - LEAST_AFTER_LOSS;
-        match self.by_delay {
-            LEAST_BYTES if on_the_link >= LEAST_BYTES => Restraint::Starved,
-            bytes if on_the_link >= bytes.min(self.by_loss) || outstanding >= most_outstanding => {
-                Restraint::HeldBack
-            }
-            _ => Restraint::None,
+        on_the_link >= self.by_delay.min(self.by_loss) || outstanding >= 2 * self.by_loss - LEAST_AFTER_LOSS
+    }
+
+    /// Spreads a window over most of a round trip. On a long path it would otherwise travel as one bunch, and the other
+    /// way's reports would wait behind that.
+    pub fn on_sent(&mut self, now: Time, bytes: usize) {
+        if self.round_trip > QUEUE_TARGET {
+            let share = bytes.min(self.by_delay) as f64 / self.by_delay as f64;
+            self.paced_to = self.paced_to.max(now) + self.round_trip.mul_f64(0.8 * share);
+            self.is_paused = self.paced_to > now + QUEUE_TARGET;
         }
+    }
+
+    pub fn paused_until(&self) -> Option<Time> {
+        self.is_paused.then(|| Time::at(self.paced_to.since(Time::ZERO + QUEUE_TARGET)))
+    }
+
+    pub fn resume_if_due(&mut self, now: Time) {
+        self.is_paused &= self.paced_to > now + QUEUE_TARGET;
     }
 
     /// An item was reported `took` after it was sent, so the link carries at least what was in flight in that time. It
@@ -74,6 +98,7 @@ impl SendWindow {
         path: Duration,
         followed_a_repair: bool,
     ) {
+        self.round_trip = took.min((self.round_trip * 7 + took) / 8);
         // Reports that were held up come together, and make the link seem faster than anything was sent.
         let time = took.max(in_flight.span).max(SHORTEST_SAMPLE);
         let target = longest_round_trip(path);
