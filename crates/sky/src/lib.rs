@@ -31,7 +31,7 @@ mod spare_routes;
 mod station_id;
 mod written;
 
-pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation};
+pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation, ThinLinks};
 pub use booking::{BaseStatus, BookedBase, Booking, Bookings, LinkId};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};

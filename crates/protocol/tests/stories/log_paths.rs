@@ -3,12 +3,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use statite_protocol::wire::{MemberMessage, PeerBody};
 use statite_protocol::{HostId, Position};
-use statite_sky::LogPath;
+use statite_sky::{LogPath, ThinLinks};
 
-use crate::stage::{Fate, Stage};
+use crate::stage::{Fate, HOP, Stage};
 
 /// Host 2's entries come by `path`.
 fn indirect(path: LogPath) -> Stage {
@@ -164,4 +165,33 @@ fn learners_that_are_advised_to_relay_to_each_other_still_get_the_log() {
     let end = stage.hosts[0].disk.end();
     stage.run(100);
     assert!([3, 4].iter().all(|&host| stage.hosts[host].disk.end() >= end));
+}
+
+#[test]
+fn a_follower_that_is_behind_across_thin_links_is_sent_few_appends_and_still_recovers_from_their_loss() {
+    let mut stage = Stage::serving();
+    stage.thin_links =
+        vec![(HostId(2), ThinLinks { round_trip: Duration::from_millis(2 * HOP), bytes_per_second: 1e6 })];
+    stage.run(500);
+    let appends = Rc::new(Cell::new(0));
+    let counter = appends.clone();
+    stage.intercept(move |_, to, body| match body {
+        PeerBody::Member { message: MemberMessage::Raft(append), .. }
+            if to == 2 && !append.entries.is_empty() =>
+        {
+            counter.set(counter.get() + 1);
+            Fate::Lose
+        }
+        _ => Fate::Deliver,
+    });
+    stage.run(250);
+    appends.set(0);
+    stage.run(300);
+    assert!(appends.get() <= 4, "{} appends", appends.get());
+    stage.heal();
+    stage.client_idle = true;
+    stage.run(1500);
+    let ends = [0, 2].map(|host| stage.hosts[host].disk.end());
+    assert_eq!(ends[0], ends[1]);
+    assert!(!stage.noticed(0, |it| matches!(it, statite_protocol::Notice::PassedOver { .. })));
 }
