@@ -29,9 +29,8 @@ fn a_source_stays_if_every_host_limps() {
     assert!(!stage.noticed(0, |notice| matches!(notice, Notice::Fencing { .. })));
 }
 
-/// Known issue T22: on a saturated machine every host is late, and each replacement costs a base that makes them later.
+/// T22. On a saturated machine every host is late, and each replacement costs a base that makes them later.
 #[test]
-#[should_panic(expected = "a voter was replaced while every host was late")]
 fn a_silent_voter_is_waited_for_longer_while_every_host_is_late() {
     let mut stage = Stage::serving();
     stage.wanted = vec![0, 1, 2, 3];
@@ -48,4 +47,19 @@ fn a_silent_voter_is_waited_for_longer_while_every_host_is_late() {
     assert!(!is_replacing(&stage), "a voter was replaced while every host was late");
     stage.isolate(2);
     stage.run_until("it is replaced", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
+}
+
+/// Known issue T22: the lease does not stretch, so a crew that is this late serves nothing.
+#[test]
+#[should_panic(expected = "nothing was served while every host was late")]
+fn a_crew_serves_while_its_round_trips_outlast_the_lease() {
+    let mut stage = Stage::serving();
+    for lag in 0..100 {
+        stage.mesh.lag = 2 * lag;
+        stage.run(100);
+    }
+    stage.run(1000);
+    let before = stage.acknowledged;
+    stage.run(5000);
+    assert!(stage.acknowledged > before, "nothing was served while every host was late");
 }
