@@ -153,3 +153,4 @@ Two testers who wrote none of them found these less strict:
 - T906's case does not check how many inputs `most_waiting` left out, so on a slow machine it can pass with too little to replay.
 
 Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a_second_each`, or the simulator's wider excuse for a closing log after its last turn.
+- O1541's case expected more service after the refused close. A plain close of a saved session stops it, so the case now demands that the last save has the note.
