@@ -12,5 +12,3 @@ Keep an input that arrives without a channel until the hello behind it has opene
 
 ## Test
 `inputs_that_take_seconds_each_get_most_of_their_link` is expected to fail.
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.
