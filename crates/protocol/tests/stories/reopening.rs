@@ -42,3 +42,23 @@ fn one_slow_voter_does_not_delay_a_reopening() {
         assert!(stage.processes[client].is_saved(), "it has not reopened 5 s after the power cut");
     }
 }
+
+/// Known issue R1523: each source begins the wait for the service again.
+#[test]
+#[should_panic(expected = "it has not reopened 5 s after the power cut")]
+fn moves_do_not_keep_a_recovery_from_being_confirmed() {
+    let mut stage = Stage::serving();
+    (stage.sink_away, stage.client_away) = (true, true);
+    stage.kill_station(1);
+    stage.cut_power();
+    // Every voter has a hot copy by the time that the last station is up.
+    stage.run(9000);
+    stage.start_station(1);
+    let due = stage.now + 5000;
+    while stage.now < due {
+        stage.run(700);
+        let next = (stage.source().unwrap() + 1) % 3;
+        stage.move_to(next);
+    }
+    assert!(stage.status(0).unwrap().crew.is_confirmed(), "it has not reopened 5 s after the power cut");
+}
