@@ -1,13 +1,16 @@
-Open. **O1623: a JavaScript input that fits in memory runs out of it if its first try ran out of time.**
+Fixed. **O1623: after a first try that ran out of time, a JavaScript input ran out of memory for want of a quick collection.**
 
-- **Promise.** docs/javascript.md: the second try collects if memory is short. H1260's fix lifts the threshold "only for that turn".
-- **Trigger.** A first try runs out of time, which the case arranges by the wall clock. The turn makes 40 MiB of small cyclic garbage and then one string of 30 MiB, under the default limit.
-- **Harm.** A sound input fails. And after an input has failed on both tries, the next has no threshold either: the state of an app that keeps nothing grew to 42 MiB, and memory never shrinks.
-- **Cause.** `statite_collect` in `sdk/js/runtime.c` lifts the threshold, and `heap_realloc` cannot collect for a string that does not fit. `end_second_try` is undone with a turn that fails. The fix of H1260 brought both in.
-- **Runs.** Every run. Both cases pass with the SDK from before that fix.
+It made 40 MiB of small cyclic garbage and then a string of 30 MiB, under a limit of 64. If a second try failed, the next input had no threshold either.
+Both came with the fix of [H1260](h1260-js-large-block-collects-on-both-tries.md), whose tester found them by reading.
 
-Found by the tester of the fixes to apps and effects.
+## Cause
+The threshold was lifted whatever had used up the first try's time.
 
-    audit/cases/run js_second_try_keeps_its_garbage
+## Fix
+`statite_collect` is given the limit that was passed. The runtime times its collection, and keeps the threshold unless that took over half of the limit.
 
-Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.
+## Cost
+An app with so slow a collection can still run out of memory in this way, where one collection might just have fitted. The clock also counts time in which the host was busy with other work.
+
+## Test
+`audit/cases/run O1623`.
