@@ -90,7 +90,7 @@ Testers who wrote none of the changes read them up to `7e1004b6`, and named the 
 | `position_calls` | It missed the uncached question | It counts both |
 | Races of restores, in `owners.rs` and the audit | None had a kept event | `of_restores_and_resumptions_that_race_with_a_kept_event_one_serves` |
 | `cells.rs`, `endings.rs` and `saves.rs` | A plain `resume` | `cells.rs` has one again. `of_restores_that_race…` has one after a closed copy |
-| `a_source_that_inherits_an_accepted_loss_keeps_the_keys`, deleted | That the next source counts the lost effects | A story for that failed at `147c32f1`, and is not yet among the tests |
+| `a_source_that_inherits_an_accepted_loss_keeps_the_keys`, deleted | That the next source counts the lost effects | A story for that found R1540 |
 | S2 | It had no failing test | `from_hosts_that_missed_the_new_key_too` |
 
 ### Why the old demand is wrong
@@ -128,7 +128,8 @@ Testers who wrote none of the changes read them up to `7e1004b6`, and named the 
 
 ### Still looser
 
-- **The simulator's limit for promise 17** grew by the time to replay ([R130](bugs/r130-long-replay-delays-reopening.md)).
+- **The simulator's limit for promise 17** grew by the time to replay ([R130](bugs/r130-long-replay-delays-reopening.md)). Its slowest hosts and its storms are back.
+- **The simulator's excuse for a closed log** now also covers one that has only run its last turn, but no longer a lost save, owner or rejection. [The simulator's excuses](simulator-excuses.md) has the rest.
 - **The recovery model is gone** (`d9ac771d`). The model `objections` has taken up four of its rules.
 - **O2 after an upgrade** has no test: a save that an earlier release gave without stations, from a host that is now silent.
 
@@ -153,3 +154,5 @@ Two testers who wrote none of them found these less strict:
 - T906's case does not check how many inputs `most_waiting` left out, so on a slow machine it can pass with too little to replay.
 
 Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a_second_each`, or the simulator's wider excuse for a closing log after its last turn.
+- O1541's case expected more service after the refused close. A plain close of a saved session stops it, so the case now demands that the last save has the note.
+- `diverged_source_ends_a_session` gives `--accept-divergence` once a plain restore has refused, and now also counts the restored inputs.

@@ -1,13 +1,15 @@
-Open. **O1622: a timer runs between a long collection's steps and the input's second try, which then fails.**
+Fixed. **O1622: a timer came between a collection's last step and the input that it was for, and filled the memory again.**
 
-- **Promise.** O1428 is claimed fixed: the input runs before other events, but for an answer or a joining.
-- **Trigger.** No fault. A collection has more steps than fit in a batch, and a timer makes garbage. With one step the case passes.
-- **Harm.** Sound inputs fail, and three suspend the session. In one run with six clients, three slow steps and no timer, 6 of 150 inputs failed too.
-- **Cause.** While steps are left, `Connections::apply_back_pressure` holds all inputs. The batch in which they end therefore lacks the input, and `Machine::next_event` runs the timer that is due.
-- **Runs.** Every run.
+The sound input then failed. The tester of [O1428](o1428-input-overtakes-a-collections-steps.md)'s fix found it by reading.
 
-Found by the tester of the fixes to apps and effects.
+## Cause
+A batch could end with the last step. And the source put no input into a batch that began with steps, so a timer that was due had nothing to wait for.
 
-    audit/cases/run timer_overtakes_a_second_try
+## Fix
+Those batches bring the input, and it runs in the same one as the last step.
 
-Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.
+## Cost
+That batch can be one turn longer. An input that back pressure holds meanwhile can still be overtaken.
+
+## Test
+`audit/cases/run O1622`. The form with 200 steps failed without the fix, and that with one did not.

@@ -4,5 +4,3 @@ Open. **R1523: a recovered session that is moved every second does not reopen wh
 - **Cause.** Each source listens for objections for 0.5 s, and then gives the service 1 s. Only the crew's first 2 s carry over a handover (`source/confirmation.rs`).
 - **Left to try.** Pass on with the fence how long the service has been asked for. Putting moves off until the confirmation would be simpler, but a source that is about to set must still leave.
 - **Test.** `moves_do_not_keep_a_recovery_from_being_confirmed` is expected to fail.
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

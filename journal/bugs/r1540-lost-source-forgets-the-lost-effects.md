@@ -1,4 +1,4 @@
-Open. **R1540: if the source is lost just as an operator gives up an effect, a later recovery is `disputed`, and `resume` refuses.**
+Fixed. **R1540: if the source is lost just as an operator gives up an effect, a later recovery is `disputed`, and `resume` refuses.**
 
 - **Promise.** docs/outside-service.md: the session logs how many noted effects were given up, and later recoveries accept that many.
 - **Trigger.** An operator gives `--accept-loss --without-service`, and the source dies about 54 ms later. The session serves. A later recovery asks the service for its position.
@@ -8,4 +8,11 @@ Open. **R1540: if the source is lost just as an operator gives up an effect, a l
 
 Found by the second reader of the replaced tests, in replacing `a_source_that_inherits_an_accepted_loss_keeps_the_keys`.
 
-The commit "Keep the next fixes and their cases" has a fix and its test among its parents. They have not been through CI.
+## Fix
+Until the log has the count, a source reads each station's and repeats it in its notes. So the next source finds it there. That also covers a crew that is confirmed out of range.
+
+## Cost
+Such a later source keeps the count even if the service's position shows that nothing was lost.
+
+## Test
+`an_accepted_loss_of_an_effect_disputes_no_later_recovery_whenever_the_source_is_lost`.
