@@ -1,7 +1,5 @@
 # The simulator's excuses
 
-This describes `7ed78627`. Its fix of T1524 and its last tests of refills have not been merged yet.
-
 The simulator had passed 100,000 seeds at a time while real processes lost data, since it excused those losses.
 Each excuse was taken out or narrowed, and fresh seeds were run. [The promises](../docs/promises.md#what-the-simulator-excuses) list those that stay, and a test compares that list with the code.
 

@@ -59,7 +59,7 @@ def a_step_of_the_event_always_traps():
     demand_a_refusal(cluster, session)
 
 
-@case("O1480")
+@case("O1624")
 def a_step_of_the_import_traps():
     """The operator means that step, and must not lose the timer that waits behind it."""
     cluster = Cluster()

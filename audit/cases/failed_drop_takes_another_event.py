@@ -2,7 +2,7 @@
 step, so the session is suspended again. The timer, which that version was never given, must reach the next one."""
 
 from dropped_event_runs_anyway import version
-from harness import Cluster, Service, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, Service, case, demand, wait, wait_for
 
 
 def mend_after(*flags):
@@ -22,7 +22,6 @@ def mend_after(*flags):
 
 
 @case("O1624", seconds=25)
-@expected_to_fail("the timer is gone")
 def the_imports_step_is_to_be_dropped():
     mend_after("--drop-event")
 

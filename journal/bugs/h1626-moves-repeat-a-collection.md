@@ -9,5 +9,3 @@ Open. **H1626: an input never gets its second try if the session moves during ea
 Found by the tester of the fixes to apps and effects.
 
     audit/cases/run moves_repeat_a_collection
-
-Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

@@ -9,5 +9,3 @@ Open. **O1605: if `193c9407` revoked a token, repeating that after the upgrade r
 Found by the tester of stations.
 
     audit/cases/run repeated_revocation_takes_the_replacement
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

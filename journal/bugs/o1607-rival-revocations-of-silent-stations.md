@@ -9,5 +9,3 @@ Open. **O1607: two `revoke station --discard-records` at once take both of a sit
 Found by the tester of stations.
 
     audit/cases/run rival_revocations_of_silent_stations
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

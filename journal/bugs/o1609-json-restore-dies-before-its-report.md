@@ -9,5 +9,3 @@ Open. **O1609: `restore --json` gives no warning before the copy starts of the i
 Found by the tester of stations.
 
     audit/cases/run json_restore_dies_before_its_report
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

@@ -9,5 +9,3 @@ Open. **O1610: when stations have lost a record, a suspended original makes `res
 Found by the tester of stations.
 
     audit/cases/run suspended_original_blocks_its_copy
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

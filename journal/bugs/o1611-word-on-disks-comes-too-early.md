@@ -9,5 +9,3 @@ Open. **O1611: `add-stations --disks-are-current` succeeds and does nothing if i
 Found by the tester of stations.
 
     audit/cases/run word_on_disks_comes_too_early
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

@@ -9,5 +9,3 @@ Open. **O1613: a session that was closed by force serves again if an added stati
 Found by the tester of stations.
 
     audit/cases/run old_stations_end_each_others_doubt
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

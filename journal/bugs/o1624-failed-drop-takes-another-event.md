@@ -1,4 +1,4 @@
-Open. **O1624: `resume --drop-event` on a failed step of an import drops another event, and does so although the command fails.**
+Fixed. **O1624: `resume --drop-event` on a failed step of an import drops another event, and does so although the command fails.**
 
 - **Promise.** The command names what failed, and says that it "is dropped, unless this command fails". O1426's fix refuses the flag if what failed would run all the same.
 - **Trigger.** A session is suspended on a timer, and upgraded to a version whose import traps in a step. `resume` advises `--drop-event`, and the operator gives it.
@@ -10,4 +10,8 @@ Found by the tester of the fixes to apps and effects.
 
     audit/cases/run failed_drop_takes_another_event
 
-Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.
+## Fix
+The flag is refused if a step has failed since the event was kept.
+
+## Cost
+The kept event can be dropped only after another upgrade.

@@ -9,5 +9,3 @@ Open. **O1625: an answer on which `193c9407` suspended a session is still droppe
 Found by the tester of the fixes to apps and effects.
 
     audit/cases/run upgrade_drops_an_awaited_event
-
-Its case is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

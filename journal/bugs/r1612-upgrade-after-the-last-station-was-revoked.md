@@ -9,5 +9,3 @@ Open. **R1612: if a site's highest-numbered station was revoked under `193c9407`
 Found by the tester of stations.
 
     audit/cases/run upgrade_after_the_last_station_was_revoked
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.

@@ -14,5 +14,3 @@ Open. **T1635: one flipped bit in a follower can stop a session until an operato
 Found by the tester of the core's fixes.
 
     audit/cases/run one_wrong_follower_stops_a_session
-
-Its test is not in CI yet. The commit "Keep the next fixes and their cases" has it among its parents.
