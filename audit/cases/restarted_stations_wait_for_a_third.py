@@ -21,7 +21,7 @@ def restart_in_turn(*names):
     cluster.thaw(*crew)
     is_served = client.is_served(15)
     say(stations.states(), cluster.attempt("session", "show", session, "--handovers", 0).text)
-    demand(is_served, f"it is not served beside two stations that were up, and waits for {cluster.show(session).get('waits_for')}")
+    demand(is_served, f"not served beside two stations that were up, and waits for {cluster.show(session).get('waits_for')}")
 
 
 @case("T1606", seconds=35)
