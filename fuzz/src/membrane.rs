@@ -61,6 +61,7 @@ pub fn exercise(machine: &mut Machine<Wasm>) -> Ran {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
+        holds_timers: false,
         upgrade: None,
     })
 }

@@ -1,4 +1,4 @@
-Partly fixed. **O121: if an app's timers went on producing more than its only client's link could carry, that client's inputs were never run.** It was told of congestion, and nothing was lost.
+Fixed. **O121: if an app's timers went on producing more than its only client's link could carry, that client's inputs were never run.** It was told of congestion, and nothing was lost.
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -14,7 +14,7 @@ So that a client which never sends them cannot stop the timers, it ends 10 s aft
 
 A prompt client beside one that keeps up was held at 16 MiB in the same way. Timers now wait for its inputs too, but for no more than 1 s after it was last prompt and over 4 MiB.
 
-Other events still run, with any timers that are due, and timers never wait like this while the app holds its inputs.
+Other events still run, and timers never wait like this while the app holds its inputs.
 
 ## Cost
 Timers are late by as long as such a client takes to get under 4 MiB, and a new source assumes that it has inputs until its first hello.
@@ -27,5 +27,10 @@ Timers are late by as long as such a client takes to get under 4 MiB, and a new 
 By reading, a client can still be kept over 4 MiB by what other clients' inputs, or the service's answers, go on causing.
 A tester had timers send 6.4 MB a second to a headset on 20 Mbit/s. Its input was served within 7 s with no fault, across a handover and across a restart of the source, and outputs went on afterwards.
 
-## What is left
-`on_twenty_megabits` failed once at `e2901d06`, while the hypervisor took half of the machine's time: the input waited through 500 outputs, with no move and no refusal. It passed three times on a calm machine. The cause has not been traced, and no test forces it.
+## It came back on a starved machine
+`on_twenty_megabits` failed once in CI at `e2901d06`, while the hypervisor took half of the machine's time. The lead reproduced that by freezing the hosts for up to 100 ms at a time, and printed the source's decisions.
+
+Whenever a follower has caught up again, the source runs a turn to read the clock. Each such batch also ran the due timers, which made 1 to 2 MiB of outputs. A few of those a second kept the client over 4 MiB for good.
+
+While every client is behind, a batch for other events now runs no timer either, unless it is a step of a retry or a collection, or the app holds its inputs.
+`beside_followers_that_keep_stalling` failed twice of twice without that. `a_timer_that_is_held_does_not_run_beside_other_events` has the rule.

@@ -50,6 +50,7 @@ impl Pair {
             notes,
             sent_ahead: false,
             is_backlog: false,
+            holds_timers: false,
         };
         let ran = source.run_while(batch, || false);
         follower.replay(&Entry { position, kind: EntryKind::Turns, data: ran.data.clone() }).unwrap();

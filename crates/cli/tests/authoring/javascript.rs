@@ -262,6 +262,7 @@ fn next_batch(machine: &Machine<Wasm>, events: Vec<Event>) -> Batch {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
+        holds_timers: false,
     }
 }
 

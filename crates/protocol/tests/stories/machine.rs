@@ -26,6 +26,7 @@ fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
         most_bytes: usize::MAX,
         sent_ahead: false,
         is_backlog: false,
+        holds_timers: false,
         upgrade: None,
     }
 }
@@ -142,6 +143,14 @@ fn a_timer_that_is_always_due_still_lets_inputs_in() {
     let mut machine = Machine::new(Fixed { is_restless: true, ..Fixed::default() }, BaseMetadata::default());
     let ran = machine.run(Batch { most_bytes: 10_000, ..batch(&machine, vec![input(1, "")]) });
     assert_eq!((ran.outcome.turns, ran.left_over.len(), ran.next_timer), (65, 0, Some(Duration::ZERO)));
+}
+
+/// O121.
+#[test]
+fn a_timer_that_is_held_does_not_run_beside_other_events() {
+    let mut machine = Machine::new(Fixed { is_restless: true, ..Fixed::default() }, BaseMetadata::default());
+    let ran = machine.run(Batch { holds_timers: true, ..batch(&machine, vec![input(1, "")]) });
+    assert_eq!((ran.outcome.turns, ran.left_over.len(), ran.next_timer), (1, 0, Some(Duration::ZERO)));
 }
 
 /// A session's log, in which each batch runs on a copy that has replayed all of the earlier ones.
