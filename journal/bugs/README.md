@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. Each says who found it. The manual lists [the open ones](../../docs/known-issues.md), worst first.
+One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. Each says who found it. The README lists [the open ones](../../README.md#known-issues), worst first.
 
 | Letter | Area |
 |---|---|
