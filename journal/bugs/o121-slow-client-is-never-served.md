@@ -33,4 +33,5 @@ A tester had timers send 6.4 MB a second to a headset on 20 Mbit/s. Its input wa
 Whenever a follower has caught up again, the source runs a turn to read the clock. Each such batch also ran the due timers, which made 1 to 2 MiB of outputs. A few of those a second kept the client over 4 MiB for good.
 
 While every client is behind, a batch for other events now runs no timer either, unless it is a step of a retry or a collection, or the app holds its inputs.
+That was not enough. Timers and events take turns at going first, and the reading of the clock used up the events' turn, so a timer crowded the input out each time. Such a batch now leaves that order alone.
 `beside_followers_that_keep_stalling` failed twice of twice without that. `a_timer_that_is_held_does_not_run_beside_other_events` has the rule.
