@@ -1,4 +1,4 @@
-Partly fixed. **S901: a confirmed revocation or site was dropped, after one old disk or two empty ones.** Every form that was reproduced is fixed.
+Partly fixed. **S901: a confirmed revocation or site can be dropped if every host and station that answers has a disk from before it.** It used to take only one old disk, or two empty ones.
 
 Found by a review of the code and the journal. Two hosts of three confirmed a change while the stations were down. One fell silent, the other lost the change, and a rival `apply` or `retire` then exited with 0.
 A tester who followed up others' leads found that stations which learnt the change later did not hand it on.
@@ -18,7 +18,7 @@ Counting no restarted host until it has caught up was rejected [as before](../ma
 - A bare majority confirms an addition of stations, or a repeated `apply`, only once each site's first station has it. A rival has heard of one of those.
 
 ## What is left
-By reading, and not reproduced:
+`the_stations_are_put_back_too` shows the kind, and is expected to fail. These forms are by reading:
 - Two old disks lose a change that every station missed, while all other hosts that have it are silent. Nobody who answers has seen it, so this looks exactly like a power cut with one dead host, after which commands must work.
   Only refusing every confirmation while the stations are down would prevent it, and then dead stations could never be replaced.
 - After an addition that was reported as not confirmed, a revocation can be confirmed by the added station alone. A rival does not wait for a station that it has never heard of.
