@@ -269,8 +269,13 @@ impl LifeCycle {
 
     pub fn resume_without_event(&mut self, has_kept_event: bool, has_steps: bool) -> Result<(), String> {
         let was_suspended = self.suspended;
-        if was_suspended && !has_kept_event && (has_steps || self.awaits_memory) {
+        // A step that only waits for memory has not failed, as far as the app knows.
+        let is_that_event = has_kept_event && !(has_steps && self.awaits_memory);
+        if was_suspended && !is_that_event && (has_steps || self.awaits_memory) {
             return Err(if has_steps { HALF_HANDLED } else { AWAITS_MEMORY }.into());
+        }
+        if !was_suspended && self.confirmation.is_none() {
+            return Err("the session is no longer suspended, so this request has dropped no event".into());
         }
         self.resume(Resume::default())?;
         self.notes.extend(was_suspended.then_some(Note::EventGivenUp));

@@ -372,7 +372,8 @@ fn ask_until_changed(
         session = operator.follow(&session)?;
         (session.source().is_some() && session.state().is_some() && !is_same_halt(&session)).then_some(())
     });
-    match refusal.filter(|_| changed.is_none()) {
+    // A session that waits for memory resumes by itself, and then runs the event that was to be dropped.
+    match refusal.filter(|_| changed.is_none() || args.drop_event) {
         Some(refusal) => Err(refusal).into_diagnostic(),
         None => Ok(session),
     }
