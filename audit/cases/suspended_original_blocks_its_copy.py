@@ -5,10 +5,10 @@
 
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, one_line, wait, wait_for
+from harness import Cluster, apps, case, demand, need, one_line, wait, wait_for
 
 
-def resume_the_copy(is_closed):
+def resume_the_copy(is_closed, has_unnoted_input=False):
     cluster = Cluster()
     stations, saved = cluster.stations, cluster.directory / "saved"
     session, client = cluster.serve("job", apps.probe())
@@ -21,6 +21,8 @@ def resume_the_copy(is_closed):
     if is_closed:
         cluster.operate("session", "close", session, "--force")
     stations.kill(*stations.names)
+    if has_unnoted_input:
+        need(not client.is_served(1), "it serves without stations")
     shutil.rmtree(stations.data("farm/2"))
     stations.start(*stations.names)
     names = ["copy"] if is_closed else ["copy", "job"]
@@ -30,9 +32,13 @@ def resume_the_copy(is_closed):
 
 
 @case("O1610")
-@expected_to_fail("another session with this state")
 def while_it_is_kept():
     resume_the_copy(is_closed=False)
+
+
+@case("O1650", seconds=25)
+def with_an_input_that_no_station_noted():
+    resume_the_copy(is_closed=True, has_unnoted_input=True)
 
 
 @case("O1610")

@@ -283,6 +283,12 @@ impl SessionSurvey {
             && (!is_stopped(self.state()) || sources.any(|(_, held)| !is_stopped(held.state.as_ref())))
     }
 
+    /// Whether it has a source, and every source [waits for an operator's word](State::Unmarked).
+    pub fn is_unmarked(&self) -> bool {
+        let mut sources = self.holders.iter().filter(|(_, held)| leads(held));
+        self.source().is_some() && sources.all(|(_, held)| matches!(held.state, Some(State::Unmarked { .. })))
+    }
+
     /// The holders of entries that a recovery has left out of the session's log, and where their own logs end.
     pub fn left_out(&self) -> impl Iterator<Item = (HostId, Position)> {
         let holders = self.holders.iter().filter(|(_, held)| self.status().leaves_out(held));

@@ -182,7 +182,10 @@ impl Source {
 
     /// Whether a station has noted the commit that has this request's outcome, or none ever will.
     pub fn may_report_commit(&mut self, now: Time, request: Request) -> bool {
+        // `resume` names the session as its own owner before it gives the word without which nothing is noted.
+        let is_own = matches!(request, Request::LogOwner { session, owner } if owner.session == session);
         self.life_cycle().is_some_and(LifeCycle::is_taken)
+            || (is_own && self.has_lost_its_records())
             || self.unnoted.may_answer(now, &mut self.stations, request)
     }
 

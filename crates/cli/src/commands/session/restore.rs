@@ -104,7 +104,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         attempts.contains(&id) || vouched_for(survey).iter().any(|it| it.id == id)
     });
     let stopped = [&[original.id()], name_check.as_deref().unwrap_or_default()].concat();
-    ensure_no_other_copy_runs(&survey, &stopped, lineage[0])?;
+    ensure_no_other_copy_runs(operator, &survey, &stopped, lineage[0])?;
     let silent_namesakes = vouched_for(&survey);
     let search = Search {
         survey: &survey,
@@ -303,9 +303,24 @@ pub fn explain_doubt(error: CallError) -> Report {
 
 /// Restores can leave several sessions with one `origin`, and only one of them may run. Hosts enforce that, but can be
 /// misled by old disks or by an operator's wrong assertion, so it is checked here too.
-pub fn ensure_no_other_copy_runs(survey: &Survey, except: &[SessionId], origin: SessionId) -> Result<()> {
+pub fn ensure_no_other_copy_runs(
+    operator: &mut Operator,
+    survey: &Survey,
+    except: &[SessionId],
+    origin: SessionId,
+) -> Result<()> {
     for other in survey.sessions().iter().filter(|it| it.origin() == origin && !except.contains(&it.id())) {
-        ensure!(!other.may_run(), "another session with this state, {}", still_runs(other));
+        // That state hides a suspension.
+        let has_given_it_up = other.is_unmarked()
+            && operator
+                .callers(survey, origin)
+                .owner_known_to(other.id())
+                .is_some_and(|it| it.session != other.id());
+        ensure!(
+            !other.may_run() || has_given_it_up,
+            "another session with this state, {}",
+            still_runs(other)
+        );
     }
     Ok(())
 }

@@ -158,7 +158,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     if needs.is_none() {
         if session.state() != Some(&State::Serving) && !session.status().is_closing {
-            ensure_no_other_copy_runs(&survey, &[session.id()], session.origin())?;
+            ensure_no_other_copy_runs(operator, &survey, &[session.id()], session.origin())?;
             // First, since the state may be taken over although this command fails, and then a repeat finds none.
             let owners = later_owners(operator, &survey, &session).into_iter().map(|it| it.to_string());
             for line in owners.chain(since_the_save(operator, &survey, &session)) {
