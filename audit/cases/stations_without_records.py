@@ -1,7 +1,9 @@
 """Once every station has lost its records, only hosts know of names, saves, closes and owners. No command may take their
 silence for absence."""
 
-from harness import Cluster, apps, case, changes, demand, wait, wait_for
+import shutil
+
+from harness import Cluster, apps, before_stations, case, changes, demand, wait, wait_for
 from harness.histories import FIRST, back_up, put_the_backups_back
 
 
@@ -95,3 +97,19 @@ def an_original_is_not_resumed_beside_its_silent_copy():
     visitor.must_be_answered(apps.note("copy"))
     must_not_be_resumed(cluster, session, client)
     must_reopen(cluster, visitor)
+
+
+@case("O2", seconds=45)
+def a_save_from_before_stations_holds_up_a_close_while_its_host_is_silent():
+    cluster, _, client, (*rest, giver) = before_stations.upgraded(4)
+    elsewhere = changes.other_operator(cluster, "elsewhere")
+    cluster.freeze(*rest)
+    cluster.operate("session", "save", "job", "--out", cluster.directory / "saved", "--unrecorded")
+    cluster.kill(giver)
+    cluster.thaw(*rest)
+    cluster.stations.add("farm/1", "farm/2")
+    must_reopen(cluster, client)
+    client.must_be_served(apps.note("after the save"))
+    shutil.copy(cluster.file, elsewhere)
+    closed = cluster.attempt("session", "close", "job", file=elsewhere)
+    demand(cluster.state("job") == "unsaved", f"the note was deleted: {closed.text}")

@@ -14,3 +14,5 @@ Such a session now waits for an operator's word ([O1405](o1405-emptied-stations-
 
 ## Cost
 A plain close of such a session needs `--save` or `--discard-unsaved`, even if it was never saved.
+
+The same rule covers a save from before a site had stations: `a_save_from_before_stations_holds_up_a_close_while_its_host_is_silent`.

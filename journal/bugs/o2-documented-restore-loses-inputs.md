@@ -80,4 +80,4 @@ The story that still failed now passes, with the save recorded as the command do
 `a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine` in `audit/cases/stations_keep_endings.py` runs the commands.
 
 ## Without stations
-The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine`.
+Such a site closes nothing. The word that reopens a session there [records it as saved if a host is silent](o1541-emptied-stations-forget-a-save.md). The case is `stations_without_records:a_save_from_before_stations_holds_up_a_close_while_its_host_is_silent`.

@@ -9,3 +9,9 @@ Open. **R1612: if a site's highest-numbered station was revoked under `193c9407`
 Found by the tester of stations.
 
     audit/cases/run upgrade_after_the_last_station_was_revoked
+
+## Why it is open
+The record is the same as that of a station which was down, or was put back, while farm/3 was added and noted alone. Two fixes were considered and not built, since each trades this wait for a loss that nobody sees.
+
+- **Inferring every revoked station that the record does not list** brings R1365 back, and O1613 for backups from before the upgrade.
+- **Inferring those that the station's stored configuration has revoked** fails for a station that was down throughout and has heard of the revocation since. Its record would then outweigh another's that lists farm/3.
