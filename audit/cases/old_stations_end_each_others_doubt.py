@@ -6,10 +6,10 @@ The hosts know of all three, so the loss of the third's record must make the ses
 import json
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, need, wait_for
 
 
-def close_and_return(have_current_files):
+def close_and_return(have_current_files, is_revoked=False):
     cluster = Cluster(7)
     stations = cluster.stations
     session, client = cluster.serve("job", apps.notes())
@@ -25,6 +25,10 @@ def close_and_return(have_current_files):
     need(json.loads(closed.output)["closed"], closed.text)
     for name in stations.names if have_current_files else ["farm/3"]:
         shutil.copy(cluster.file, stations.file(name, "toml"))
+    if is_revoked:
+        stations.kill("farm/3")
+        stations.revoke("farm/3")
+        stations.names.remove("farm/3")
     stations.forget()
     wait_for(lambda: set(stations.states().values()) == {"up"}, "the stations to catch up", 0.2)
     cluster.thaw(*crew)
@@ -32,9 +36,13 @@ def close_and_return(have_current_files):
 
 
 @case("O1613", seconds=25)
-@expected_to_fail("serves again")
 def with_their_first_cluster_files():
     close_and_return(have_current_files=False)
+
+
+@case("O1613", seconds=25)
+def with_the_third_revoked():
+    close_and_return(have_current_files=False, is_revoked=True)
 
 
 @case("O1613", seconds=25)

@@ -3,7 +3,7 @@
 from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
 
 
-def replace_a_station(has_a_session):
+def replace_a_station(has_a_session, revoked=("farm/2",)):
     cluster = Cluster(start=False)
     stations = cluster.stations
     # As in docs/operating.md, they start without --init.
@@ -19,14 +19,20 @@ def replace_a_station(has_a_session):
     stations.install("farm/3")
     stations.start("farm/3")
     cluster.operate(*add)
-    done = cluster.attempt("cluster", "revoke", "station", "farm/2")
-    demand(done.status == 0, f"the stations are {stations.states()}, and `revoke` was refused: {done.text}")
+    for name in revoked:
+        done = cluster.attempt("cluster", "revoke", "station", name)
+        demand(done.status == 0, f"the stations are {stations.states()}, and revoking {name} was refused: {done.text}")
 
 
 @case("T1579", seconds=20)
-@expected_to_fail("no other station that answers has finished")
 def at_a_new_site():
     replace_a_station(has_a_session=False)
+
+
+@case("T1579", seconds=25)
+@expected_to_fail("revoking farm/1 was refused")
+def both_at_a_new_site():
+    replace_a_station(has_a_session=False, revoked=("farm/2", "farm/1"))
 
 
 @case("T1579")

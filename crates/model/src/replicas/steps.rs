@@ -259,10 +259,7 @@ impl World {
         disk.is_closed |= other.disk.is_closed;
         disk.configuration = disk.configuration.merged(other.disk.configuration);
         *copied |= if flaw == Some(Flaw::CatchUpFromAnyone) { FOUNDERS | ADDED } else { other.copied };
-        let configuration = disk.configuration;
-        let are_all_kept = configuration.listed() == 1 << station | 1 << from
-            && !self.has_lost_a_record(flaw, configuration);
-        if are_all_kept || !other.is_in_doubt {
+        if !other.is_in_doubt {
             self.stations[station].is_in_doubt = false;
         }
         Some(())

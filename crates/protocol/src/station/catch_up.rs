@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{SiteRecords, Station, StationAction};
+use super::{Station, StationAction};
 use crate::wire::{self, FromStation, PeerStationMessage, StartId};
 use crate::{SessionId, Ticket};
 
@@ -91,7 +91,9 @@ impl<P: Clone> Station<P> {
     /// Whether its disk has all that the station with this number has had to record.
     pub fn has_copied(&self, other: u32) -> bool {
         let is_synced = self.unsynced.front().is_none_or(|&(ticket, _)| Some(ticket) > self.site.last_write);
-        self.site.copied.contains(&other) && is_synced && self.is_initialized()
+        // A new site's stations are initialised only by its first session.
+        let is_on_its_disk = self.is_initialized() || self.has_missed_no_founding();
+        self.site.copied.contains(&other) && is_synced && is_on_its_disk
     }
 
     /// Any host may be cut off from the other station, so all are tried. The copying goes on through the fastest.
@@ -138,11 +140,6 @@ impl<P: Clone> Station<P> {
             }
         };
         for (session, copied) in records {
-            let both = self.site.own.zip(self.records.get(&session)).into_iter().chain([(other, &copied)]);
-            let configured = &self.site.listed | &self.site.revoked;
-            if !(SiteRecords { configured, records: both.collect(), ..Default::default() }).is_any_lost() {
-                self.checked.insert(session);
-            }
             self.update(session, |record| record.merge(session, copied));
         }
         let site = &mut self.site;

@@ -78,15 +78,15 @@ impl<P: Clone> Station<P> {
                 StationReadiness::Uninitialized
             }
             () if !self.site.is_current() => StationReadiness::CatchingUp,
-            () if self.refill.live(now).any(|it| !self.is_whole(it) || self.is_in_doubt(it)) => {
-                StationReadiness::Refilling
-            }
+            () if self.refill.live(now).any(|it| !self.is_whole(it)) => StationReadiness::Refilling,
+            // Any other session needs a recovery, whose grant ends the doubt.
+            () if self.refill.running(now).any(|it| self.is_in_doubt(it)) => StationReadiness::Refilling,
             () => StationReadiness::Ready,
         }
     }
 
     /// Every other station, and every host in reach, must have had the chance to tell of one.
-    fn has_missed_no_founding(&self) -> bool {
+    pub(super) fn has_missed_no_founding(&self) -> bool {
         self.refill.unaccounted.is_empty() && self.site.is_current() && self.refill.covers_all_in_reach()
     }
 

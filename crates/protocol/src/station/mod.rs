@@ -163,6 +163,7 @@ impl<P: Clone> Station<P> {
             HostRequest::Note { rank, ref known, .. } => {
                 is_refused =
                     self.records.get(&session).is_some_and(|it| it.shuts_out(session, rank.generation));
+                self.refill.hear_note(now, session);
                 known.iter().for_each(|&other| self.site.begin_copying(other));
                 self.site.is_current_for(session, known)
             }

@@ -36,6 +36,12 @@ struct Silence {
     since: Option<Time>,
     /// The hosts that have said since then that they have nothing of the session.
     lacking: BTreeSet<HostId>,
+    /// Like `since`, but only a source's note ends it.
+    unnoted_since: Option<Time>,
+}
+
+fn is_recent(now: Time, since: Option<Time>) -> bool {
+    since.is_none_or(|since| now.since(since) < UNHEARD_AFTER)
 }
 
 impl<P> Refill<P> {
@@ -68,13 +74,21 @@ impl<P> Refill<P> {
 
     /// Some host holds the session, or is about to.
     pub fn hear_of(&mut self, now: Time, session: SessionId) {
-        self.watched.entry(session).and_modify(|it| *it = Silence { since: Some(now), ..Silence::default() });
+        self.watched.entry(session).and_modify(|it| (it.since, it.lacking) = (Some(now), BTreeSet::new()));
+    }
+
+    pub fn hear_note(&mut self, now: Time, session: SessionId) {
+        self.watched.entry(session).and_modify(|it| it.unnoted_since = Some(now));
     }
 
     /// Those of the [watched](Self::watched) sessions of which some host may have spoken lately.
     pub fn live(&self, now: Time) -> impl Iterator<Item = &SessionId> {
-        let is_live = move |it: &Silence| it.since.is_none_or(|since| now.since(since) < UNHEARD_AFTER);
-        self.watched.iter().filter(move |(_, silence)| is_live(silence)).map(|(session, _)| session)
+        self.watched.iter().filter(move |(_, it)| is_recent(now, it.since)).map(|(session, _)| session)
+    }
+
+    /// Those of them that may have a confirmed source.
+    pub fn running(&self, now: Time) -> impl Iterator<Item = &SessionId> {
+        self.live(now).filter(move |it| is_recent(now, self.watched[it].unnoted_since))
     }
 
     /// The processes that have listed all their sessions.
@@ -98,7 +112,10 @@ impl<P: Clone> Station<P> {
     }
 
     pub(super) fn poll_hosts(&mut self, now: Time) {
-        self.refill.watched.values_mut().for_each(|silence| _ = silence.since.get_or_insert(now));
+        for silence in self.refill.watched.values_mut() {
+            silence.since.get_or_insert(now);
+            silence.unnoted_since.get_or_insert(now);
+        }
         for (process, _) in self.refill.in_reach.clone() {
             self.poll_host(now, process);
         }
