@@ -5,7 +5,7 @@ repeated_revocation_spares_an_earlier_renewal.py describes files/earlier-tokens.
 
 import json
 
-from harness import Cluster, case, demand, expected_to_fail, machine, need, wait, wait_for
+from harness import Cluster, case, demand, machine, need, wait, wait_for
 
 EARLIER, SESSION = machine.FILES / "earlier-tokens.json", "ab" * 16
 
@@ -33,7 +33,6 @@ def revoke_twice(first_as_earlier_release):
 
 
 @case("O1605", seconds=20)
-@expected_to_fail("has revoked the replacement")
 def after_the_upgrade():
     revoke_twice(first_as_earlier_release=True)
 

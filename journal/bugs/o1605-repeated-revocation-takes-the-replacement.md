@@ -1,4 +1,4 @@
-Open. **O1605: if `193c9407` revoked a token, repeating that after the upgrade revokes its replacement.**
+Fixed. **O1605: if `193c9407` revoked a token, repeating that after the upgrade revokes its replacement.**
 
 - **Promise.** A token that is issued after a revocation works (changing-a-cluster.md, O1007).
 - **Trigger.** The earlier release revokes a token. This build issues the replacement, and `revoke credential` is repeated with the stolen file.
@@ -9,3 +9,9 @@ Open. **O1605: if `193c9407` revoked a token, repeating that after the upgrade r
 Found by the tester of stations.
 
     audit/cases/run repeated_revocation_takes_the_replacement
+
+## Fix
+A repeat revokes a fingerprint that no token has, and which ends only the client's tokens of earlier releases (`Fingerprint::of_earlier_tokens`).
+
+## Cost
+One more hash when a token is checked. A replacement that the earlier release issued still ends, since it looks like a renewal.

@@ -88,15 +88,23 @@ impl Fingerprint {
         Self::series(grant).find(|it| !revoked.contains(it)).expect("fewer than that are revoked")
     }
 
+    /// What revokes a client's tokens of earlier releases, and no other. The first of the series does so once it is revoked.
+    /// Until then tokens have it, and the last, which none ever has, takes its place.
+    pub fn of_earlier_tokens(grant: Grant, revoked: &BTreeSet<Self>) -> Self {
+        let mut series = Self::series(grant);
+        let first = series.next().filter(|it| revoked.contains(it));
+        first.or_else(|| series.next_back()).expect("the series is not empty")
+    }
+
     /// Whether this token's fingerprint is its own, as in earlier releases, and its client's tokens have been revoked. Every
     /// replacement is of the series, so such a token is from before that.
     pub(crate) fn predates_revocation(self, grant: Grant, revoked: &BTreeSet<Self>) -> bool {
-        let mut series = Self::series(grant);
-        series.next().is_some_and(|first| revoked.contains(&first))
-            && series.filter(|it| !revoked.contains(it)).take(MOST_MISSED_REVOCATIONS).all(|it| it != self)
+        let unrevoked = Self::series(grant).filter(|it| !revoked.contains(it));
+        revoked.contains(&Self::of_earlier_tokens(grant, revoked))
+            && unrevoked.take(MOST_MISSED_REVOCATIONS).all(|it| it != self)
     }
 
-    fn series(Grant { session, client, .. }: Grant) -> impl Iterator<Item = Self> {
+    fn series(Grant { session, client, .. }: Grant) -> impl DoubleEndedIterator<Item = Self> {
         (0..u64::MAX).map(move |number| {
             Self::of(
                 &[&b"statite tokens"[..], &session, &client.to_be_bytes(), &number.to_be_bytes()].concat(),

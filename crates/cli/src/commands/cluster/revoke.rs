@@ -177,11 +177,10 @@ fn fingerprints(text: &str, trust: &Trust) -> Result<BTreeSet<Fingerprint>> {
     }
     let credential = read_credential(Path::new(text))?;
     let own = credential.certificate().fingerprint;
-    // A token of an earlier release does not share the fingerprint of its renewals, which the first of the client's series
-    // covers. A repeat must spare the replacement, which has a later one.
-    let passed =
-        if trust.has_revoked(credential.certificate()) { &BTreeSet::new() } else { &trust.revoked_keys };
-    Ok(credential.grant().map(|it| Fingerprint::of_tokens(it, passed)).into_iter().chain([own]).collect())
+    // A repeat must spare the replacement. But an earlier release's revocation has left that release's renewals working.
+    let is_repeat = trust.has_revoked(credential.certificate());
+    let of_renewals = if is_repeat { Fingerprint::of_earlier_tokens } else { Fingerprint::of_tokens };
+    Ok(credential.grant().map(|it| of_renewals(it, &trust.revoked_keys)).into_iter().chain([own]).collect())
 }
 
 pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
