@@ -3,7 +3,7 @@
 import shutil
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 def give_the_word(waits):
@@ -27,8 +27,7 @@ def give_the_word(waits):
     demand(not (waits and done.status), done.text)
 
 
-@case("O1611", seconds=20)
-@expected_to_fail("the session is unconfirmed")
+@case("O1611", seconds=40)
 def before_they_have_dialled():
     give_the_word(waits=False)
 

@@ -1,4 +1,4 @@
-Open. **O1611: `add-stations --disks-are-current` succeeds and does nothing if it runs just after the stations have started.**
+Fixed. **O1611: `add-stations --disks-are-current` succeeds and does nothing if it runs just after the stations have started.**
 
 - **Promise.** It reopens the sessions whose record a station lacks, or exits with 1 (stations.md).
 - **Trigger.** Both stations start, one on a new disk, and the command runs before they have answered the source.
@@ -9,3 +9,9 @@ Open. **O1611: `add-stations --disks-are-current` succeeds and does nothing if i
 Found by the tester of stations.
 
     audit/cases/run word_on_disks_comes_too_early
+
+## Fix
+At a site with running sessions, the command waits until a station says that it is ready, and no source there misses all its stations. It gives the word to any session that asks meanwhile.
+
+## Cost
+If such a site's stations are all down or out of reach, it takes 30 s and exits with 1.

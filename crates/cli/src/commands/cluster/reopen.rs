@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
-use statite_admin::{Call, Operator, OperatorError, SessionSurvey};
-use statite_protocol::SessionId;
+use statite_admin::{Call, Operator, OperatorError, SessionSurvey, StationInfo};
 use statite_protocol::wire::{Request, State};
+use statite_protocol::{SessionId, StationReadiness};
 use statite_sky::{ProcessId, SiteName};
 
 use crate::commands::session::describe;
@@ -23,19 +23,26 @@ pub struct Reopening {
     may_be_saved: BTreeSet<(SiteName, SessionId)>,
     left: Vec<SessionSurvey>,
     silent: Vec<ProcessId>,
+    /// Sites where no session asks for the word, but one may yet.
+    unsettled: BTreeSet<SiteName>,
 }
 
 /// It does not wait for the sessions of a site without stations. Call it again once those are listed.
 pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -> Result<()> {
-    let Reopening { seeded, may_be_saved, left, silent } = so_far;
+    let Reopening { seeded, may_be_saved, left, silent, unsettled } = so_far;
     may_be_saved.iter().for_each(|&(site, session)| operator.assume_a_save(site, session));
     *left = operator.survey().into_diagnostic()?.sessions();
     // A request is lost if its source fails, so it is repeated for as long as the session waits for it.
     let outcome = operator.within(wait, |operator| {
         let survey = operator.survey().ok()?;
         *silent = survey.hosts.iter().filter(|(_, status)| status.is_err()).map(|&(it, _)| it).collect();
-        *left = survey.sessions();
-        left.retain(has_yet_to_reopen);
+        let running: Vec<_>;
+        (*left, running) =
+            survey.sessions().into_iter().filter(|it| it.is_open()).partition(has_yet_to_reopen);
+        *unsettled = running.iter().map(|it| it.status().site).collect();
+        unsettled.retain(|&site| {
+            left.iter().all(|it| it.status().site != site) && awaits_stations(operator, site, &running)
+        });
         for session in left.iter().filter(|it| matches!(it.state(), Some(State::Unmarked { .. }))) {
             match operator.ensure_source_lists_stations(session) {
                 Err(error @ OperatorError::UnlistedStation { .. }) => return Some(Err(error)),
@@ -57,13 +64,14 @@ pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -
         let lacks_stations = |it: &SessionSurvey| {
             seeded.contains(&it.id()) && operator.ensure_site_has_stations(it.status().site).is_err()
         };
-        (silent.len() < CREW && left.iter().all(|it| is_stopped(it) || lacks_stations(it))).then_some(Ok(()))
+        let are_all_known = silent.len() < CREW && unsettled.is_empty();
+        (are_all_known && left.iter().all(|it| is_stopped(it) || lacks_stations(it))).then_some(Ok(()))
     });
     outcome.unwrap_or(Ok(())).into_diagnostic()
 }
 
 /// Returns whether it is sure that no session is left unconfirmed.
-pub fn report(out: &OperatorArgs, Reopening { seeded, left, silent, .. }: Reopening) -> bool {
+pub fn report(out: &OperatorArgs, Reopening { seeded, left, silent, unsettled, .. }: Reopening) -> bool {
     out.say(&format!("Took your word for {}", count(seeded.len() as u64, "session")));
     if !left.is_empty() {
         eprintln!("Some sessions have not reopened.{}", describe::waiting(&left, &[]));
@@ -74,12 +82,29 @@ pub fn report(out: &OperatorArgs, Reopening { seeded, left, silent, .. }: Reopen
             list(&silent)
         );
     }
-    left.is_empty() && silent.len() < CREW
+    for site in &unsettled {
+        eprintln!(
+            "The stations of site {site} are silent or not ready, so its sessions may yet need your word. See `statite \
+             status`, and repeat the command"
+        );
+    }
+    left.is_empty() && silent.len() < CREW && unsettled.is_empty()
 }
 
 fn has_yet_to_reopen(session: &SessionSurvey) -> bool {
-    let is_unconfirmed = session.source().is_none() || session.state().is_none_or(State::is_unconfirmed);
-    session.is_open() && (is_unconfirmed || is_stopped(session))
+    session.source().is_none() || session.state().is_none_or(State::is_unconfirmed) || is_stopped(session)
+}
+
+/// A running session asks for the word only once restarted stations have answered its source. That source takes a while
+/// to miss them, so they are asked too. One with no record at all has yet to hear of the site's sessions.
+fn awaits_stations(operator: &mut Operator, site: SiteName, running: &[SessionSurvey]) -> bool {
+    let stations = operator.stations_at(site);
+    let is_unnoted =
+        |it: &SessionSurvey| it.status().site == site && matches!(it.state(), Some(State::Unnoted(_)));
+    let is_ready = |it: StationInfo| it.readiness == StationReadiness::Ready && it.sessions > 0;
+    !stations.is_empty()
+        && (running.iter().any(is_unnoted)
+            || !operator.info_of_stations(&stations).into_iter().flatten().any(is_ready))
 }
 
 /// Waiting will not change that.
