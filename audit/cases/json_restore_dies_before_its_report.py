@@ -2,7 +2,7 @@
 
 import subprocess
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need
+from harness import Cluster, apps, case, demand, machine, need
 
 
 def restore(*flags):
@@ -19,7 +19,6 @@ def restore(*flags):
 
 
 @case("O1609")
-@expected_to_fail("serves without two inputs")
 def with_json():
     restore("--json")
 

@@ -1,4 +1,4 @@
-Open. **O1609: `restore --json` gives no warning before the copy starts of the inputs that it lacks.**
+Fixed. **O1609: `restore --json` gives no warning before the copy starts of the inputs that it lacks.**
 
 - **Promise.** It says that before the copy starts, and again in its report (saving.md, O1452).
 - **Trigger.** An older save is restored with `--json`, and the report is lost.
@@ -9,3 +9,9 @@ Open. **O1609: `restore --json` gives no warning before the copy starts of the i
 Found by the tester of stations.
 
     audit/cases/run json_restore_dies_before_its_report
+
+## Fix
+The warnings go to standard error with `--json` too.
+
+## Cost
+A script that joins both streams no longer gets plain JSON from a restore that warns.

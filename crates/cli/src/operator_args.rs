@@ -43,13 +43,6 @@ impl OperatorArgs {
         }
     }
 
-    /// The same on standard error, for what the result repeats.
-    pub fn warn(&self, text: &str) {
-        if !self.json {
-            eprintln!("Warning: {text}");
-        }
-    }
-
     /// Prints whichever of the two was asked for.
     pub fn print(&self, json: serde_json::Value, text: &str) {
         output::print(&if self.json { format!("{json:#}") } else { output::align(text) });

@@ -228,7 +228,11 @@ impl Fleet {
 
     #[track_caller]
     pub fn json(&self, line: &str) -> Value {
-        serde_json::from_str(&self.text(&format!("{line} --json"))).unwrap()
+        let output = self.command(&format!("{line} --json")).output().unwrap();
+        let [json, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        assert_eq!(output.status.code(), Some(0), "statite {line}: {json}{errors}");
+        assert!(errors.is_empty() || errors.starts_with("Warning: "), "statite {line}: {errors}");
+        serde_json::from_str(&json).unwrap()
     }
 }
 

@@ -78,7 +78,7 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
-    let mut state = replay(&args, out)?;
+    let mut state = replay(&args)?;
     doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
     let mut survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
@@ -141,7 +141,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let has_committed = operator.within(args.wait, has_committed).is_some();
     // Once the copy has started, this command may die before its report, and a repeat would be refused.
     for warning in Shortfall::find(operator, &survey, &search.lineage, &state, id).warnings() {
-        out.warn(&warning);
+        eprintln!("Warning: {warning}");
     }
     ensure_name_is_still_free(operator, &search, &args.name, id, &abandoned)?;
     let durable = has_committed && take_over(operator, &search, id)?;
@@ -182,7 +182,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(durable))
 }
 
-fn replay(args: &Args, out: &OperatorArgs) -> Result<SavedState> {
+fn replay(args: &Args) -> Result<SavedState> {
     let trusted = if args.accept_divergence { Trusting::Replay } else { Trusting::Source };
     let state =
         Archive::at(&args.from).final_state_trusting(args.engine, trusted).map_err(|error| match error {
@@ -192,7 +192,7 @@ fn replay(args: &Args, out: &OperatorArgs) -> Result<SavedState> {
             _ => Report::from_err(error),
         })?;
     if let Some(divergence) = &state.stopped_by {
-        out.warn(&format!("The replay {divergence}. That entry and all later ones are left out."));
+        eprintln!("Warning: The replay {divergence}. That entry and all later ones are left out.");
     }
     Ok(state)
 }
