@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 
 
 def lose_the_crew(is_revoked):
@@ -24,7 +24,6 @@ def lose_the_crew(is_revoked):
 
 
 @case("O1561", seconds=30)
-@expected_to_fail("which last held it, to answer")
 def one_is_revoked():
     lose_the_crew(is_revoked=True)
 

@@ -1,4 +1,4 @@
-Open. **O1561: a session whose crew's hosts are emptied or revoked stays `silent`, and is said to wait for the revoked host to answer.**
+Fixed. **O1561: a session whose crew's hosts are emptied or revoked stays `silent`, and is said to wait for the revoked host to answer.**
 
 - **Promise.** Commands say what a session waits for (Q105), and a refusal gives a true reason (Q7). A revoked host counts as an empty disk (`docs/protocol.md`).
 - **Trigger.** One host of the crew is revoked, and the other two restart on empty disks.
@@ -7,3 +7,6 @@ Open. **O1561: a session whose crew's hosts are emptied or revoked stays `silent
 - **Runs.** Case `session_waits_for_a_revoked_host` showed it three times of three, and its control passed as often. Random mixes of disks showed it twice.
 
 Found by the tester of records.
+
+## Fix
+Stations and the listing count a revoked host as one that has nothing.

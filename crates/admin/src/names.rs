@@ -28,7 +28,7 @@ pub struct Unheld {
     pub cell: Option<CellId>,
     /// The session in which its state began.
     pub origin: SessionId,
-    /// The hosts of its last crew that do not answer.
+    /// The hosts of its last crew that do not answer. A revoked one counts as an empty disk, here and in `removed`.
     pub silent: Vec<HostId>,
     /// The hosts of its last crew that have been taken out of the configuration, or whose cell has. Nobody has asked them.
     pub removed: Vec<HostId>,
@@ -100,7 +100,14 @@ impl Survey {
                     move |it: &ProcessId| it.host == host && facts.cell.is_none_or(|cell| cell == it.cell);
                 self.hosts.iter().filter(move |(it, _)| is_own(it))
             };
-            let voters = || facts.crew.iter().flat_map(|crew| crew.voters.iter().copied());
+            let voters = || {
+                facts
+                    .crew
+                    .iter()
+                    .flat_map(|crew| &crew.voters)
+                    .copied()
+                    .filter(|it| !self.revoked.contains(it))
+            };
             let silent = Vec::from_iter(voters().filter(|&it| asked(it).any(|(_, status)| status.is_err())));
             let removed = Vec::from_iter(voters().filter(|&it| asked(it).next().is_none()));
             let origin = facts.origin.unwrap_or(id);
@@ -136,6 +143,7 @@ impl Operator {
     pub fn add_records(&mut self, survey: &mut Survey, wanted: Wanted) -> Records {
         let records = self.read_records(wanted);
         (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted(&self.cluster.file));
+        survey.revoked.clone_from(&self.cluster.file.revoked.hosts);
         if !survey.unheld().is_empty() {
             // Those sessions may have been founded since the hosts answered.
             let mut newer = BTreeMap::from_iter(self.survey_of(&survey.answering_in(None)).hosts);

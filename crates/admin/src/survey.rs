@@ -18,9 +18,10 @@ const SHORTEST_START: usize = 6;
 #[derive(Debug, Default)]
 pub struct Survey {
     pub hosts: Vec<(ProcessId, Result<HostStatus, OperatorError>)>,
-    /// These three are empty until [`Operator::consult_stations`] fills them.
+    /// These four are empty until [`Operator::consult_stations`] fills them.
     pub recorded: BTreeMap<SessionId, Facts>,
     pub never_noted: BTreeSet<SessionId>,
+    pub revoked: BTreeSet<HostId>,
     pub gaps: Vec<Gap>,
 }
 
