@@ -62,7 +62,7 @@ impl Dish {
     }
 
     fn serve(&mut self, witness: &Witness) -> Result<(), StationError> {
-        let (mut events, mut inputs) = (Vec::new(), vec![self.site()]);
+        let (mut events, mut inputs) = (Vec::new(), Vec::from(self.configuration()));
         while let Some(actions) = witness.exchange(inputs.drain(..)) {
             actions.into_iter().for_each(|action| self.send(action));
             self.follow_changes(witness, &mut inputs)?;
@@ -77,13 +77,14 @@ impl Dish {
         Ok(())
     }
 
-    fn site(&self) -> StationInput<Sender> {
+    fn configuration(&self) -> [StationInput<Sender>; 2] {
         let listed = self.cluster.file.stations_at(self.id.site);
-        StationInput::Site {
+        let site = StationInput::Site {
             own: self.id.number,
             listed: listed.map(|it| it.number).collect(),
             revoked: revoked_at(&self.cluster, self.id.site),
-        }
+        };
+        [site, StationInput::RevokedHosts(self.cluster.file.revoked.hosts.clone())]
     }
 
     fn reach_if_due(&mut self) -> Option<StationInput<Sender>> {
@@ -204,7 +205,7 @@ impl Dish {
         if newest.configuration.stamp != self.cluster.configuration.stamp {
             self.cluster = newest;
             self.take_configuration()?;
-            inputs.push(self.site());
+            inputs.extend(self.configuration());
         }
         Ok(())
     }

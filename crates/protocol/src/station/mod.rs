@@ -19,7 +19,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use statite_sky::ProcessId;
+use statite_sky::{HostId, ProcessId};
 
 use self::catch_up::Site;
 pub use self::init::{Initialization, StationReadiness};
@@ -54,6 +54,8 @@ pub enum StationInput<P> {
         listed: BTreeSet<u32>,
         revoked: BTreeSet<u32>,
     },
+    /// The hosts that the configuration has revoked. Give it first, and at any change.
+    RevokedHosts(BTreeSet<HostId>),
     /// Give it first, unless it is [`Initialization::Done`], and when an operator has changed it.
     Initialization(Initialization),
     /// Every write up to this ticket is on disk.
@@ -137,6 +139,7 @@ impl<P: Clone> Station<P> {
                 self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
             }
             StationInput::Site { own, listed, revoked } => self.site.follow_list(own, listed, revoked),
+            StationInput::RevokedHosts(hosts) => self.refill.revoked_hosts = hosts,
             StationInput::Initialization(it) => self.initialization = it,
             _ if self.is_disk_stalled(now) => {}
             StationInput::Host { from, message } => self.on_host(now, from, message),

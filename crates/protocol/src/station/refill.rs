@@ -28,6 +28,8 @@ pub(super) struct Refill<P> {
     watched: BTreeMap<SessionId, Silence>,
     /// The hosts that have shown the tombstone of a close that was never committed.
     forced_closes: BTreeMap<SessionId, BTreeSet<HostId>>,
+    /// They will never answer, and count as empty disks.
+    pub revoked_hosts: BTreeSet<HostId>,
 }
 
 #[derive(Default)]
@@ -40,9 +42,16 @@ struct Silence {
 
 impl<P> Refill<P> {
     pub fn new(records: &BTreeMap<SessionId, StationRecord>) -> Self {
-        let (in_reach, lists, sample, watched, forced_closes) = Default::default();
-        let mut refill =
-            Self { in_reach, lists, unaccounted: BTreeSet::new(), sample, watched, forced_closes };
+        let (in_reach, lists, sample, watched, forced_closes, revoked_hosts) = Default::default();
+        let mut refill = Self {
+            in_reach,
+            lists,
+            unaccounted: BTreeSet::new(),
+            sample,
+            watched,
+            forced_closes,
+            revoked_hosts,
+        };
         records.iter().for_each(|(&session, record)| refill.track(session, record));
         refill
     }
@@ -122,7 +131,8 @@ impl<P: Clone> Station<P> {
             if silent_for >= UNHEARD_AFTER && voters.contains(&to.host) {
                 poll.unheard.push(session);
             }
-            let have_nothing = !voters.is_empty() && voters.iter().all(|it| silence.lacking.contains(it));
+            let has_nothing = |it| silence.lacking.contains(it) || self.refill.revoked_hosts.contains(it);
+            let have_nothing = !voters.is_empty() && voters.iter().all(has_nothing);
             if facts.end >= End::Forced {
                 poll.discarded.push(session);
             } else if silent_for >= MISSING_AFTER && have_nothing {
