@@ -3,7 +3,7 @@
 import time
 
 from cached_position_disputes_a_recovery import CachedService, without_query
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 def power_cut(answer_s):
@@ -20,7 +20,6 @@ def power_cut(answer_s):
 
 
 @case("H1621", seconds=25)
-@expected_to_fail("a session with whole disks is `disputed`")
 def it_answers_in_500_ms():
     power_cut(0.5)
 

@@ -11,4 +11,4 @@ Found by the tester of the fixes to apps and effects.
     audit/cases/run distant_cache_gets_no_other_spelling
 
 ## Fix
-[The change](h918-cached-position-disputes-a-recovery.md) was undone, so that bug is open again. The case has not been run since.
+That of [R1620](r1620-late-spelling-loses-a-rollbacks-proof.md): each request is a call of its own, so it has its own lease.
