@@ -9,7 +9,7 @@ import functools
 import shutil
 
 import upgrade_drops_a_failed_event as plain
-from harness import case, expected_to_fail, machine, releases
+from harness import case, machine, releases
 
 ARCHIVE = machine.FILES / "awaited-events.tar.xz"
 
@@ -31,13 +31,11 @@ def disks_of_193c9407():
 
 
 @case("O1625", seconds=30)
-@expected_to_fail("the event was dropped")
 def after_a_restore():
     plain.mend_and_resume(disks_of_193c9407(), "answer", restores=True)
 
 
 @case("O1625", seconds=30)
-@expected_to_fail("the event was dropped")
 def in_place():
     plain.mend_and_resume(disks_of_193c9407(), "answer")
 

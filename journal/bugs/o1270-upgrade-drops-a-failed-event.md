@@ -13,6 +13,6 @@ Found by the tester of the operator's tools.
 ## Fix
 The suspension still has the event. The first entry that this release logs for such a session has the app keep it after all. The case now demands the event whatever `resume` says.
 
-A timer stays dropped if the earlier release has upgraded the app since, because that upgrade may have cancelled it. So does the event of a save that the earlier release made, and of an app with `statite_retry` that had it dropped.
+A timer stays dropped if the earlier release has upgraded the app since, because that upgrade may have cancelled it. So does the event of a save that the earlier release made. For an app with `statite_retry`, see [O1625](o1625-upgrade-drops-an-awaited-event.md).
 
 **Cost.** Such a session is suspended again if it is resumed with the faulty app, as in [O929](o929-resume-drops-the-failed-event.md). The timer's deadline was not kept, so the app's clock may be just short of it.
