@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, wait
+from harness import Cluster, apps, case, demand, need, say, wait
 
 
 def send_one(moves):
@@ -18,7 +18,7 @@ def send_one(moves):
      (func (export "statite_input") (param i32 i32)
       (if (global.get $is_full) (then (drop (memory.grow (i32.const 1000))) unreachable))))"""
     cluster = Cluster()
-    session, client = cluster.serve("job", apps.from_text(text, "clock = true\ntimers = true", "memory_mib = 1"))
+    _, client = cluster.serve("job", apps.from_text(text, "clock = true\ntimers = true", "memory_mib = 1"))
     client.send(b"work")
     end, target = time.time() + 120, 0
     while not wait(lambda: client.acknowledged or client.output_count > 3, 0.7):
@@ -29,7 +29,6 @@ def send_one(moves):
 
 
 @case("H1626", seconds=25, cores=3)
-@expected_to_fail("has had no second try")
 def it_moves_during_each():
     send_one(moves=True)
 

@@ -5,7 +5,7 @@ mod common;
 use common::*;
 use statite_membrane::{Engine, Wasm};
 use statite_protocol::{
-    BaseMetadata, Batch, Entry, EntryKind, Event, HostId, LogEnd, Machine, Note, Position, Ran, Term,
+    BaseMetadata, Batch, Entry, EntryKind, Event, HostId, LogEnd, Machine, Note, Position, Ran, Term, wire,
 };
 
 const SWEEP: &str = "(global.set $is_full (i32.const 0))";
@@ -79,6 +79,13 @@ impl Pair {
         said
     }
 
+    /// The source becomes a copy that has nothing but a base.
+    fn move_by_base(&mut self) {
+        let Machine { app, base_metadata, .. } = &self.0[1];
+        let app = restored(app.program().bundle(), Engine::Winch, &app.image().unwrap());
+        self.0[0] = Machine::new(app, wire::decode(&wire::encode(base_metadata)).unwrap());
+    }
+
     fn fail_once(&mut self, event: Event) {
         assert!(self.run(vec![event], Vec::new()).outcome.unfinished_turn().is_some());
     }
@@ -128,6 +135,21 @@ fn a_kept_event_that_never_fits_suspends_the_session_again_although_collections_
     pair.run(Vec::new(), vec![Note::Resumed]);
     assert_eq!(pair.said(Vec::new(), |_| {}), [-1, -2]);
     assert!(pair.is_suspended());
+}
+
+/// H1626.
+#[test]
+fn a_new_source_collects_again_only_if_another_event_has_run_since() {
+    for (between, expected) in [(vec![], &[1][..]), (vec![input(2)], &[-1, -2, 1])] {
+        let mut pair = Pair::with(&collector_in_steps());
+        let payload = 1_i64.to_le_bytes().to_vec().into();
+        let failed = Event::Input { client: statite_protocol::ClientId(99), payload };
+        pair.fail_once(failed.clone());
+        pair.run(vec![failed.clone()], Vec::new());
+        pair.move_by_base();
+        assert_eq!(pair.said(between, |_| {})[0], -2);
+        assert_eq!(pair.said(vec![failed], |_| {}), expected);
+    }
 }
 
 /// H1260.

@@ -2,7 +2,7 @@
 //!
 //! A collection is a turn like any other: it may leave steps, hold inputs or move a timer. So the second try may come
 //! many turns later, and this remembers that its collection has been made. Only the source's choice of turns depends on
-//! that, so it is in no base, and a new source collects again.
+//! that. A new source is told that there has been a collection, and picks an event for it.
 
 use super::{Machine, Subject};
 use crate::{App, Event, Failure};
@@ -42,6 +42,31 @@ impl Collections {
 }
 
 impl<A: App> Machine<A> {
+    fn was_attempted(&self, event: &Event) -> bool {
+        self.base_metadata.attempts.iter().any(|it| it.0 == Subject::of(event))
+    }
+
+    /// An earlier source's collection came after every attempt, so it serves any one of them.
+    pub(super) fn inherit_collection(&mut self, queued: &[Event]) {
+        if !self.base_metadata.is_collected || !self.collections.made_for.is_empty() {
+            return;
+        }
+        let timer = self.app.next_timer().map(|(id, _)| Event::Timer { id });
+        if let Some(event) = queued.iter().chain(&timer).find(|event| self.was_attempted(event)) {
+            self.collections.note_made_for(event);
+        }
+    }
+
+    /// Call it before the event's attempt is forgotten.
+    pub(super) fn note_run(&mut self, event: &Event) {
+        self.collections.on_run(event);
+        if matches!(*event, Event::Timer { id } if Some(id) == self.app.collection_timer()) {
+            self.base_metadata.is_collected = true;
+        } else if self.was_attempted(event) || matches!(event, Event::Upgrade { .. }) {
+            self.base_metadata.is_collected = false;
+        }
+    }
+
     /// Garbage is collected before an attempt is repeated, unless a collection has failed since that attempt.
     pub(super) fn prepare_collection(&mut self, event: &Event) -> Option<Event> {
         let place = |event| self.base_metadata.attempts.iter().position(|it| it.0 == Subject::of(event));
