@@ -5,23 +5,19 @@
 //! rebuild the session, and it stops with every state kept. Neither a restart nor silence settles anything.
 //!
 //! A third member that agrees with the author may have the same damage, if one seeded the other. So an objection is open
-//! until [witnesses](Witnesses) outvote it. Meanwhile its member takes no state, and if it votes, no voter is replaced.
-//! Nor is anything emitted, unless the objection is [tentative](ReplayObjection::is_tentative).
+//! until [witnesses](Witnesses) outvote it. Meanwhile its member takes no state, and if it votes, no voter is replaced and
+//! nothing is emitted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::witnesses::Witnesses;
-use crate::timing::{COMPLAIN_AFTER, HELLO_INTERVAL, LOST_AFTER};
+use crate::timing::LOST_AFTER;
 use crate::wire::{Replay, ReplayObjection, Report};
 use crate::{HostId, Position, Provenance, Term, Time};
 
 const SOURCES_REMEMBERED: usize = 64;
-/// Most divergences are faults of the member's own memory, and one fault must get no client refused. So outputs wait only
-/// this long for its replay from a base.
-const SECOND_REPLAY_WITHIN: Duration = COMPLAIN_AFTER.saturating_sub(HELLO_INTERVAL);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Divergences {
@@ -34,9 +30,6 @@ pub(crate) struct Divergences {
     /// Of the first copy that failed on each of `own` since the host started.
     #[serde(skip)]
     provenances: BTreeMap<Position, Provenance>,
-    /// When a copy diverged, if no other has failed before or since.
-    #[serde(skip)]
-    only_failure_at: Option<Time>,
     #[serde(skip)]
     outvoted: BTreeSet<Position>,
     #[serde(skip)]
@@ -51,8 +44,6 @@ struct Heard {
     at: Option<Time>,
     #[serde(skip)]
     stamp: Time,
-    #[serde(skip)]
-    is_tentative: bool,
     /// `None` after a restart. The objection is then open, and cannot be outvoted until it is repeated.
     #[serde(skip)]
     open: Option<Vec<Replay>>,
@@ -76,8 +67,7 @@ impl Divergences {
         }
     }
 
-    pub fn note(&mut self, now: Time, entry: Position, provenance: Provenance) {
-        self.only_failure_at = self.is_settled().then_some(now);
+    pub fn note(&mut self, entry: Position, provenance: Provenance) {
         self.provenances.entry(entry).or_insert(provenance);
         self.own.entry(entry).or_insert(self.sources.get(&entry.term).copied());
     }
@@ -102,8 +92,7 @@ impl Divergences {
 
     pub fn own_objection(&self, stamp: Time) -> Option<ReplayObjection> {
         let (authors, open) = (self.own.values().copied().collect(), self.own_open().collect());
-        let is_tentative = self.only_failure_at.is_some_and(|at| stamp.since(at) > SECOND_REPLAY_WITHIN);
-        (!self.is_settled()).then_some(ReplayObjection { stamp, authors, open, is_tentative })
+        (!self.is_settled()).then_some(ReplayObjection { stamp, authors, open, reserved: false })
     }
 
     fn own_open(&self) -> impl Iterator<Item = Replay> {
@@ -117,9 +106,8 @@ impl Divergences {
         let stands = |open: &Vec<Replay>| !open.iter().all(|failed| self.witnesses.outvote(failed));
         let heard = self.heard.iter().filter(move |(_, it)| it.open.as_ref().is_none_or(stands));
         let heard = heard.map(move |(&host, it)| {
-            let is_tentative = it.is_tentative && it.is_recent(now);
             let Heard { stamp, authors, open, .. } = it.clone();
-            (host, ReplayObjection { stamp, authors, open: open.unwrap_or_default(), is_tentative })
+            (host, ReplayObjection { stamp, authors, open: open.unwrap_or_default(), reserved: false })
         });
         heard.chain(self.own_objection(now).filter(|it| !it.open.is_empty()).map(|it| (me, it)))
     }
@@ -134,9 +122,9 @@ impl Divergences {
 
     /// Returns whether that is news.
     pub fn hear(&mut self, now: Time, objector: HostId, objection: ReplayObjection) -> bool {
-        let ReplayObjection { stamp, authors, open, is_tentative } = objection;
+        let ReplayObjection { stamp, authors, open, .. } = objection;
         let is_news = self.heard.get(&objector).is_none_or(|it| it.authors != authors);
-        self.heard.insert(objector, Heard { authors, at: Some(now), stamp, is_tentative, open: Some(open) });
+        self.heard.insert(objector, Heard { authors, at: Some(now), stamp, open: Some(open) });
         is_news
     }
 
@@ -200,10 +188,10 @@ mod tests {
         let mut divergences = Divergences::default();
         (1..=3).for_each(|it| divergences.note_source(Term(it.into()), HostId(it)));
         let allowed = |it: &Divergences| [1, 2, 3].map(|host| it.allow_donor(HostId(host), 1));
-        divergences.note(Time::ZERO, at(2, 9), Provenance::default());
+        divergences.note(at(2, 9), Provenance::default());
         divergences.on_outvoted(at(2, 9));
         assert_eq!(allowed(&divergences), [true, false, true]);
-        divergences.note(Time::ZERO, at(1, 5), Provenance::default());
+        divergences.note(at(1, 5), Provenance::default());
         assert_eq!(allowed(&divergences), [false; 3]);
         divergences.on_outvoted(at(1, 5));
         assert_eq!(allowed(&divergences), [false, false, true]);

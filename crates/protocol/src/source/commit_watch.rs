@@ -45,5 +45,5 @@ fn could_commit(ctx: &Context, member: &Member, tracker: &FollowerTracker) -> bo
         None => !ctx.host.sync_times.is_stalled(ctx.now),
     };
     tracker.base_holders(member).into_iter().filter(can_write).count() >= SAFE_BASES
-        && !member.consensus.is_stopped_by_objection(ctx.now)
+        && !member.consensus.has_open_objection(ctx.now)
 }

@@ -298,9 +298,7 @@ fn one_wrong_copy_in_a_seeded_crew_is_mended_by_its_own_base_or_by_the_others() 
     }
 }
 
-/// Known issue R1322: outputs wait only half a second for the objector's replay from its base.
 #[test]
-#[should_panic(expected = "the wrong copy served during the second replay")]
 fn nothing_is_served_while_the_right_member_replays_a_long_log() {
     let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 3]);
     await_divergence(&mut stage, client, &[1]);

@@ -26,13 +26,13 @@ impl Consensus {
 
     /// Whether a voter disagrees with an entry, and has not been outvoted.
     pub fn has_open_objection(&self, now: Time) -> bool {
-        self.divergences.open_objections(now, self.me.host()).any(|(host, _)| self.votes(host))
+        self.objectors(now).next().is_some()
     }
 
-    pub fn is_stopped_by_objection(&self, now: Time) -> bool {
-        self.divergences
-            .open_objections(now, self.me.host())
-            .any(|(host, it)| self.votes(host) && !it.is_tentative)
+    /// The hosts of those voters.
+    pub fn objectors(&self, now: Time) -> impl Iterator<Item = HostId> {
+        let hosts = self.divergences.open_objections(now, self.me.host()).map(|(host, _)| host);
+        hosts.filter(|&host| self.votes(host))
     }
 
     /// For a leader. The members' answers may outvote an objection, and whichever leads next must know of it.
