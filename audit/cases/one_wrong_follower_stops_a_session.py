@@ -19,7 +19,7 @@ APP = f"""(module {apps.IMPORTS} (memory 37)
 SPARE = 3
 
 
-def repair_and_move():
+def repair_and_move(before_the_repair=lambda *_: None, first_input=b"after the move"):
     """Also returns the two followers: the first source, and the spare's donor."""
     cluster = with_failing_memory(4)
     cluster.start(0, 1, 2, "t0")
@@ -27,12 +27,13 @@ def repair_and_move():
     first = client.source
     donor, lost = (host for host in (0, 1, 2) if host != first)
     trim_all_so_far(cluster, session, client)
+    before_the_repair(cluster, session, client, donor)
     cluster.start(SPARE)
     cluster.kill(lost)
     wait_for(lambda: cluster.with_a_base(session) == sorted([first, donor, SPARE]), "the crew to be repaired")
     need(f"donor: HostId({donor})" in cluster.log(SPARE), "the follower did not seed the spare")
     cluster.operate("session", "move", session, "--to", SPARE)
-    client.must_be_served()
+    client.must_be_served(first_input)
     return cluster, session, client, first, donor
 
 
@@ -65,6 +66,20 @@ def demand_service(cluster, session, client, faulty):
 @expected_to_fail("one follower's flipped bit has stopped the session")
 def in_the_follower_that_seeded_nobody():
     demand_service(*flip_before_a_base(is_in_the_donor=False))
+
+
+@case("T1635", seconds=25, cores=1)
+def the_operator_is_told_why_and_what_to_do():
+    cluster, session, client, faulty = flip_before_a_base(is_in_the_donor=False)
+    wait_for(client.refusals, "the session to stop")
+    shown, status = cluster.attempt("session", "show", session).text, cluster.attempt("status").text
+    for text in (shown, status):
+        demand(f"the replay on h{faulty} differs" in text, f"the reason is not given: {text}")
+    demand("empty the disks" in shown, f"no remedy is given: {shown}")
+    cluster.kill(faulty)
+    cluster.empty(faulty)
+    cluster.start(faulty)
+    demand(client.is_served(20), f"the remedy did not work: {client}")
 
 
 @case("T1635", cores=1)

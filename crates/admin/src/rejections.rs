@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use statite_protocol::wire::{Caller, Request, Response, Wanted};
+use statite_protocol::wire::{Caller, Request, Response, State, Wanted};
 use statite_protocol::{
     Ancestor, EffectKey, Facts, HostId, Owner, PastRejections, Rejected, Seq, SessionId, SessionSpec, Tenure,
 };
@@ -238,7 +238,8 @@ impl Operator {
         accepts_doubt: bool,
     ) -> Result<(), CallError> {
         let (source, status) = self.source_of(session).map_err(|_| CallError::Unlogged)?;
-        if status.state.is_some() && status.unanswered_effects == 0 {
+        let has_a_copy = !matches!(status.state, None | Some(State::Diverged(_)));
+        if has_a_copy && status.unanswered_effects == 0 {
             return Ok(());
         }
         let Ok(Reply::Node(Response::Callers(held))) =

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use statite_protocol::wire::{HostStatus, Role, SessionStatus, State, Wanted};
+use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State, Wanted};
 use statite_protocol::{End, Facts, HostId, Position, SessionId, Term};
 use statite_sky::{CellId, ProcessId};
 
-use super::{Callee, Gap, Operator, OperatorError, Unheld};
+use super::{Call, Callee, Gap, Operator, OperatorError, Reply, Unheld};
 
 /// How many hosts a survey asks for their configuration.
 const COMPARED: usize = 8;
@@ -125,6 +125,24 @@ impl Operator {
     /// Asks only those that held the session before, which avoids waiting for unreachable hosts.
     pub fn resurvey(&mut self, session: &SessionSurvey) -> Option<SessionSurvey> {
         self.survey_of(&session.processes()).get(session.id())
+    }
+
+    /// The voters whose replay differs from the log, and that have not been outvoted. Each holder is asked, since an
+    /// objector may be silent, and a source may be missing or not have heard yet.
+    pub fn objectors(&mut self, session: &SessionSurvey) -> BTreeSet<HostId> {
+        let status = session.status();
+        // A disk that has left a working crew never learns how an objection ended.
+        let current =
+            session.holders.iter().filter(|(_, it)| !status.has_lease || it.role != Role::Recovered);
+        let asked: Vec<_> = current.map(|(host, _)| host.in_cell(session.cell)).collect();
+        let mut objectors = BTreeSet::new();
+        for reply in self.call_each(&asked, &Call::Node(Request::Objectors(session.id()))) {
+            if let Ok(Reply::Node(Response::Objectors(hosts))) = reply {
+                objectors.extend(hosts);
+            }
+        }
+        objectors.retain(|&host| status.crew.electors().any(|it| it.host() == host));
+        objectors
     }
 
     /// A newer look at a session. Every host is asked only if those that held it show no source.

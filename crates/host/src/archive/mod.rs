@@ -3,6 +3,7 @@
 //! `docs/formats.md` describes the files. They hold all that the app has in memory, so only their
 //! owner may read them.
 
+mod disagreement;
 mod left_out;
 mod old;
 mod plan;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
 use statite_protocol::{BundleHash, Divergence, HostId, Index, Position, SessionSpec, Term};
 
+pub use self::disagreement::Disagreement;
 pub(crate) use self::left_out::LeftOutSaves;
 pub use self::replay::{FailedTurn, Replayed};
 pub use self::restore::SavedState;
@@ -30,6 +32,8 @@ pub use self::restore::SavedState;
 const BUNDLE: &str = "app.bundle";
 const BASE: &str = "state.base";
 const LOG: &str = "turns.log";
+/// There only if the session's copies disagreed.
+const DISAGREEMENT: &str = "disagreement";
 /// Written last, so a directory that has it holds a whole save.
 const SUMMARY: &str = "session.summary";
 /// There while a save is being made. If nothing has the directory locked, that save was cut short.
@@ -58,6 +62,10 @@ pub enum ArchiveError {
     App(String),
     #[error("the save cannot be restored, because its replay {0}")]
     Diverged(Divergence),
+    #[error("the session's copies disagree, so it is kept; `statite session save` keeps each host's state")]
+    CopiesDisagree,
+    #[error("the save cannot be restored, because the session's copies had diverged")]
+    Disputed,
     #[error(transparent)]
     Host(#[from] OperatorError),
     #[error("the session's log changed on host {} while it was being copied; try again", .0.0)]

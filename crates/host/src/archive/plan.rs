@@ -30,6 +30,13 @@ pub(super) struct Plan {
     pub reformed: Term,
 }
 
+impl Plan {
+    /// `None` stands for any host.
+    pub fn has_base_of(&self, host: Option<HostId>) -> bool {
+        host.is_none_or(|it| it == self.base_host)
+    }
+}
+
 /// Entries from one host's log.
 #[derive(Clone, Copy)]
 pub(super) struct Stretch {

@@ -40,6 +40,9 @@ impl Archive {
     ) -> Result<SavedState, ArchiveError> {
         let archive = self.current()?;
         let mut saved = archive.verify()?;
+        if trusted == Trusting::Source && archive.disagreement()?.is_some() {
+            return Err(ArchiveError::Disputed);
+        }
         let term = saved.through.term;
         let mut run = archive.run(&saved, engine, trusted, |_, _| Ok(()))?;
         let stopped_by = run.divergence.take_if(|_| trusted == Trusting::Replay);

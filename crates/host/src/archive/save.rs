@@ -15,7 +15,10 @@ use statite_store::BaseReader;
 
 use super::plan::{COMMIT_TIME, End, Plan, Stretch, newest_end, plans, plans_for_base};
 use super::salvage::readable_plans;
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, SUMMARY, Saved, UNFINISHED, upgrade_file};
+use super::{
+    Archive, ArchiveError, BASE, BUNDLE, DISAGREEMENT, Disagreement, LOG, SUMMARY, Saved, UNFINISHED,
+    upgrade_file,
+};
 
 /// Bases are replaced and crews move while a save is made, and each attempt asks the hosts again.
 const ATTEMPTS: usize = 4;
@@ -24,13 +27,40 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl Archive {
     /// Saves into a directory that is new or empty, or has a save that was cut short. It is durable when this succeeds,
     /// and empty if not.
+    ///
+    /// If a voter's replay differs from the log, its base is preferred, so that a replay of the save shows where.
     pub fn save(&self, operator: &mut Operator, session: &SessionSurvey) -> Result<Saved, ArchiveError> {
-        self.save_if(operator, session, |_| true)
+        let objectors = operator.objectors(session);
+        let mut holders = session.holders.iter().filter(|(host, _)| objectors.contains(host));
+        let saved = holders.find_map(|&(host, _)| self.save_state_of(operator, session, host).ok());
+        match saved {
+            Some(saved) if self.disagreement()?.is_some() => return Ok(saved),
+            // It may have been outvoted meanwhile.
+            Some(_) => self.remove_files(),
+            None => {}
+        }
+        self.save_if(operator, session, None, |_| true)
     }
 
-    /// The same for a session that has stopped for good. Fails unless a source confirms that the save lacks nothing.
+    /// The same with the base of this host and no other.
+    pub fn save_state_of(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        host: HostId,
+    ) -> Result<Saved, ArchiveError> {
+        self.save_if(operator, session, Some(host), |_| true)
+    }
+
+    /// The same for a session that has stopped for good. Fails unless a source confirms that the save lacks nothing,
+    /// and no voter has another state.
     pub fn save_last(&self, operator: &mut Operator, session: &SessionSurvey) -> Result<Saved, ArchiveError> {
-        self.save_if(operator, session, |end| end.is_last)
+        let saved = self.save_if(operator, session, None, |end| end.is_last)?;
+        if !saved.is_last {
+            self.remove_files();
+            return Err(ArchiveError::CopiesDisagree);
+        }
+        Ok(saved)
     }
 
     /// Saves a base that no log leads to. Nothing in it counts as known to be committed.
@@ -41,12 +71,11 @@ impl Archive {
         base: Position,
     ) -> Result<Saved, ArchiveError> {
         operator.set_cell(session.cell);
-        let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
         self.fill(|| {
             let mut outcome = Err(ArchiveError::NoHolder);
             for plan in plans_for_base(session, base) {
                 outcome = outcome.or_else(|_| {
-                    self.copy(operator, &plan, &holders, None).inspect_err(|_| self.remove_files())
+                    self.copy(operator, &plan, session, None).inspect_err(|_| self.remove_files())
                 });
             }
             outcome
@@ -57,9 +86,10 @@ impl Archive {
         &self,
         operator: &mut Operator,
         session: &SessionSurvey,
+        base_host: Option<HostId>,
         will_do: fn(End) -> bool,
     ) -> Result<Saved, ArchiveError> {
-        self.fill(|| self.try_plans(operator, session.clone(), will_do))
+        self.fill(|| self.try_plans(operator, session.clone(), base_host, will_do))
     }
 
     pub(super) fn fill(
@@ -94,6 +124,7 @@ impl Archive {
         &self,
         operator: &mut Operator,
         mut session: SessionSurvey,
+        base_host: Option<HostId>,
         will_do: fn(End) -> bool,
     ) -> Result<Saved, ArchiveError> {
         operator.set_cell(session.cell);
@@ -109,18 +140,19 @@ impl Archive {
             }
             confirmed_end = (end.confirmed && will_do(end)).then(|| (end, session.status().crew.reformed));
             session = operator.resurvey(&session).unwrap_or(session);
-            let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
             if !will_do(end) {
                 outcome = Err(ArchiveError::Unconfirmed);
             }
-            for plan in plans(&session, end).into_iter().filter(|plan| will_do(plan.end)) {
-                outcome = self.copy(operator, &plan, &holders, None).inspect_err(|_| self.remove_files());
+            for plan in
+                plans(&session, end).into_iter().filter(|it| will_do(it.end) && it.has_base_of(base_host))
+            {
+                outcome = self.copy(operator, &plan, &session, None).inspect_err(|_| self.remove_files());
                 if matches!(outcome, Ok(_) | Err(ArchiveError::File { .. })) {
                     return outcome;
                 }
             }
             if attempt == ATTEMPTS && will_do(end) {
-                return self.salvage(operator, &session, end, &holders)?.map_or(outcome, Ok);
+                return self.salvage(operator, &session, end, base_host)?.map_or(outcome, Ok);
             }
             thread::sleep(POLL_INTERVAL);
             session = operator.survey()?.get(session.id()).ok_or(ArchiveError::NoHolder)?;
@@ -135,12 +167,12 @@ impl Archive {
         operator: &mut Operator,
         session: &SessionSurvey,
         end: End,
-        holders: &[HostId],
+        base_host: Option<HostId>,
     ) -> Result<Option<Saved>, ArchiveError> {
         let plans = readable_plans(operator, session, end)?;
-        for plan in plans.iter().filter(|plan| plan.end.confirmed == end.confirmed) {
+        for plan in plans.iter().filter(|it| it.end.confirmed == end.confirmed && it.has_base_of(base_host)) {
             let short_of = (plan.end.through < end.through).then_some(end.through);
-            match self.copy(operator, plan, holders, short_of).inspect_err(|_| self.remove_files()) {
+            match self.copy(operator, plan, session, short_of).inspect_err(|_| self.remove_files()) {
                 Ok(saved) => return Ok(Some(saved)),
                 Err(error @ ArchiveError::File { .. }) => return Err(error),
                 Err(_) => {}
@@ -171,7 +203,7 @@ impl Archive {
 
     pub(super) fn remove_files(&self) {
         let _ = fs::remove_file(self.directory.join(SUMMARY));
-        let is_ours = |name: &str| [BASE, LOG].contains(&name) || name.ends_with(".bundle");
+        let is_ours = |name: &str| [BASE, LOG, DISAGREEMENT].contains(&name) || name.ends_with(".bundle");
         for file in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
             if file.file_name().to_str().is_some_and(is_ours) {
                 let _ = fs::remove_file(file.path());
@@ -183,20 +215,29 @@ impl Archive {
         &self,
         operator: &mut Operator,
         plan: &Plan,
-        holders: &[HostId],
+        session: &SessionSurvey,
         short_of: Option<Position>,
     ) -> Result<Saved, ArchiveError> {
         let (base, host) = (plan.base, plan.stretches.last().expect("a plan has a stretch").host);
         let Trace::Held { spec, .. } = operator.inspect(host, plan.session)? else {
             return Err(ArchiveError::Changed(host));
         };
+        let holders: Vec<_> = session.holders.iter().map(|&(host, _)| host).collect();
         // The log comes first. A host keeps a base for as long as that is being read, but not the entries after it.
         let upgrades = self.copy_log(operator, plan)?.into_iter().map(|hash| (upgrade_file(hash), hash));
         self.copy_base(operator, plan)?;
         let bundles: Vec<_> = upgrades.chain([(BUNDLE.into(), self.base_bundle(&spec, base)?)]).collect();
-        bundles.iter().try_for_each(|(name, hash)| self.copy_bundle(operator, holders, name, *hash))?;
+        bundles.iter().try_for_each(|(name, hash)| self.copy_bundle(operator, &holders, name, *hash))?;
+        let mut files: Vec<_> = bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG]).collect();
 
         let End { through, confirmed, is_last, committed } = plan.end;
+        // Asked last, since a member may object while the rest is copied.
+        let objectors = operator.objectors(session);
+        let is_last = is_last && objectors.is_empty();
+        if !objectors.is_empty() {
+            self.write(DISAGREEMENT, &wire::encode(&Disagreement { objectors, base_host: plan.base_host }))?;
+            files.push(DISAGREEMENT);
+        }
         let saved = Saved {
             spec: *spec,
             host,
@@ -208,7 +249,6 @@ impl Archive {
             reformed: plan.reformed,
             short_of,
         };
-        let files: Vec<_> = bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG]).collect();
         self.finish(&saved, &files).map(|()| saved)
     }
 

@@ -8,7 +8,7 @@ use super::offers::Purpose;
 use super::replica::Replica;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{ClientId, HungDisk, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
+use crate::{ClientId, HostId, HungDisk, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -92,6 +92,7 @@ impl Node {
             Request::StoreOwner { session, owner } => return self.store_owner(now, session, owner),
             Request::NewestOwner(origin) => return Response::Owner(self.newest_owner(origin)),
             Request::Callers(origin) => return Response::Callers(self.callers(now, origin)),
+            Request::Objectors(session) => return Response::Objectors(self.objectors(now, session)),
             Request::AnnounceClose(session) => self.source(now, session).map(|it| it.announce_close(now)),
             Request::CloseAsAnnounced(session) => {
                 self.source(now, session).and_then(|it| it.close_as_announced(now))
@@ -200,6 +201,15 @@ impl Node {
         } else {
             self.tombstones.get(&session).map_or(Trace::Nothing, |it| Trace::Retired(it.clone().into()))
         }
+    }
+
+    fn objectors(&self, now: Time, session: SessionId) -> Vec<HostId> {
+        if let Some(replica) = self.replicas.get(&session) {
+            return replica.member.consensus.objectors(now).collect();
+        }
+        let stored = self.recovered_replicas.get(&session).map(|it| &it.metadata);
+        let open = stored.into_iter().flat_map(|it| it.divergences.open_objections(now, it.member.host()));
+        open.map(|(host, _)| host).collect()
     }
 
     fn discard(&mut self, now: Time, session: SessionId) {

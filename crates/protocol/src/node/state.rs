@@ -1,5 +1,7 @@
 //! A session's state, as an operator is told it.
 
+use std::collections::BTreeSet;
+
 use crate::context::Context;
 use crate::member::Member;
 use crate::source::Source;
@@ -13,7 +15,11 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
     if source.is_some_and(|it| it.is_lost(ctx.now)) {
         return Some(State::Lost);
     }
-    let (ledger, unconfirmed) = (member.ledger()?, !member.is_confirmed());
+    let objectors = BTreeSet::from_iter(member.consensus.objectors(ctx.now));
+    let diverged =
+        (!objectors.is_empty() && source.is_some()).then(|| State::Diverged(objectors.into_iter().collect()));
+    let Some(ledger) = member.ledger() else { return diverged };
+    let unconfirmed = !member.is_confirmed();
     Some(match (ledger.closure, &ledger.suspension) {
         (Closure::Closed, _) => State::Closed,
         _ if source.is_some_and(Source::is_closed_since) => State::ClosedSince,
@@ -22,6 +28,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_hosts) => state,
         _ if unconfirmed && let Some(state) = source.and_then(Source::awaits_stations) => state,
         _ if source.is_some_and(Source::has_lost_its_records) => State::Unmarked { has_stations: true },
+        _ if let Some(state) = diverged => state,
         (Closure::Closing, _) if ledger.awaits_save() && !unconfirmed => State::Unsaved,
         (Closure::Closing, _) => {
             let owed = member

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use statite_protocol::wire::{MemberMessage, PeerBody};
+use statite_protocol::wire::{MemberMessage, PeerBody, State};
 use statite_protocol::{App, ClientId, Event, HostId, Notice, Position};
 
 use crate::stage::{Fate, Stage, Tally};
@@ -223,6 +223,8 @@ fn expect_host_1_to_stop_the_session(stage: &mut Stage, client: usize, follows: 
     );
     assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
     assert!(stage.processes[client].refusal().is_some());
+    let state = stage.state();
+    assert!(matches!(&state, Some(State::Diverged(hosts)) if hosts.contains(&HostId(1))), "{state:?}");
 }
 
 #[test]

@@ -86,6 +86,12 @@ fn has_yet_to_reopen(session: &SessionSurvey) -> bool {
 fn is_stopped(session: &SessionSurvey) -> bool {
     matches!(
         session.state(),
-        Some(State::BehindStations(_) | State::Disputed(_) | State::ClosedSince | State::Lost)
+        Some(
+            State::BehindStations(_)
+                | State::Disputed(_)
+                | State::Diverged(_)
+                | State::ClosedSince
+                | State::Lost
+        )
     )
 }

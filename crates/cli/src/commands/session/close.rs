@@ -317,7 +317,7 @@ impl Closer {
         // It may have given up its state. It then calls nothing until it closes, and the owner may call the same effects.
         let is_stopped = |state: &State| matches!(state, State::Suspended { .. }) || state.is_unconfirmed();
         match session.state() {
-            None if !self.force => {}
+            None | Some(State::Diverged(_)) if !self.force => {}
             Some(state) if !self.force && is_stopped(state) && session.status().unanswered_effects > 0 => {
                 let Ok(survey) = operator.survey() else { return Ok(()) };
                 let asked = operator.close_stopped(source, session, &survey, self.accepts_doubtful_effects);

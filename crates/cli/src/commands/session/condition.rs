@@ -16,6 +16,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::Stalled) => {
             "a majority of its crew to answer its source, and to have its state on their disks".into()
         }
+        Some(State::Diverged(hosts)) => format!(
+            "an operator, unless a second replay agrees: the replay on {} differs from the log, and nothing shows whose \
+             memory is damaged. `statite session save` keeps each host's state",
+            list(hosts)
+        ),
         Some(State::Unsaved) => {
             "an operator, because it has taken inputs or made effects that no save holds".into()
         }
@@ -129,6 +134,15 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
     Some(match session.state()? {
         State::Serving | State::OutOfRange | State::Overloaded | State::Closed => return None,
         State::Stalled => "`statite status` shows which hosts are silent, or drain because their disks fail",
+        State::Diverged(hosts) if session.source().is_some_and(|it| hosts.contains(&it)) => {
+            "start any of its hosts that is down. If that settles nothing, `session save` it, `session close --force` it, and \
+             `session restore --accept-divergence` the state that you trust"
+        }
+        State::Diverged(_) => {
+            "start any of its hosts that is down. If that settles nothing, `session save` it. Then, if you trust the source, \
+             empty the disks of each host that differs, one at a time; if not, `session close --force` it, and \
+             `session restore --accept-divergence` the state that you trust"
+        }
         State::Unsaved => {
             "`session close --save DIRECTORY` keeps all that it has, and `session close --discard-unsaved` lets that go"
         }

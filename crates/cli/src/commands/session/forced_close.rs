@@ -103,7 +103,7 @@ fn owed(session: &SessionSurvey) -> String {
         Some(State::Closing { clients, .. }) => {
             format!("{effects} and the last outputs for {}", numbers(clients))
         }
+        None | Some(State::Diverged(_)) => UNCOUNTED.into(),
         Some(_) => format!("{effects} and any outputs that clients have not taken"),
-        None => UNCOUNTED.into(),
     }
 }

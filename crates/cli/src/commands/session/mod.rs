@@ -4,6 +4,7 @@ mod close;
 pub mod condition;
 mod create;
 pub mod describe;
+mod disagreement;
 mod doubtful_bases;
 mod forced_close;
 mod later_owners;

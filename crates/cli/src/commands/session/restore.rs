@@ -16,9 +16,9 @@ use statite_protocol::{End, MemberId, Position, Progress, SessionId, Trusting};
 
 use super::close::unrecorded_close;
 use super::create::{NameCheck, namesakes, site_in_force};
-use super::doubtful_bases;
-use super::save::{UNCONFIRMED, left_out};
+use super::save::{CHOOSE_A_STATE, UNCONFIRMED, left_out};
 use super::shortfall::Shortfall;
+use super::{disagreement, doubtful_bases};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
@@ -62,8 +62,8 @@ pub struct Args {
     accept_doubtful_effects: bool,
     // It restores a session whose source had damaged memory. There is no gain to measure. It is off because the damage
     // may instead be in the save's base. Use it if every host has diverged. See journal/bugs/r1595-diverged-source-ends-a-session.md.
-    /// Restore a save whose replay differs from what its source recorded, with the state that replay gives. Clients and the
-    /// service may have been sent other outputs and effects than that state has made
+    /// Restore a save whose replay differs from what its source recorded, or that was made while the session's copies
+    /// disagreed, with the state that replay gives. Clients and the service may have been sent other outputs and effects than that state has made
     #[arg(long)]
     accept_divergence: bool,
     #[command(flatten)]
@@ -184,13 +184,18 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
 
 fn replay(args: &Args, out: &OperatorArgs) -> Result<SavedState> {
     let trusted = if args.accept_divergence { Trusting::Replay } else { Trusting::Source };
+    let states = disagreement::explain(&args.from);
     let state =
         Archive::at(&args.from).final_state_trusting(args.engine, trusted).map_err(|error| match error {
             ArchiveError::Diverged(_) => {
                 miette!("{error}. If the source was the one at fault, give --accept-divergence")
             }
+            ArchiveError::Disputed if let Some(states) = &states => {
+                miette!("{error}.\n{states}\n{CHOOSE_A_STATE}")
+            }
             _ => Report::from_err(error),
         })?;
+    states.iter().for_each(|it| out.warn(it));
     if let Some(divergence) = &state.stopped_by {
         out.warn(&format!("The replay {divergence}. That entry and all later ones are left out."));
     }

@@ -12,7 +12,7 @@ use statite_protocol::wire::State;
 use statite_protocol::{End, Facts, Index, Position, Saving};
 
 use super::unlogged_save::UnloggedSave;
-use super::{doubtful_bases, find};
+use super::{disagreement, doubtful_bases, find};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
@@ -29,6 +29,7 @@ const UNLOGGED: &str =
 const OVERTAKEN: &str =
     "The session was closed while this save was being made, and may have taken inputs that it lacks";
 
+pub const CHOOSE_A_STATE: &str = "Restore the state of a host that you trust, and give --accept-divergence";
 pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hosts that did not answer may hold \
                                later inputs that were acknowledged. Its last entries may never have been committed.";
 
@@ -37,7 +38,7 @@ pub const UNCONFIRMED: &str = "No source confirmed this save. It may be old: hos
 #[command(
     after_help = "It works in any state, as long as one host that holds the session answers. The session
 runs on, so to restore it with nothing lost, use `statite session close --save` instead. Exits with 1 if damage to
-the logs has cut the save short, or a base from beyond them could not be kept, or
+the logs has cut the save short, or a base from beyond them could not be kept, or its copies disagree, or
 the session was closed meanwhile, or has not logged a save that it confirmed.
 
 Examples:
@@ -95,6 +96,17 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         }
     }
     kept.iter().for_each(|directory| text += &format!("\n{}", doubtful_bases::explain(directory)));
+    let disputed = archive.disagreement().into_diagnostic()?;
+    for host in disputed.iter().flat_map(|it| disagreement::other_hosts(&session, it)) {
+        match disagreement::keep(operator, &session, host, &args.out) {
+            Ok(directory) => kept.push(directory),
+            Err(error) => text += &format!("\nThe state of {host} could not be saved: {error}"),
+        }
+    }
+    if let Some(states) = disagreement::explain(&args.out) {
+        text +=
+            &format!("\n{states}\n{CHOOSE_A_STATE}. If the session serves again, make a new save instead.");
+    }
     let is_overtaken = was_open && !is_last && operator.resurvey(&session).is_some_and(|it| !it.is_open());
     if was_open && records.get(session.id()).is_some_and(|it| it.end != End::Open) {
         text += &format!("\n{CLOSED_SINCE}");
@@ -102,9 +114,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     if is_overtaken {
         text += &format!("\n{OVERTAKEN}");
     }
-    // Without a confirmation, the log that takes the note may be a stale one.
-    let is_logged =
-        confirmed && operator.log_saving(&mut session, Saving::Through(through.index), LOGGING_TIME);
+    // Without a confirmation, the log that takes the note may be a stale one. A disputed state may be the wrong one.
+    let is_logged = confirmed
+        && disputed.is_none()
+        && operator.log_saving(&mut session, Saving::Through(through.index), LOGGING_TIME);
     let is_at_stations = records.has_any_answer() && records.silent().is_empty();
     let is_remembered = is_logged || is_at_stations || operator.remember_save(&session, LOGGING_TIME);
     match (is_remembered, &recorded) {
@@ -119,21 +132,24 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     out.print(
         json!({
             "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed, "logged": is_logged,
+            "diverged": Vec::from_iter(disputed.iter().flat_map(|it| &it.objectors)),
             "left_out": beyond_the_recovery(&session, Some(through)),
             "short_of": short_of.map(|end| end.index), "other_saves": Vec::from_iter(kept.iter().map(|it| it.to_string_lossy())),
         }),
         &text,
     );
     let is_known = is_logged || (!confirmed && (is_remembered || recorded.is_ok()));
-    Ok(exit::verdict(is_known && keeps_all && short_of.is_none() && !is_overtaken))
+    Ok(exit::verdict(is_known && keeps_all && short_of.is_none() && !is_overtaken && disputed.is_none()))
 }
 
 /// From now on a close keeps all that the session has, until it is told how far this save goes.
 ///
 /// Returns the stations' answers, unless the source has logged it. A close needs only one station, so each must know.
 fn announce(operator: &mut Operator, session: &mut SessionSurvey) -> Records {
-    let is_current =
-        |state: &State| !state.is_unconfirmed() && !matches!(state, State::ClosedSince | State::Unnoted(_));
+    let is_current = |state: &State| {
+        !state.is_unconfirmed()
+            && !matches!(state, State::ClosedSince | State::Unnoted(_) | State::Diverged(_))
+    };
     let can_log = session.status().has_lease && session.state().is_some_and(is_current);
     if can_log && operator.log_saving(session, Saving::Through(Index(0)), LOGGING_TIME) {
         return Records::default();
