@@ -1,5 +1,4 @@
-Partly fixed. **R1322: a host that a wrong source had seeded counted as independent of it.** The session then served from the wrong state, and the right ones were replaced.
-The right state is now kept and the session stops, but a wrong one can still serve during a long replay.
+Fixed. **R1322: a host that a wrong source had seeded counted as independent of it.** The session then served from the wrong state, and the right ones were replaced.
 
 ## How it showed
 A tester noticed it by reading, and a story reproduced it. The source's memory is damaged, it seeds another host, and only then does a turn show the damage.
@@ -13,21 +12,17 @@ Every state lists the copies that it has passed through, and the entry at which 
 Two copies outvote a third only if the third has all the past that those two share. No one fault can then be in both and not in it.
 
 Until then the objection is *open*. The member takes nobody's state, and replays from its own base, which settles it if only its memory was wrong.
-If it votes, the source emits nothing and replaces no voter. It tells the other members, so that a move ends nothing. Learners are no donors while any disagreement stands.
+If it votes, the source emits nothing and replaces no voter. It tells the other members, so that a move ends nothing, and they replay even if they are paused or would wait to load. Learners are no donors while any disagreement stands.
 
 Not chosen:
 
 - **Discount every voter that was seeded.** Under a moving sky that is all of them, so one faulty host would stop each session that it joined. With the lists, a newcomer is outvoted by its donor and any other member.
 - **Log a hash of the whole state before a newcomer votes.** A repair gives the vote before the base, and a voter can take pages at any time, so it would not be enough by itself.
-
-## Still open
-Outputs wait only 0.5 s for the objector's replay from its base. If that takes longer, the session serves until the replay fails too, or the member falls silent. That is up to 60 ms for each MiB of state.
-
-The first attempt waited for the whole replay. One flipped bit in a follower then got clients refused, which promise 11 forbids, and the simulator's seeds 274 and 2058 failed. Until that replay ends, the two faults look the same.
-Left to try: log a hash of the whole state after each seeding. Copies that have matched it could outvote at once, so outputs could wait in the few cases that remain.
+- **Wait only 0.5 s for the objector's replay from its base.** That was the first fix, so that one flipped bit in a follower got no client refused. But until that replay ends the two faults look the same, and a wrong state served meanwhile.
 
 ## Cost
-- Of three seeded voters, one usually has a past that the other two lack. If that one diverges, clients wait for up to 0.5 s, and no voter is replaced until it has replayed from its base.
+- Of three seeded voters, one usually has a past that the other two lack. If that one diverges, clients wait, and no voter is replaced, until it has replayed from its base.
+  That takes 0.25 s and up to 60 ms for each MiB of state. After 1.8 s clients are refused until it ends, against promise 11. An earlier attempt failed the simulator's seeds 274 and 2058; both pass now, with no new excuse.
   If its base is wrong too, or it dies first, nothing shows who is right. The session then stops until the host returns, or an operator revokes it or empties its disk. It used to carry on.
 - Any other divergence of a voter holds outputs for about 50 ms.
 - A base has up to about 500 more bytes. Unreleased builds of format 5 cannot read such bases.
@@ -38,4 +33,4 @@ Damage that no turn reads, and no sample covers, until every right copy has left
 ## Tests
 `audit/cases/run R1322` flips a bit in a real source. In `protocol/tests/stories/divergence.rs`, `nor_does_a_voter_that_it_has_seeded` adds restarts, a power cut, a move and the objector's death,
 and `nor_does_a_wrong_follower_that_has_seeded_the_source` has the other direction. `one_wrong_copy_in_a_seeded_crew_is_mended_by_its_own_base_or_by_the_others` is the control.
-`nothing_is_served_while_the_right_member_replays_a_long_log` is expected to fail.
+`nothing_is_served_while_the_right_member_replays_a_long_log` has a slow second replay.

@@ -2,6 +2,7 @@ Fixed. **R1680: a session that an objection had stopped was saved and restored w
 
 ## How it showed
 A tester of R1322's fix saw such a save come from a wrongly seeded voter. With a flipped bit in the bases of the source and its donor, the restored app's count was wrong by that bit.
+The tester of the operator's tools found it too, as R1710, with only the source's base damaged.
 
 ## Cause
 A member that has diverged distrusts its base, so a save preferred any other. A base that has the source's damage agrees with the source's log, so the restore's replay found nothing.

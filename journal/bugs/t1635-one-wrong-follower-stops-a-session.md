@@ -1,13 +1,18 @@
-Open. **T1635: one flipped bit in a follower can stop a session until an operator acts, and `session show` and `status` do not say why.** Nothing is lost. The fix of R1322 brought this in, and lists the stop as a cost.
+Partly fixed. **T1635: one flipped bit in a follower can stop a session until an operator acts.** `session show` and `status` did not say why, and now do. Nothing is lost. The fix of R1322 brought this in, and lists the stop as a cost.
 
 **Promise.** There is no refusal after a single fault if the sky offered a standby (promise 11). `session show` and `status` say what a session waits for (docs/sessions.md).
 
 **Trigger.** One voter has seeded another, as after any repair, and one of those two is the source. A bit flips in the third, which saves a base before a turn reads that bit.
 
-**Harm.** The session is `stalled` beside two right copies, and clients are told `unreachable`. It is said to wait for "a majority of its crew to answer", and the operator is sent to look for silent hosts or failing disks. Every `/health` answers 200. Only the faulty host's log and its `diverged` counter show the cause.
+**Harm.** The session is `stalled` beside two right copies, and clients are told `unreachable`. It was said to wait for "a majority of its crew to answer", and the operator was sent to look for silent hosts or failing disks. Every `/health` answers 200. Only the faulty host's log and its `diverged` counter showed the cause.
 `session resume` is refused. Draining, restarting or killing that host changes nothing. Emptying its disk or revoking it ends the stop.
 
-**Cause.** `Provenance::is_outvoted_by` is false, since the two right copies share a past that the third lacks. Each replay from its own base fails again, so `is_stopped_by_objection` in `member/consensus/objections.rs` stays true. `could_commit` in `source/commit_watch.rs` reports that as an ordinary stall.
+**Cause.** `Provenance::is_outvoted_by` is false, since the two right copies share a past that the third lacks. Each replay from its own base fails again, so `has_open_objection` in `member/consensus/objections.rs` stays true. `could_commit` in `source/commit_watch.rs` reported that as an ordinary stall.
+
+**Fix.** A source reports `State::Diverged` with the voters that differ, even while it has no copy. `status` and `session show` name them, and the latter says how to carry on with either state. `the_operator_is_told_why_and_what_to_do` follows that advice.
+
+**Still open.** The session stops. Hosts see the same in this case as in R1680's `with_a_wrong_source`, where the one follower is right, so no rule over what they have now can serve one and stop the other.
+It would take a hash of the whole state in the log after each seeding. That changes the format and costs the source a pass over its memory, and was not tried.
 
 **Runs.** It failed 3 of 3, and its control passed 3 of 3. With an earlier form of its set-up, the build without R1322's fix passed 3 of 3.
 

@@ -21,6 +21,9 @@ pub struct SavedState {
     /// How many of the unanswered effects may never have been committed. The original may have made others under their
     /// keys, and the service would give the answers to those.
     pub doubtful_effects: u64,
+    /// How many of the effects that it calls were made after the replay began to differ. A key has a digest of its effect,
+    /// and the log lacks the source's bytes, so the service may have applied each under another key.
+    pub diverged_effects: u64,
     /// The entry that even a trusted replay could not run. The state ends before it.
     pub stopped_by: Option<Divergence>,
     bundle: Bytes,
@@ -44,7 +47,12 @@ impl Archive {
             return Err(ArchiveError::Disputed);
         }
         let term = saved.through.term;
-        let mut run = archive.run(&saved, engine, trusted, |_, _| Ok(()))?;
+        let mut run = archive.run(&saved, engine, Trusting::Source, |_, _| Ok(()))?;
+        let agreed_effects = run.divergence.is_some().then_some(run.committed_effects);
+        if run.divergence.is_some() && trusted == Trusting::Replay {
+            drop(run);
+            run = archive.run(&saved, engine, trusted, |_, _| Ok(()))?;
+        }
         let stopped_by = run.divergence.take_if(|_| trusted == Trusting::Replay);
         if stopped_by.is_some() {
             // That entry has left the app half changed.
@@ -66,6 +74,8 @@ impl Archive {
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
         let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));
+        let may_differ = |effect: &Seq| agreed_effects.is_some_and(|agreed| *effect > agreed);
+        let diverged_effects = base_metadata.ledger.effects_to_call().filter(may_differ).count() as u64;
         statite_membrane::admit(machine.app.program().bundle()).map_err(app_error)?;
         let bundle = machine.app.program().bundle().bytes().clone();
         let image = machine.app.into_image().map_err(app_error)?;
@@ -76,6 +86,7 @@ impl Archive {
             saved,
             ledger,
             doubtful_effects,
+            diverged_effects,
             stopped_by,
             bundle,
             base_metadata,

@@ -57,7 +57,8 @@ pub struct Args {
     // journal/bugs/o7-restore-drops-answers.md.
     /// Restore an unconfirmed save that ends with effects which may never have been committed. If the original made others
     /// under their keys, these are not applied, and the app is given the answers to those. Also restore a save whose
-    /// unanswered effects may have been rejected since, where that cannot be found out. They are called again
+    /// unanswered effects may have been rejected since, where that cannot be found out. They are called again.
+    /// Also restore one whose replay made unanswered effects after it had diverged. The service may apply those twice
     #[arg(long)]
     accept_doubtful_effects: bool,
     // It restores a session whose source had damaged memory. There is no gain to measure. It is off because the damage
@@ -114,6 +115,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         accepts_doubtful_effects: args.accept_doubtful_effects,
     };
     operator.check_owner(&search).map_err(|error| explain_refusal(error, FLAG))?;
+    ensure!(
+        state.diverged_effects == 0 || args.accept_doubtful_effects,
+        "nothing was restored. {} Restore a save whose replay agrees with the log; or compare with the service's \
+         records, and give --accept-doubtful-effects",
+        other_keys(&state)
+    );
     ensure!(
         state.doubtful_effects == 0 || args.accept_doubtful_effects,
         "this save is unconfirmed, and ends with {} that may never have been committed. If the original made others \
@@ -200,6 +207,14 @@ fn replay(args: &Args, out: &OperatorArgs) -> Result<SavedState> {
         out.warn(&format!("The replay {divergence}. That entry and all later ones are left out."));
     }
     Ok(state)
+}
+
+fn other_keys(state: &SavedState) -> String {
+    format!(
+        "The replay made {} after it had diverged. Each may have other bytes than the original's, and so another key, \
+         and the service may then apply both.",
+        count(state.diverged_effects, "unanswered effect")
+    )
 }
 
 /// Until an earlier attempt that was cut short has settled, nobody can tell that it runs nothing.
@@ -334,7 +349,9 @@ fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
     }
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
-    if repeated > 0 {
+    if repeated > 0 && state.diverged_effects > 0 {
+        lines.push(format!("It sends {} again. {}", count(repeated, "unanswered effect"), other_keys(state)));
+    } else if repeated > 0 {
         lines.push(format!(
             "It sends {} again, under the original's keys.",
             count(repeated, "unanswered effect")
