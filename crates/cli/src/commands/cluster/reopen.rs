@@ -111,6 +111,12 @@ fn awaits_stations(operator: &mut Operator, site: SiteName, running: &[SessionSu
 fn is_stopped(session: &SessionSurvey) -> bool {
     matches!(
         session.state(),
-        Some(State::BehindStations(_) | State::Disputed(_) | State::ClosedSince | State::Lost)
+        Some(
+            State::BehindStations(_)
+                | State::Disputed(_)
+                | State::Diverged(_)
+                | State::ClosedSince
+                | State::Lost
+        )
     )
 }
