@@ -105,7 +105,9 @@ impl Node {
             PeerBody::Welcome(welcome) => self.on_welcome(now, sender, session, *welcome),
             PeerBody::RecoveryProbe(probe) => self.on_recovery_probe(now, sender, session, &probe),
             PeerBody::Release { member, tombstone, is_in_doubt } => {
-                if self.identity(session) == Some(member) {
+                if self.identity(session) == Some(member)
+                    && self.is_release_current(sender, session, &tombstone)
+                {
                     self.on_release(now, session, *tombstone, is_in_doubt);
                 }
             }

@@ -154,6 +154,17 @@ impl Recovery {
         self.answers.values().any(|(holding, _)| matches!(holding, Holding::Replica { leader: Some(_), .. }))
     }
 
+    /// Whether the host has lately answered as a member of that crew, and so has not restarted since it joined.
+    pub fn is_live_in(&self, crew: &Crew, host: HostId) -> bool {
+        matches!(self.answer(host), Some(Holding::Replica { member, .. }) if crew.contains(*member))
+    }
+
+    /// Whether so many voters have deleted the session by a close that the others are no majority. In a joint crew
+    /// that takes fewer than it takes to prove the close.
+    pub fn has_lost_majority_to_a_close(&self) -> bool {
+        !self.crew.majority(|voter| !self.closed_on.contains(&voter.host()))
+    }
+
     pub fn on_probe_reply(&mut self, now: Time, from: HostId, reply: ProbeReply) {
         let asked_at = Time::at(Duration::from_micros(reply.round.wrapping_sub(self.nonce)));
         if asked_at < self.since || asked_at > now {

@@ -2,9 +2,16 @@
 
 use super::Node;
 use crate::wire::Tombstone;
-use crate::{SessionId, Time};
+use crate::{HostId, SessionId, Time};
 
 impl Node {
+    /// A recovered replica keeps the identity on its disk through every restart, so a release that names it may be of
+    /// any age, and its crew's disks may have been lost since. A close is never out of date.
+    pub(super) fn is_release_current(&self, from: HostId, session: SessionId, tombstone: &Tombstone) -> bool {
+        let recovered = self.recovered_replicas.get(&session);
+        tombstone.ending.is_some() || recovered.is_none_or(|it| it.recovery.is_live_in(&tombstone.crew, from))
+    }
+
     /// Until a recovery is confirmed, a disk may turn up whose entries can be replayed only on a state from before it.
     /// So that state stays. It holds up a drain only once something has put the recovered log in doubt.
     pub(super) fn on_release(

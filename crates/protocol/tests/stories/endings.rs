@@ -3,7 +3,7 @@
 use statite_protocol::wire::*;
 use statite_protocol::*;
 
-use crate::stage::{Disk, Stage};
+use crate::stage::{Disk, Fate, Stage};
 use crate::stations::give_word_that_disks_are_current;
 
 const COPY: SessionId = SessionId([9; 16]);
@@ -258,4 +258,24 @@ fn one_backup_of_a_closed_session_tells_no_client_that_it_was_lost() {
     stage.run(1000);
     let guest = stage.open(1, Start::Fresh);
     assert_eq!(stage.final_refusal(guest).reason, DISCARDED);
+}
+
+/// R1525: a crew that has lost most of one half to a close can neither recover nor prove that it is closed.
+#[test]
+fn a_close_that_reached_most_of_one_half_of_a_joint_crew_is_not_taken_for_missing_disks() {
+    for closed in [[0, 3], [0, 2]] {
+        let mut stage = Stage::serving();
+        stage.wanted = vec![0, 1, 3];
+        stage.run_until("the crew is joint", |stage| stage.status(0).unwrap().crew.is_joint());
+        stage.client_away = true;
+        stage.intercept(|_, _, _| Fate::Lose);
+        closed.into_iter().for_each(|host| drop(stage.operate(host, Request::Discard(stage.spec.id()))));
+        stage.run(100);
+        stage.heal();
+        stage.run(5000);
+        let guest = stage.open(1, Start::Fresh);
+        stage.run(5000);
+        assert_eq!(stage.processes[guest].reason(), Some(&DISCARDED));
+        assert_eq!(stage.status(1).unwrap().state, Some(State::Lost), "that is no proof for a deletion");
+    }
 }

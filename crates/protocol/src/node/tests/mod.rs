@@ -14,7 +14,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::fixtures::{at, crew, member, ms, outline, spec};
 use crate::member::ReplicaMetadata;
-use crate::wire::{self, PeerBody, PeerMessage, Request, Response, Welcome};
+use crate::wire::{self, Holding, PeerBody, PeerMessage, ProbeReply, Request, Response, Welcome};
 use crate::{Action, Crew, HostId, Index, Input, MemberId, Needs, Position, Settings, Stored, StoredLog};
 
 fn metadata(newest_crew: Crew) -> ReplicaMetadata {
@@ -107,6 +107,23 @@ impl Alone {
 
     fn hear(&mut self, from: u32, body: PeerBody) -> Vec<PeerBody> {
         self.handle(Input::Peer { from: HostId(from), message: PeerMessage { session: spec().id(), body } })
+    }
+
+    /// Answers two probes as the source of `crew`, since an answer that names a newer crew does not count.
+    fn answer_probes_as(&mut self, member: MemberId, crew: &Crew) {
+        for _ in 0..2 {
+            self.now += 100;
+            self.sync();
+            let round = self.actions.iter().find_map(|action| match action {
+                Action::Send { message: PeerMessage { body: PeerBody::RecoveryProbe(it), .. }, .. } => {
+                    Some(it.round)
+                }
+                _ => None,
+            });
+            let holding = Holding::Replica { member, crew: crew.clone(), leader: Some(member.host()) };
+            let reply = ProbeReply { round: round.expect("a probe"), holding, lacks_a_disk: false };
+            self.hear(member.host().0, PeerBody::ProbeReply(Box::new(reply)));
+        }
     }
 
     fn sync(&mut self) {

@@ -94,11 +94,27 @@ fn a_release_deletes_only_the_data_of_the_identity_that_it_names() {
     assert_eq!(alone.node.identity(spec().id()), None);
 }
 
+/// R1690.
+#[test]
+fn a_restarted_host_is_released_only_by_a_member_of_that_crew_that_has_just_answered() {
+    let is_released = |answerer, age| {
+        let mut alone = Alone::restarted(at(1, 9), &[]);
+        alone.answer_probes_as(answerer, &crew(at(2, 30), &[1, 2, 3]));
+        alone.now += age;
+        alone.sync();
+        alone.hear(1, release(member(0), None));
+        alone.node.identity(spec().id()).is_none()
+    };
+    assert!(is_released(member(1), 900));
+    assert!(!is_released(member(1), 1000) && !is_released(member(2), 0) && !is_released(restarted(1), 0));
+}
+
 /// A host that is in the asker's crew and was released before that knows nothing of the asker's log.
 #[test]
 fn a_tombstone_is_shown_only_if_it_names_a_newer_crew_or_an_ending() {
     let shows = |ending, about| {
         let mut alone = Alone::restarted(at(1, 9), &[]);
+        alone.answer_probes_as(member(1), &crew(at(2, 30), &[1, 2, 3]));
         alone.hear(1, release(member(0), ending));
         matches!(holding(&mut alone, about), Holding::Retired(_))
     };

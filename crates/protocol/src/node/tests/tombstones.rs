@@ -90,6 +90,7 @@ fn a_released_host_that_alone_knows_of_a_save_is_needed_until_an_unconfirmed_cre
     saved.bounds.has_unlogged_save = true;
     let mut alone = Alone::starting_with(vec![stored(&saved, outline(at(1, 3), at(1, 9)), &[])]);
     let crew = Crew { voters: members(&[1, 2, 3]), ..recovered_crew(at(1, 9), 9) };
+    alone.answer_probes_as(crew.voters[0], &crew);
     let tombstone = Box::new(Tombstone { crew, ..tombstone(0, None) });
     let is_released = [1, 2].map(|keeper| {
         alone.hear(keeper, PeerBody::SaveKept);
