@@ -21,13 +21,28 @@ The oracle does not take the commits of an unconfirmed crew on stale disks for h
 A second reader judged `crates/check/src/service/rare_refusal.rs`, and found no excuse beyond promise 11. After a fatal fault it skips the limit on reopening, but reports "not tested".
 It is generous in two ways. A fault counts for 5 s after its end, and any two faults excuse a refusal, even a clock's jump beside a slow service.
 
+## The excuse for a closing log
+A model that had not written `excused: entries after the last turn` read it against the code. It was sound but for one note, and has been narrowed.
+
+It applies only if the part of the log that is kept is final or closed, and no client or service was shown anything of the rest. So no input, output or effect can be lost under it.
+
+| A lost entry | Verdict |
+|---|---|
+| A client's claim, confirmation, leaving or return | Sound. Hellos, or their absence, say it again. At worst outputs are offered again |
+| An answer that was a success | Sound. The effect is repeated under its key |
+| Time served, a confirmation, a change of crew, a term's first entry | Sound. The recovery logs its own, and no turn is left that could depend on them |
+| The end of a plain close | Sound. `wind_down` logs it again once nothing is owed |
+| A forced close | **Too wide.** It gives up what is owed, and only an operator or a station can say so again. It is no longer excused, and `a_lost_close_is_excused_unless_it_was_forced` shows that |
+
+The list names the notes that may be lost, so a new kind is not excused. A lost rejection is reported, but no seed has shown one.
+
 ## The seeds
 From 1520000000 on, 52,000 plain seeds and 13,000 harsh ones were run, and 6,500 plans with a power cut in place of their faults.
 They ran on three builds that follow `147c32f1`, without the fixes of stations and apps that were made beside them. 22 failed, so a seed may do something else today.
 
 | Seeds, less 1520000000 | What failed | Cause |
 |---|---|---|
-| 243438 | A host deleted the last copy of an acknowledged input | It had been rightly released. Then its crew's three disks were emptied, all eight disks were put back, and the network delivered the release again, 36 s late and to a new process. By reading, QUIC cannot do that. The oracle still reports it |
+| 243438 | A host deleted the last copy of an acknowledged input | It had been rightly released. Then its crew's three disks were emptied, all eight disks were put back, and the network delivered the release again, 36 s late and to a new process. [R1690](bugs/r1690-late-release-deletes-the-last-copy.md), fixed |
 | 122075, 300055 | A closing session went back behind a mark | In the first, both stations had been emptied, and the lost entry said that a client had left. See the table above |
 | Power cut 50430 | Late reopening | [R1521](bugs/r1521-lost-votes-restart-a-recovery.md), fixed |
 | Power cut 20328 | Late reopening | [R1522](bugs/r1522-slow-voter-delays-reopening.md) |
@@ -41,11 +56,11 @@ They ran on three builds that follow `147c32f1`, without the fixes of stations a
 | Power cut 140458 | A client was told nothing for 2.02 s | It was told that the session had reopened, and stayed congested with no input served. T5 |
 | 273779 | An input waited 2.01 s | 18 clients joined a source that was too slow. T5 |
 
-With those other fixes merged, 20,000 more plain seeds and 10,000 harsh ones were run from 1521000000 on, which makes 101,500 runs in all. Eight failed, and none has been traced to its cause.
+With those other fixes merged, 20,000 more plain seeds and 10,000 harsh ones were run from 1521000000 on, which makes 101,500 runs in all. Eight failed. The first was the only failure of safety, and the others have not been traced.
 
 | Seeds, less 1521000000 | What failed |
 |---|---|
-| 160717 | **A false reason, which breaks promise 7.** In a storm, which damages one disk at most, a client was told that too few disks are left. That refusal can reopen |
+| 160717 | A client was falsely told that too few disks are left. [R1525](bugs/r1525-storm-gives-a-false-reason.md), fixed |
 | 1341 | Late reopening, after a replay of 2.6 s |
 | 1406, 40011 | A client was refused after a single fault |
 | 21261, and harsh 170444 and 190227 | Neither a new input served nor a refusal within 2 s |

@@ -358,7 +358,8 @@ impl Oracle {
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;
         let has_ended = self.history.is_final || self.closure() == Closure::Closed;
         let mut lost = self.entries.back_from(end).take(end.index.beyond(fork.index) as usize);
-        let is_harmless = has_ended && !was_shown && lost.all(|it| is_logged_again(&it.entry));
+        let is_harmless =
+            has_ended && !was_shown && lost.all(|it| is_logged_again(&it.entry, self.requests.forced));
         self.tally.excuse(Excuse::AfterTheLastTurn, is_harmless && !is_accepted && marks.is_err());
         if is_accepted || is_harmless { Ok(()) } else { marks }
     }
@@ -399,12 +400,14 @@ impl Oracle {
     }
 }
 
-/// Whether a closing session that has lost this entry finds out all that it said again.
-fn is_logged_again(entry: &Entry) -> bool {
+/// Whether a closing session that has lost this entry finds out all that it said again. A forced close gives up
+/// what is owed, which the session would not do again by itself.
+fn is_logged_again(entry: &Entry, is_forced: bool) -> bool {
     use Note::{Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
     let is_repeated = |note: &Note| {
         let is_of_client = matches!(note, Claimed(..) | Confirmed(..) | Left(_) | Returned(_));
-        is_of_client || matches!(note, Answered(_) | Served { .. } | Vouched(_) | Note::Closure(_))
+        let is_plain_close = matches!(note, Note::Closure(_)) && !is_forced;
+        is_of_client || is_plain_close || matches!(note, Answered(_) | Served { .. } | Vouched(_))
     };
     entry.kind != EntryKind::Turns
         || entry.data.is_empty()
@@ -461,9 +464,17 @@ mod tests {
         let is_excused =
             [Note::Left(ClientId(0)), Note::Saving(statite_protocol::Saving::Awaited)].map(|note| {
                 let data = wire::encode(&Recording { notes: vec![note], ..Recording::default() });
-                is_logged_again(&Entry { position: Position::GENESIS, kind: EntryKind::Turns, data })
+                is_logged_again(&Entry { position: Position::GENESIS, kind: EntryKind::Turns, data }, false)
             });
         assert_eq!(is_excused, [true, false]);
+    }
+
+    #[test]
+    fn a_lost_close_is_excused_unless_it_was_forced() {
+        let notes = vec![Note::Closure(Closure::Closed)];
+        let data = wire::encode(&Recording { notes, ..Recording::default() });
+        let entry = Entry { position: Position::GENESIS, kind: EntryKind::Turns, data };
+        assert_eq!([false, true].map(|is_forced| is_logged_again(&entry, is_forced)), [true, false]);
     }
 
     #[test]
