@@ -202,7 +202,7 @@ fn replay(args: &Args) -> Result<SavedState> {
             }
             _ => Report::from_err(error),
         })?;
-    states.iter().for_each(|it| out.warn(it));
+    states.iter().for_each(|it| eprintln!("Warning: {it}"));
     if let Some(divergence) = &state.stopped_by {
         eprintln!("Warning: The replay {divergence}. That entry and all later ones are left out.");
     }
