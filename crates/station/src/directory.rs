@@ -28,7 +28,14 @@ pub(crate) struct Directory {
     /// As for a host, the name of an empty file says whose the directory is.
     owner: PathBuf,
     /// It holds the lock, which ends with the process.
-    handle: File,
+    pub(crate) handle: File,
+}
+
+/// Closing is not enough: a child that another thread is starting shares the handle until it runs its program.
+impl Drop for Directory {
+    fn drop(&mut self) {
+        _ = self.handle.unlock();
+    }
 }
 
 impl Directory {
@@ -50,7 +57,7 @@ impl Directory {
                     return Err(StationError::OtherCluster(file));
                 }
                 Some((found, _)) if found != own => {
-                    return Err(StationError::OtherStation { path: directory.path, found, own });
+                    return Err(StationError::OtherStation { path: path.to_owned(), found, own });
                 }
                 Some(_) => directory.was_used = true,
             }

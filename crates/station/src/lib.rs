@@ -62,7 +62,7 @@ impl Station {
             let (records, _) = records::open(&directory, &revoked)?;
             directory.mark()?;
             if is_site_new && (!records.is_empty() || directory.has_kept_damage()) {
-                return Err(StationError::SiteIsNotNew(directory.path));
+                return Err(StationError::SiteIsNotNew(directory.path.clone()));
             }
         }
         directory.set_initialization(if is_site_new {

@@ -145,6 +145,7 @@ fn a_directory_serves_one_station_of_one_cluster_in_one_process() {
     }
     let running = disk.claim("farm/1").unwrap();
     assert!(matches!(disk.claim("farm/1"), Err(StationError::InUse(_))));
+    let _inherited_by_a_child = running.handle.try_clone().unwrap();
     drop(running);
     disk.cluster = Disk::new().cluster;
     assert!(matches!(disk.claim("farm/1"), Err(StationError::OtherCluster(_))));
