@@ -22,9 +22,6 @@ impl Client {
             let reason = Reason::OutOfStep { outputs: emit.confirmed };
             return self.refuse(Refusal { reason, saved_through: emit.acknowledged });
         }
-        if self.source.is_none() && !self.fresh {
-            self.outage.missed = emit.produced;
-        }
         self.follow_source(now, from, &emit);
         self.refusal_hint.take_if(|(reason, _)| *reason == Reason::TooManyClients);
 

@@ -35,8 +35,8 @@ pub(super) struct OutageDetector {
     faults: VecDeque<Deadline>,
     /// An earlier fault came before this client began, or while it was refused.
     open_since: Time,
-    /// The last output that was waiting when service came back after a refusal, or to a client that resumed.
-    pub missed: Seq,
+    /// The last output that was waiting when service came back after a refusal.
+    missed: Seq,
 }
 
 impl OutageDetector {
