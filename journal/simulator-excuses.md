@@ -66,6 +66,19 @@ With those other fixes merged, 20,000 more plain seeds and 10,000 harsh ones wer
 | 21261, and harsh 170444 and 190227 | Neither a new input served nor a refusal within 2 s |
 | 121878 | A voter was not whole 20 s after the last fault |
 
+With R1525 and R1690 fixed, 1341, 1406, 21261 and 40011 still fail. 121878 passes, for no known reason, and the two harsh seeds were not run again.
+
+Just before those fixes, 8,100 plain seeds and 2,000 harsh ones were run from 1690000000 on. With them and the narrower excuse, 19,400 and 4,800 were run from 1691000000 on.
+None of the 34,300 broke a promise of safety. Six were late, and all six fail without the two fixes too.
+
+| Seeds | What failed | Cause |
+|---|---|---|
+| 1690002612 | Late reopening | The source had no hot copy for 3.3 s, and a handover followed. Probably R1522 |
+| 1691014695 | Late reopening | It moved eight times while it was unconfirmed. Probably R1523 |
+| 1691005532 | Late reopening | Its crew took 1.8 s to get a source, and it then moved twice. Not traced further |
+| 1690000887, 1691017790 | Neither a new input served nor a refusal within 2 s | Not traced |
+| Harsh 1691023422 | A client was told nothing for 2 s | Not traced |
+
 ## The mutants
 In 25 files on stations, confirmation, owners, effects, divergence and lines, each condition was forced to be true and to be false, and each assignment or method call that is a statement was left out.
 An environment variable chose the mutant, so one build served for all. Each got the protocol's unit tests and stories in which it changes a value, cheapest first, for up to 6 s.
