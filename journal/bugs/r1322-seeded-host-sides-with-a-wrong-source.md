@@ -22,7 +22,7 @@ Not chosen:
 
 ## Cost
 - Of three seeded voters, one usually has a past that the other two lack. If that one diverges, clients wait, and no voter is replaced, until it has replayed from its base.
-  That takes 0.25 s and up to 60 ms for each MiB of state. After 1.8 s clients are refused until it ends, against promise 11. An earlier attempt failed the simulator's seeds 274 and 2058; both pass now, with no new excuse.
+  That takes 0.25 s and up to 60 ms for each MiB of state. After 1.8 s clients are refused until it ends, against promise 11 ([T1635](t1635-one-wrong-follower-stops-a-session.md)). An earlier attempt failed the simulator's seeds 274 and 2058; both pass now, with no new excuse.
   If its base is wrong too, or it dies first, nothing shows who is right. The session then stops until the host returns, or an operator revokes it or empties its disk. It used to carry on.
 - Any other divergence of a voter holds outputs for about 50 ms.
 - A base has up to about 500 more bytes. Unreleased builds of format 5 cannot read such bases.

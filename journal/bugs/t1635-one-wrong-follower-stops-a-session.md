@@ -12,7 +12,8 @@ Partly fixed. **T1635: one flipped bit in a follower can stop a session until an
 **Fix.** A source reports `State::Diverged` with the voters that differ, even while it has no copy. `status` and `session show` name them, and the latter says how to carry on with either state. `the_operator_is_told_why_and_what_to_do` follows that advice.
 
 **Still open.** The session stops. Hosts see the same in this case as in R1680's `with_a_wrong_source`, where the one follower is right, so no rule over what they have now can serve one and stop the other.
-It would take a hash of the whole state in the log after each seeding. That changes the format and costs the source a pass over its memory, and was not tried.
+If that follower's base is sound, the session reopens by itself, but clients are refused if its second replay takes over 1.8 s. The story `no_client_is_refused_while_a_wrong_follower_replays_a_long_log` is expected to fail.
+Mending either would take a hash of the whole state in the log after each seeding. That changes the format and costs the source a pass over its memory, and was not tried.
 
 **Runs.** It failed 3 of 3, and its control passed 3 of 3. With an earlier form of its set-up, the build without R1322's fix passed 3 of 3.
 

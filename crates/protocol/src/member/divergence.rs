@@ -92,7 +92,7 @@ impl Divergences {
 
     pub fn own_objection(&self, stamp: Time) -> Option<ReplayObjection> {
         let (authors, open) = (self.own.values().copied().collect(), self.own_open().collect());
-        (!self.is_settled()).then_some(ReplayObjection { stamp, authors, open, reserved: false })
+        (!self.is_settled()).then_some(ReplayObjection { stamp, authors, open })
     }
 
     fn own_open(&self) -> impl Iterator<Item = Replay> {
@@ -107,7 +107,7 @@ impl Divergences {
         let heard = self.heard.iter().filter(move |(_, it)| it.open.as_ref().is_none_or(stands));
         let heard = heard.map(move |(&host, it)| {
             let Heard { stamp, authors, open, .. } = it.clone();
-            (host, ReplayObjection { stamp, authors, open: open.unwrap_or_default(), reserved: false })
+            (host, ReplayObjection { stamp, authors, open: open.unwrap_or_default() })
         });
         heard.chain(self.own_objection(now).filter(|it| !it.open.is_empty()).map(|it| (me, it)))
     }
@@ -122,7 +122,7 @@ impl Divergences {
 
     /// Returns whether that is news.
     pub fn hear(&mut self, now: Time, objector: HostId, objection: ReplayObjection) -> bool {
-        let ReplayObjection { stamp, authors, open, .. } = objection;
+        let ReplayObjection { stamp, authors, open } = objection;
         let is_news = self.heard.get(&objector).is_none_or(|it| it.authors != authors);
         self.heard.insert(objector, Heard { authors, at: Some(now), stamp, open: Some(open) });
         is_news

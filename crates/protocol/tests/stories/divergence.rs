@@ -314,3 +314,21 @@ fn nothing_is_served_while_the_right_member_replays_a_long_log() {
     expect_host_1_to_stop_the_session(&mut stage, client, |_| {});
     assert!(!was_served, "the wrong copy served during the second replay");
 }
+
+/// Known issue T1635: until its second replay ends, this follower looks like the only one that is right.
+#[test]
+#[should_panic(expected = "one wrong follower got a client refused")]
+fn no_client_is_refused_while_a_wrong_follower_replays_a_long_log() {
+    let (mut stage, client) = at_rest();
+    move_to_a_host_that_2_seeds(&mut stage);
+    corrupt_copy(&mut stage, 1);
+    await_divergence(&mut stage, client, &[1]);
+    stage.hosts[1].copy_stalled = true;
+    stage.run(100);
+    stage.send(client, "meanwhile");
+    stage.run(3000);
+    let was_refused = stage.processes[client].refusal().is_some();
+    stage.hosts[1].copy_stalled = false;
+    stage.settle(client);
+    assert!(!was_refused, "one wrong follower got a client refused");
+}
