@@ -184,6 +184,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "unanswered_effects": repeated, "rejected_effects": state.unanswered_effects() - repeated,
         "after_the_save": missing.filter(|_| later_owners.is_empty()), "later_owners": later_owners,
         "short_of": state.saved.short_of.map(|end| end.index),
+        "stopped_by": state.stopped_by.as_ref().map(|it| json!({ "entry": it.position, "how": it.why })),
+        "diverged_effects": state.diverged_effects,
     });
     out.print(json, &text);
     Ok(exit::verdict(durable))
