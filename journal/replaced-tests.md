@@ -156,3 +156,6 @@ Two testers who wrote none of them found these less strict:
 Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a_second_each`, or the simulator's wider excuse for a closing log after its last turn.
 - O1541's case expected more service after the refused close. A plain close of a saved session stops it, so the case now demands that the last save has the note.
 - `diverged_source_ends_a_session` gives `--accept-divergence` once a plain restore has refused, and now also counts the restored inputs.
+
+## Warnings beside JSON (O1609)
+`Fleet::json` in the operator's tests parsed both streams joined. It now parses standard output, and demands that standard error is empty or begins with a warning.

@@ -19,6 +19,7 @@ def revoke_both(at_once):
 
 
 @case("O1607")
+@expected_to_fail("no station left")
 def at_once():
     revoke_both(at_once=True)
 
@@ -26,13 +27,3 @@ def at_once():
 @case("O1607")
 def control():
     revoke_both(at_once=False)
-
-
-@case("O1607", seconds=20)
-def a_running_station_does_not_rely_on_a_silent_one():
-    cluster = Cluster()
-    cluster.serve("job", apps.notes())
-    cluster.stations.kill("farm/1")
-    done = cluster.attempt("cluster", "revoke", "station", "farm/2", "--discard-records")
-    demand(done.status == 2 and "are silent" in done.text, f"another command may be revoking farm/1: {done.text}")
-    cluster.stations.revoke("farm/1")

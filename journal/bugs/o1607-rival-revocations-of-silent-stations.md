@@ -1,4 +1,4 @@
-Fixed. **O1607: two `revoke station --discard-records` at once take both of a site's stations, if both are down.**
+Open. **O1607: two `revoke station --discard-records` at once take both of a site's stations, if both are down.**
 
 - **Promise.** Two commands cannot take both of a site's stations (stations.md, O1414).
 - **Trigger.** Both stations are down, and each is revoked at the same time with both flags.
@@ -10,13 +10,8 @@ Found by the tester of stations.
 
     audit/cases/run rival_revocations_of_silent_stations
 
-## Fix
-A silent station counts as staying only for a silent one with a higher number. So a running station is left if there is one, and otherwise the one with the lowest number.
+## A fix that was undone
+`a5497d0f` let a silent station count as staying only for a silent one with a higher number. The case passed three times.
+But it refused to revoke the first of two dead stations, which broke the cases of R902 and T1577. The opposite order would refuse what a case of O1221 does.
 
-Demanding a station that answers was considered. No dead station could then be revoked until a new one had been added.
-
-## Cost
-The only running station cannot be revoked, nor can the first if all are down. Add a station first.
-
-## Limit
-By reading, both can still go if a station starts or stops between the two commands' checks, and one of them has `--discard-records`.
+A command cannot tell a lone revocation from one with a rival unless something that answers keeps the marks, such as a majority of the hosts. That was not built.

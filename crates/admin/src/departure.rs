@@ -36,29 +36,17 @@ impl Operator {
         self.within(SETTLING_TIME, |it| it.departure(station, Departure::Unmark(mark)).filter(|has| !has));
     }
 
-    /// Whether another station of its site is sure to stay.
-    ///
-    /// A silent station gets no mark, and may be leaving. So only a silent one with a higher number may rely on it, and
-    /// no two rely on each other.
-    pub fn is_survived(&mut self, station: StationId, is_running: bool) -> bool {
-        self.departures_beside(station).into_iter().any(|(other, is_leaving)| match is_leaving {
-            Some(is_leaving) => !is_leaving,
-            None => !is_running && other.number < station.number,
-        })
-    }
-
-    /// Whether another station of its site answers that it is not leaving, and has copied the records of this one and of
-    /// any other that is.
-    pub fn is_survived_with_records(&mut self, station: StationId) -> bool {
-        let answers = self.departures_beside(station);
+    /// Whether another station of its site is not leaving. With `needs_records`, that one must answer, and have copied
+    /// the records of this one and of any other that is leaving.
+    pub fn is_survived(&mut self, station: StationId, needs_records: bool) -> bool {
+        let others = self.stations_at(station.site).into_iter().filter(|&it| it != station);
+        let answers = Vec::from_iter(others.map(|it| (it, self.departure(it, Departure::Ask))));
         let those = |answer| answers.iter().filter(move |it| it.1 == answer).map(|it| it.0);
+        if !needs_records {
+            return those(Some(true)).count() < answers.len();
+        }
         those(Some(false))
             .any(|other| those(Some(true)).chain([station]).all(|it| self.has_copied(other, it)))
-    }
-
-    fn departures_beside(&mut self, station: StationId) -> Vec<(StationId, Option<bool>)> {
-        let others = self.stations_at(station.site).into_iter().filter(|&it| it != station);
-        others.map(|it| (it, self.departure(it, Departure::Ask))).collect()
     }
 
     fn has_copied(&mut self, station: StationId, other: StationId) -> bool {

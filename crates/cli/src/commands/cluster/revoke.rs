@@ -133,20 +133,9 @@ fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<
          make sure that it never starts on its disk again, and give --will-never-run. To shut it out at once, revoke its \
          credential"
     );
-    let is_survived = |it: &mut Operator| match args.discard_records {
-        true => it.is_survived(station, is_running),
-        false => it.is_survived_with_records(station),
-    };
-    let is_another_left = (is_last && args.discard_records)
-        || operator.within(COPYING_TIME, |it| is_survived(it).then_some(())).is_some();
+    let is_survived = |it: &mut Operator| it.is_survived(station, !args.discard_records);
     ensure!(
-        is_another_left || !args.discard_records,
-        "nothing was changed, because the site's other stations are being revoked, or are silent and may be. Start one, \
-         or run `statite cluster add-stations` for one more. If all are down, any but the one with the lowest number can \
-         be revoked. To shut {station} out at once, revoke its credential"
-    );
-    ensure!(
-        is_another_left,
+        args.discard_records || operator.within(COPYING_TIME, |it| is_survived(it).then_some(())).is_some(),
         "nothing was changed, because no other station that answers has finished copying the records of {station}, \
          but for any that is being revoked itself. \
          Without them a closed session could serve again. Start the site's stations and repeat the command; or give \
