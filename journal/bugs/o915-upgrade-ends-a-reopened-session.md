@@ -23,9 +23,16 @@ Found by the tester of the operator's tools.
 The case starts from directories that `bf8c219` wrote (`audit/cases/harness/reopened_session.py`), and is expected to fail.
 
 ## Why it is still open
-No fix has been built. Changing `has_lost_close` is not enough: a host with a tombstone answers the client, and a new station believes that host,
+Changing `has_lost_close` is not enough: a host with a tombstone answers the client, and a new station believes that host,
 before either has heard of the reopened crew. Both would have to doubt a converted tombstone until the other hosts have answered.
 
 ## Is the changed test as strict?
 A model that had not written it compared it with the earlier one. It is: the recording has the same faults, the client resumes where it was, and the demand and the waits are unchanged.
 Its mark accepted any failure to carry on, and now accepts only a client that is told `closed`.
+
+## An attempt
+On the branch `commands-attempts`, a host keeps a converted tombstone from clients and stations for 5 s after it starts. Meanwhile a former voter can show the reopened crew, and the close is then dropped.
+The case and its control passed in their one run. So did a form in which the hosts with tombstones start 8 s early.
+
+It was left out. It erases a record of a close, and has not been run against the other cases of closes or the simulator.
+By reading, it cannot tell bf8c219's tombstones from later ones that lack a site, and a client or station that asks after those 5 s, before any voter has answered, still hears `closed`.
