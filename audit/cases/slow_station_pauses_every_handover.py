@@ -34,12 +34,12 @@ def move_beside(sync_ms):
     demand(len(long) < 2, f"the session paused again at {len(long)} of {MOVES} handovers: {long}")
 
 
-@case("T1608", seconds=30, cores=1)
+@case("T1608", seconds=30, cores=4)
 def with_syncs_of_250_ms():
     move_beside(sync_ms=250)
 
 
-@case("T1608", seconds=30, cores=1)
+@case("T1608", seconds=30, cores=4)
 def control():
     """Its sync never ends."""
     move_beside(sync_ms=100_000)

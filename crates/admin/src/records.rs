@@ -201,9 +201,12 @@ impl Operator {
             && silent.into_iter().any(|it| !records.covers(session.status().site, it))
     }
 
-    /// A plain close then deletes nothing that a save could lack.
-    pub fn assume_a_save(&mut self, site: SiteName, session: SessionId) {
-        self.record(site, session, Facts { is_saved: true, ..Facts::default() });
+    /// A plain close then deletes nothing that a save could lack. Unless every station has recorded that, as at a site that has
+    /// none yet, the session's hosts are told. Returns whether it is stored.
+    pub fn assume_a_save(&mut self, session: &SessionSurvey) -> bool {
+        let facts = Facts { is_saved: true, ..Facts::default() };
+        let records = self.record(session.status().site, session.id(), facts);
+        (records.has_any_answer() && records.silent().is_empty()) || self.remember_save(session, self.timeout)
     }
 
     pub fn highest_mark(&mut self, session: SessionId) -> Option<Rank> {

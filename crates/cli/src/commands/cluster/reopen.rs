@@ -19,8 +19,6 @@ const CREW: usize = 3;
 #[derive(Default)]
 pub struct Reopening {
     seeded: BTreeSet<SessionId>,
-    /// Those of them that a silent host may have given a save of. Their sites may have no station yet.
-    may_be_saved: BTreeSet<(SiteName, SessionId)>,
     left: Vec<SessionSurvey>,
     silent: Vec<ProcessId>,
     /// Sites where no session asks for the word, but one may yet.
@@ -29,8 +27,7 @@ pub struct Reopening {
 
 /// It does not wait for the sessions of a site without stations. Call it again once those are listed.
 pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -> Result<()> {
-    let Reopening { seeded, may_be_saved, left, silent, unsettled } = so_far;
-    may_be_saved.iter().for_each(|&(site, session)| operator.assume_a_save(site, session));
+    let Reopening { seeded, left, silent, unsettled } = so_far;
     *left = operator.survey().into_diagnostic()?.sessions();
     // A request is lost if its source fails, so it is repeated for as long as the session waits for it.
     let outcome = operator.within(wait, |operator| {
@@ -49,9 +46,8 @@ pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -
                 Err(_) => continue,
                 Ok(()) => {}
             }
-            if operator.may_hide_a_save(&survey, session) {
-                may_be_saved.insert((session.status().site, session.id()));
-                operator.assume_a_save(session.status().site, session.id());
+            if operator.may_hide_a_save(&survey, session) && !operator.assume_a_save(session) {
+                continue;
             }
             let call = Call::Node(Request::SeedMark(session.id()));
             if session

@@ -168,7 +168,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             take_over(operator, &survey, &session, &args)?;
         }
         if awaits_confirmation(&session) && operator.may_hide_a_save(&survey, &session) {
-            operator.assume_a_save(session.status().site, session.id());
+            ensure!(
+                operator.assume_a_save(&session),
+                "no host has stored that a silent one may have given a save of {name}; try again"
+            );
         }
         session = ask_until_changed(operator, session, &resume, &args)?;
     }
