@@ -283,10 +283,13 @@ impl SessionSurvey {
             && (!is_stopped(self.state()) || sources.any(|(_, held)| !is_stopped(held.state.as_ref())))
     }
 
-    /// Whether it has a source, and every source [waits for an operator's word](State::Unmarked).
-    pub fn is_unmarked(&self) -> bool {
+    /// Whether it has a source, and the stations make every source wait for an operator.
+    pub fn is_held_by_stations(&self) -> bool {
         let mut sources = self.holders.iter().filter(|(_, held)| leads(held));
-        self.source().is_some() && sources.all(|(_, held)| matches!(held.state, Some(State::Unmarked { .. })))
+        self.source().is_some()
+            && sources.all(|(_, held)| {
+                matches!(held.state, Some(State::Unmarked { .. } | State::BehindStations(_)))
+            })
     }
 
     /// The holders of entries that a recovery has left out of the session's log, and where their own logs end.

@@ -310,8 +310,8 @@ pub fn ensure_no_other_copy_runs(
     origin: SessionId,
 ) -> Result<()> {
     for other in survey.sessions().iter().filter(|it| it.origin() == origin && !except.contains(&it.id())) {
-        // That state hides a suspension.
-        let has_given_it_up = other.is_unmarked()
+        // That wait hides a suspension.
+        let has_given_it_up = other.is_held_by_stations()
             && operator
                 .callers(survey, origin)
                 .owner_known_to(other.id())
