@@ -103,6 +103,13 @@ impl Confirmation {
         self.service_until.is_some()
     }
 
+    /// Whether this source is amid the waits that a successor would have to begin again. A wait for a station or an
+    /// operator may never end, so it counts only for as long as the service's would have.
+    pub fn is_listening(&self, now: Time) -> bool {
+        let until = self.service_until.or(self.objections_until.map(|it| it + SERVICE_WITHIN));
+        !self.is_afar && until.is_some_and(|until| (self.crew_waits_until..until).contains(&now))
+    }
+
     /// Nothing is concluded until the next review has taken this into account.
     pub fn set_rivals(&mut self, rivals: Rivals) {
         (self.rivals, self.is_concluded) = (rivals, false);

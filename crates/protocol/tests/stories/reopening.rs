@@ -43,9 +43,8 @@ fn one_slow_voter_does_not_delay_a_reopening() {
     }
 }
 
-/// Known issue R1523: each source begins the wait for the service again.
+/// R1523. Each source would begin the wait for the service again.
 #[test]
-#[should_panic(expected = "it has not reopened 5 s after the power cut")]
 fn moves_do_not_keep_a_recovery_from_being_confirmed() {
     let mut stage = Stage::serving();
     (stage.sink_away, stage.client_away) = (true, true);

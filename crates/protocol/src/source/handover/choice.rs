@@ -24,6 +24,13 @@ const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
 /// try. While a service is down, each session that owes it an effect moves this often.
 const LONGEST_UNANSWERED: Duration = Duration::from_secs(30);
 
+/// Whether the planned fence can wait no longer.
+fn is_overdue(ctx: &Context, placement: &Placement) -> bool {
+    let is_late = placement.next(ctx.now).is_some_and(|next| next.latest.is_zero());
+    placement.window(ctx.host.id, ctx.now) < URGENT_WINDOW
+        || (is_late && placement.early_cause(ctx).is_none())
+}
+
 impl Handover {
     pub(in crate::source) fn consider(
         &mut self,
@@ -52,8 +59,11 @@ impl Handover {
                 && consensus.can_fence_with(successor)
         };
         let candidates: Vec<_> = tracker.iter().filter(can_lead).collect();
-        let possible =
-            self.planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now), is_prepared);
+        let confirmation = pipeline.and_then(|it| it.life_cycle.confirmation.as_ref());
+        let stays = confirmation.is_some_and(|it| it.is_listening(now)) && !is_overdue(ctx, placement);
+        let possible = self
+            .planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now), is_prepared)
+            .filter(|_| !stays);
         let possible_since = possible.map(|_| possible_since.unwrap_or(now));
         let (planned, about_to_stop_since) = (possible.flatten(), about_to_stop_since.unwrap_or(now));
         self.phase = if planned.is_some()
@@ -108,9 +118,8 @@ impl Handover {
         }
         let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
         let connected = member.local_clients().keys().all(|client| report.hears(client));
-        let overdue = window < URGENT_WINDOW || (early_cause.is_none() && next.latest.is_zero());
         let go = (in_step && connected && is_prepared)
-            || overdue
+            || is_overdue(ctx, placement)
             || now.since(waiting_since) > LONGEST_IN_STEP_WAIT;
         let why = if window.is_zero() { MoveCause::Unfit } else { early_cause.unwrap_or(MoveCause::Planned) };
         Some(go.then_some((successor, why)))
