@@ -65,6 +65,21 @@ void collect_within(JSContext *js, size_t bytes) {
 /* The threshold that QuickJS sets after its own collections. */
 void collect_as_usual(JSContext *js) { collect_within(js, js->rt->malloc_state.malloc_size / 2); }
 
+/* Whether the threshold has been set since the last call, as every collection sets it. This takes a byte off, so that
+ * it shows even if it is set to the same again. */
+bool has_new_threshold(JSContext *js) {
+    static size_t marked;
+    if (JS_GetGCThreshold(js->rt) == marked) return false;
+    JS_SetGCThreshold(js->rt, marked = JS_GetGCThreshold(js->rt) - 1);
+    return true;
+}
+
+/* Lets garbage take a third of the room below `limit` before the next collection, unless that would come later anyway. */
+void put_off_collection(JSContext *js, uint64_t limit) {
+    uint64_t heap = js->rt->malloc_state.malloc_size, threshold = (2 * heap + limit) / 3;
+    if (threshold > JS_GetGCThreshold(js->rt)) JS_SetGCThreshold(js->rt, threshold);
+}
+
 /* Whether the newest object is a buffer that has yet to get its bytes. QuickJS may collect as it makes any object, and
  * has changed nothing else since, so it can collect now too. That is not so at every allocation. */
 bool is_making_buffer(JSContext *js) {

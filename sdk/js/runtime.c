@@ -35,6 +35,8 @@ enum { PAGE_BYTES = 64 << 10 };
 /* In jobs.c. */
 bool collect(JSContext *js);
 void collect_as_usual(JSContext *js);
+bool has_new_threshold(JSContext *js);
+void put_off_collection(JSContext *js, uint64_t limit);
 void collect_within(JSContext *js, size_t bytes);
 bool is_making_buffer(JSContext *js);
 void reject_next_job(JSContext *js, JSValue error);
@@ -90,10 +92,13 @@ static uint64_t memory_limit;
 static uint64_t large_bytes;
 /* This turn has run out of time once, and a collection takes most of that. So it makes none unless memory is short. */
 static bool lacks_time;
+/* It has run out of time once, and so many more collections fit in half of that. Later ones are made further apart. */
+static bool counts_collections;
+static uint64_t collections_left;
 
 static void end_second_try(void) {
-    if (lacks_time) collect_as_usual(js);
-    lacks_time = false;
+    if (lacks_time || (counts_collections && !collections_left)) collect_as_usual(js);
+    lacks_time = counts_collections = false;
 }
 
 static bool can_grow_by(uint64_t bytes) {
@@ -117,6 +122,16 @@ static void collect_in_time(size_t uncounted) {
     if (can_grow_by(ample)) return;
     while (room > 2 * LEAST_GARBAGE_BYTES && !has_room(room)) room /= 2;
     if (room < ample) collect_within(js, uncounted + room / 2);
+}
+
+static void review_threshold(size_t uncounted) {
+    if (counts_collections && has_new_threshold(js)) {
+        if (collections_left) collections_left--;
+        if (!collections_left) put_off_collection(js, memory_limit);
+    }
+    collect_in_time(uncounted);
+    /* Neither of those changes is a collection. */
+    if (counts_collections) has_new_threshold(js);
 }
 
 /* An exception that nothing caught fails the turn. */
@@ -425,7 +440,7 @@ static void *granted(void *bytes, size_t size) {
     large_bytes += size_if_large(bytes);
     static size_t since_last_try;
     size_t taken = malloc_usable_size(bytes);
-    if (js && (since_last_try += taken) >= LEAST_GARBAGE_BYTES) since_last_try = 0, collect_in_time(taken);
+    if (js && (since_last_try += taken) >= LEAST_GARBAGE_BYTES) since_last_try = 0, review_threshold(taken);
     return bytes;
 }
 
@@ -551,10 +566,14 @@ int32_t statite_retry(int32_t failures) {
 void statite_collect(void) {
     uint64_t turn_time = UINT64_MAX, began = statite_clock();
     statite_payload(&turn_time, sizeof turn_time);
-    lacks_time = collect(js) && statite_clock() - began > turn_time / 2;
+    bool is_typical = collect(js);
+    collections_left = turn_time / 2 / (statite_clock() - began + 1);
+    lacks_time = is_typical && !collections_left;
+    counts_collections = is_typical && !lacks_time && turn_time != UINT64_MAX;
     if (!lacks_time) collect_as_usual(js);
     large_bytes = 0;
     collect_in_time(0);
+    if (counts_collections) has_new_threshold(js);
 }
 
 void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
