@@ -141,7 +141,12 @@ fn a_kept_event_that_never_fits_suspends_the_session_again_although_collections_
 #[test]
 fn a_new_source_collects_again_only_if_another_event_has_run_since() {
     for (between, expected) in [(vec![], &[1][..]), (vec![input(2)], &[-1, -2, 1])] {
-        let mut pair = Pair::with(&collector_in_steps());
+        let mut pair = Pair::with(&format!(
+            r#"(func (export "statite_collect") (call $say (i64.const -1)) (call $continues))
+            (func (export "statite_retry") (param i32) (result i32)
+                (if (global.get $is_full) (then {SWEEP} (return (i32.const 1))))
+                (call $say (i64.const -2)) (i32.const 0))"#
+        ));
         let payload = 1_i64.to_le_bytes().to_vec().into();
         let failed = Event::Input { client: statite_protocol::ClientId(99), payload };
         pair.fail_once(failed.clone());
@@ -150,6 +155,24 @@ fn a_new_source_collects_again_only_if_another_event_has_run_since() {
         assert_eq!(pair.said(between, |_| {})[0], -2);
         assert_eq!(pair.said(vec![failed], |_| {}), expected);
     }
+}
+
+/// O1670.
+#[test]
+fn an_input_that_is_overtaken_gets_one_more_collection() {
+    let mut pair = Pair::with(&format!(
+        r#"(func (export "statite_collect") (call $say (i64.const -1))
+            (call $hold (i32.const 1)) (drop (call $timer_set (i64.const 2) (i64.const 0))))
+        (func (export "statite_timer") (param i64)
+            (if (global.get $is_full)
+                (then {SWEEP} (drop (call $timer_set (i64.const 2) (i64.const 0))))
+                (else (call $hold (i32.const 0)))))"#
+    ));
+    let other = Event::Input { client: statite_protocol::ClientId(1), payload: vec![2; 8].into() };
+    pair.fail_once(input(1));
+    pair.run(vec![input(1)], Vec::new());
+    pair.said(vec![other], |_| {});
+    assert_eq!(pair.said(vec![input(1)], |_| {}), [-1, 1]);
 }
 
 /// H1260.

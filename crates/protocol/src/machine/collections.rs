@@ -11,6 +11,8 @@ use crate::{App, Event, Failure};
 pub(super) struct Collections {
     /// Events that have had their collection on this copy, and have yet to run.
     made_for: Vec<Subject>,
+    /// Events that have lost a collection to another's turn.
+    overtaken: Vec<Subject>,
     /// Events whose last attempt ran out of time, unless that was before this copy's base.
     lacked_time: Vec<Subject>,
 }
@@ -20,12 +22,23 @@ impl Collections {
         self.made_for.contains(&Subject::of(event))
     }
 
+    pub fn is_made_for_an_input(&self) -> bool {
+        self.made_for.iter().any(|it| matches!(it, Subject::NextInput(_)))
+    }
+
     pub fn note_made_for(&mut self, event: &Event) {
         self.made_for.push(Subject::of(event));
     }
 
     pub fn on_run(&mut self, event: &Event) {
         self.made_for.retain(|&it| it != Subject::of(event));
+        self.overtaken.retain(|&it| it != Subject::of(event));
+    }
+
+    /// An input can be held back as its collection ends. It gets one more, and no third, or it might never be run.
+    fn on_other_turn(&mut self) {
+        let first: Vec<_> = self.made_for.extract_if(.., |it| !self.overtaken.contains(it)).collect();
+        self.overtaken.extend(first);
     }
 
     /// Another source's turns may have filled the memory again.
@@ -64,6 +77,8 @@ impl<A: App> Machine<A> {
             self.base_metadata.is_collected = true;
         } else if self.was_attempted(event) || matches!(event, Event::Upgrade { .. }) {
             self.base_metadata.is_collected = false;
+        } else if !self.base_metadata.is_collected {
+            self.collections.on_other_turn();
         }
     }
 

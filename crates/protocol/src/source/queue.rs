@@ -15,6 +15,8 @@ pub(super) struct Queue {
     /// Clients that have been served, the most recent last. A round robin by client number would restart after each
     /// turn of a client that is never held, and starve often-held clients with high numbers.
     served: Vec<ClientId>,
+    /// It goes first once, even before clients that have never been served.
+    next: Option<ClientId>,
     /// Clients whose inputs must wait, and do not count as work meanwhile.
     held: Vec<ClientId>,
 }
@@ -69,9 +71,10 @@ impl Queue {
         }
     }
 
-    /// Puts the client ahead of all that have been served.
+    /// Puts the client ahead of all others.
     pub fn serve_next(&mut self, client: ClientId) {
         self.served.sort_by_key(|&it| it != client);
+        self.next = Some(client);
     }
 
     pub fn pop_front(&mut self) -> Option<Event> {
@@ -80,8 +83,9 @@ impl Queue {
                 .inputs
                 .iter_mut()
                 .filter(|(client, payloads)| !payloads.is_empty() && !self.held.contains(client));
-            let (&client, payloads) =
-                waiting.min_by_key(|(client, _)| self.served.iter().position(|it| it == *client))?;
+            let place = |client| (self.next != Some(client), self.served.iter().position(|&it| it == client));
+            let (&client, payloads) = waiting.min_by_key(|(client, _)| place(**client))?;
+            self.next.take_if(|it| *it == client);
             if self.served.last() != Some(&client) {
                 self.served.retain(|&it| it != client);
                 self.served.push(client);
@@ -111,6 +115,18 @@ mod tests {
             .for_each(|it| queue.push_back(it));
         let order: Vec<_> = std::iter::from_fn(|| queue.pop_front()).collect();
         assert_eq!(order, [joined, input(1), input(2), input(1), input(1)]);
+    }
+
+    /// O1670.
+    #[test]
+    fn the_client_to_serve_next_goes_before_one_that_was_never_served_and_only_once() {
+        let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
+        let mut queue = Queue::default();
+        [1, 1, 2].into_iter().for_each(|client| queue.push_back(input(client)));
+        let unrun = queue.pop_front().unwrap();
+        queue.serve_next(ClientId(1));
+        queue.push_front(unrun);
+        assert_eq!(std::iter::from_fn(|| queue.pop_front()).collect::<Vec<_>>(), [1, 2, 1].map(input));
     }
 
     /// Simulator seed 73014481. Clients with a paced backlog are held between their turns, and others are not.
