@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use statite_protocol::wire::{MemberMessage, PeerBody};
+use statite_protocol::wire::{MemberMessage, PeerBody, State};
 use statite_protocol::{App, ClientId, Event, HostId, Notice, Position};
 
 use crate::stage::{Fate, Stage, Tally};
@@ -223,6 +223,8 @@ fn expect_host_1_to_stop_the_session(stage: &mut Stage, client: usize, follows: 
     );
     assert_eq!(stage.processes[client].acknowledged, acknowledged, "the wrong copy serves");
     assert!(stage.processes[client].refusal().is_some());
+    let state = stage.state();
+    assert!(matches!(&state, Some(State::Diverged(hosts)) if hosts.contains(&HostId(1))), "{state:?}");
 }
 
 #[test]
@@ -298,9 +300,7 @@ fn one_wrong_copy_in_a_seeded_crew_is_mended_by_its_own_base_or_by_the_others() 
     }
 }
 
-/// Known issue R1322: outputs wait only half a second for the objector's replay from its base.
 #[test]
-#[should_panic(expected = "the wrong copy served during the second replay")]
 fn nothing_is_served_while_the_right_member_replays_a_long_log() {
     let (mut stage, client) = seeded_by_a_wrong_source(vec![0, 1, 3]);
     await_divergence(&mut stage, client, &[1]);

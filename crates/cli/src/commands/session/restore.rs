@@ -16,9 +16,9 @@ use statite_protocol::{End, MemberId, Position, Progress, SessionId, Trusting};
 
 use super::close::unrecorded_close;
 use super::create::{NameCheck, namesakes, site_in_force};
-use super::doubtful_bases;
-use super::save::{UNCONFIRMED, left_out};
+use super::save::{CHOOSE_A_STATE, UNCONFIRMED, left_out};
 use super::shortfall::Shortfall;
+use super::{disagreement, doubtful_bases};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
@@ -57,13 +57,14 @@ pub struct Args {
     // journal/bugs/o7-restore-drops-answers.md.
     /// Restore an unconfirmed save that ends with effects which may never have been committed. If the original made others
     /// under their keys, these are not applied, and the app is given the answers to those. Also restore a save whose
-    /// unanswered effects may have been rejected since, where that cannot be found out. They are called again
+    /// unanswered effects may have been rejected since, where that cannot be found out. They are called again.
+    /// Also restore one whose replay made unanswered effects after it had diverged. The service may apply those twice
     #[arg(long)]
     accept_doubtful_effects: bool,
     // It restores a session whose source had damaged memory. There is no gain to measure. It is off because the damage
     // may instead be in the save's base. Use it if every host has diverged. See journal/bugs/r1595-diverged-source-ends-a-session.md.
-    /// Restore a save whose replay differs from what its source recorded, with the state that replay gives. Clients and the
-    /// service may have been sent other outputs and effects than that state has made
+    /// Restore a save whose replay differs from what its source recorded, or that was made while the session's copies
+    /// disagreed, with the state that replay gives. Clients and the service may have been sent other outputs and effects than that state has made
     #[arg(long)]
     accept_divergence: bool,
     #[command(flatten)]
@@ -78,7 +79,7 @@ pub struct Args {
 
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
-    let mut state = replay(&args, out)?;
+    let mut state = replay(&args)?;
     doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
     let mut survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
@@ -104,7 +105,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         attempts.contains(&id) || vouched_for(survey).iter().any(|it| it.id == id)
     });
     let stopped = [&[original.id()], name_check.as_deref().unwrap_or_default()].concat();
-    ensure_no_other_copy_runs(&survey, &stopped, lineage[0])?;
+    ensure_no_other_copy_runs(operator, &survey, &stopped, lineage[0])?;
     let silent_namesakes = vouched_for(&survey);
     let search = Search {
         survey: &survey,
@@ -114,6 +115,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         accepts_doubtful_effects: args.accept_doubtful_effects,
     };
     operator.check_owner(&search).map_err(|error| explain_refusal(error, FLAG))?;
+    ensure!(
+        state.diverged_effects == 0 || args.accept_doubtful_effects,
+        "nothing was restored. {} Restore a save whose replay agrees with the log; or compare with the service's \
+         records, and give --accept-doubtful-effects",
+        other_keys(&state)
+    );
     ensure!(
         state.doubtful_effects == 0 || args.accept_doubtful_effects,
         "this save is unconfirmed, and ends with {} that may never have been committed. If the original made others \
@@ -141,7 +148,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let has_committed = operator.within(args.wait, has_committed).is_some();
     // Once the copy has started, this command may die before its report, and a repeat would be refused.
     for warning in Shortfall::find(operator, &survey, &search.lineage, &state, id).warnings() {
-        out.warn(&warning);
+        eprintln!("Warning: {warning}");
     }
     ensure_name_is_still_free(operator, &search, &args.name, id, &abandoned)?;
     let durable = has_committed && take_over(operator, &search, id)?;
@@ -182,19 +189,32 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     Ok(exit::verdict(durable))
 }
 
-fn replay(args: &Args, out: &OperatorArgs) -> Result<SavedState> {
+fn replay(args: &Args) -> Result<SavedState> {
     let trusted = if args.accept_divergence { Trusting::Replay } else { Trusting::Source };
+    let states = disagreement::explain(&args.from);
     let state =
         Archive::at(&args.from).final_state_trusting(args.engine, trusted).map_err(|error| match error {
             ArchiveError::Diverged(_) => {
                 miette!("{error}. If the source was the one at fault, give --accept-divergence")
             }
+            ArchiveError::Disputed if let Some(states) = &states => {
+                miette!("{error}.\n{states}\n{CHOOSE_A_STATE}")
+            }
             _ => Report::from_err(error),
         })?;
+    states.iter().for_each(|it| eprintln!("Warning: {it}"));
     if let Some(divergence) = &state.stopped_by {
-        out.warn(&format!("The replay {divergence}. That entry and all later ones are left out."));
+        eprintln!("Warning: The replay {divergence}. That entry and all later ones are left out.");
     }
     Ok(state)
+}
+
+fn other_keys(state: &SavedState) -> String {
+    format!(
+        "The replay made {} after it had diverged. Each may have other bytes than the original's, and so another key, \
+         and the service may then apply both.",
+        count(state.diverged_effects, "unanswered effect")
+    )
 }
 
 /// Until an earlier attempt that was cut short has settled, nobody can tell that it runs nothing.
@@ -303,9 +323,24 @@ pub fn explain_doubt(error: CallError) -> Report {
 
 /// Restores can leave several sessions with one `origin`, and only one of them may run. Hosts enforce that, but can be
 /// misled by old disks or by an operator's wrong assertion, so it is checked here too.
-pub fn ensure_no_other_copy_runs(survey: &Survey, except: &[SessionId], origin: SessionId) -> Result<()> {
+pub fn ensure_no_other_copy_runs(
+    operator: &mut Operator,
+    survey: &Survey,
+    except: &[SessionId],
+    origin: SessionId,
+) -> Result<()> {
     for other in survey.sessions().iter().filter(|it| it.origin() == origin && !except.contains(&it.id())) {
-        ensure!(!other.may_run(), "another session with this state, {}", still_runs(other));
+        // That state hides a suspension.
+        let has_given_it_up = other.is_unmarked()
+            && operator
+                .callers(survey, origin)
+                .owner_known_to(other.id())
+                .is_some_and(|it| it.session != other.id());
+        ensure!(
+            !other.may_run() || has_given_it_up,
+            "another session with this state, {}",
+            still_runs(other)
+        );
     }
     Ok(())
 }
@@ -329,7 +364,9 @@ fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
     }
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
-    if repeated > 0 {
+    if repeated > 0 && state.diverged_effects > 0 {
+        lines.push(format!("It sends {} again. {}", count(repeated, "unanswered effect"), other_keys(state)));
+    } else if repeated > 0 {
         lines.push(format!(
             "It sends {} again, under the original's keys.",
             count(repeated, "unanswered effect")

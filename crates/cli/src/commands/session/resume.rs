@@ -158,7 +158,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     if needs.is_none() {
         if session.state() != Some(&State::Serving) && !session.status().is_closing {
-            ensure_no_other_copy_runs(&survey, &[session.id()], session.origin())?;
+            ensure_no_other_copy_runs(operator, &survey, &[session.id()], session.origin())?;
             // First, since the state may be taken over although this command fails, and then a repeat finds none.
             let owners = later_owners(operator, &survey, &session).into_iter().map(|it| it.to_string());
             for line in owners.chain(since_the_save(operator, &survey, &session)) {
@@ -372,7 +372,8 @@ fn ask_until_changed(
         session = operator.follow(&session)?;
         (session.source().is_some() && session.state().is_some() && !is_same_halt(&session)).then_some(())
     });
-    match refusal.filter(|_| changed.is_none()) {
+    // A session that waits for memory resumes by itself, and then runs the event that was to be dropped.
+    match refusal.filter(|_| changed.is_none() || args.drop_event) {
         Some(refusal) => Err(refusal).into_diagnostic(),
         None => Ok(session),
     }
