@@ -22,7 +22,8 @@ def send_from(count):
       (if (global.get $is_full) (then (drop (memory.grow (i32.const 1000))) unreachable))
       (global.set $is_full (i32.const 1))))"""
     cluster = Cluster()
-    session, first = cluster.serve("job", apps.from_text(text, "clock = true\ntimers = true", "memory_mib = 1\nsuspend_after_failures = 16"))
+    app = apps.from_text(text, "clock = true\ntimers = true", "memory_mib = 1\nsuspend_after_failures = 16")
+    session, first = cluster.serve("job", app)
     clients = [first] + [cluster.client(session, number) for number in range(1, count)]
     wait_for(lambda: all(client.served for client in clients), "the clients")
     for sent in range(5, 26, 5):

@@ -9,7 +9,7 @@ use crate::wire::{self, Tombstone};
 use crate::{Ancestor, BaseMetadata, Crew, Entry, Ledger, Note, Recording};
 
 /// The version, and the fingerprint of the types as the newest formats on disk have them.
-const KNOWN: (u8, &str) = (5, "d79b555e88dcde9a");
+const KNOWN: (u8, &str) = (5, "7b9392ab25f38cca");
 
 /// Notes how far the type reads into each of many fixed strings of bytes. That depends on every field and variant
 /// within it, and on no name. Most bytes are 0 or 1, which any tag or length accepts.
