@@ -144,7 +144,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
                 true => "is dropped, unless this command fails",
                 false => {
                     "is tried again, unless the app fails the inputs that waited for it instead. If it suspends the \
-                          session again, upgrade the app or give --drop-event"
+                          session again, upgrade the app or give --drop-event. But one that was waiting for the hosts' memory \
+                          is dropped if it still finds none, unless the app exports statite_retry"
                 }
             };
             out.say(&format!("{name} failed on {event}. A timer, an answer or a joining {fate}"));
