@@ -8,3 +8,9 @@ Open. **O1542: once every station has been emptied, a crew that set without hand
 Found by the second reader of the replaced tests, in giving O150's case emptied stations.
 
     audit/cases/run O1542
+
+## An attempt
+On the branch `commands-attempts`, every host that passed in the last orbit and is out of reach counts as silent. The case passed.
+
+It was left out, because `create` then refuses any name after a plain restart of both stations, with their disks whole (`a_restart_of_the_stations_refuses_no_name`, on that branch).
+By reading, that lasts for up to 100 minutes. A station cannot tell its own disk from an old one.
