@@ -1,4 +1,6 @@
-"""changing-a-cluster.md says to revoke a removed site's stations when they are switched off. Such a site needs none to be left."""
+"""changing-a-cluster.md says to revoke a removed site's stations when they are switched off. Such a site needs none to be
+left.
+"""
 
 import re
 

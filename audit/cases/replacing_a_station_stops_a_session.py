@@ -1,5 +1,6 @@
-"""Both stations restart while a crew is out of reach, and copy each other. One is then revoked while it runs, with no
-flag, so its records have been copied. No record was ever lost, and the crew has not restarted, so it must serve when it returns."""
+"""Both stations restart while a crew is out of reach, and copy each other. One is then revoked while it runs, with no flag,
+so its records have been copied. No record was ever lost, and the crew has not restarted, so it must serve when it returns.
+"""
 
 from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
 
