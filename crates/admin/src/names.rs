@@ -289,7 +289,7 @@ impl Operator {
         let holders = sky.possible_holders(&site, if crew.is_empty() { &near } else { crew }, now, now);
         let mut holders = BTreeSet::from_iter(holders);
         if let Some(id) = sky.site_named(&site).filter(|_| crew.is_empty()) {
-            holders.extend(sky.hosts_before_a_gap(id, now));
+            holders.extend(sky.departed_hosts(id, now));
         }
         let mut unheard = BTreeMap::<_, Vec<_>>::new();
         for process in holders.into_iter().flat_map(|host| host.processes(file.book.cells())) {

@@ -149,16 +149,11 @@ impl Sky {
         hosts
     }
 
-    /// The hosts that are out of reach, and that a session of the site may have had no way to leave. Those are all that
-    /// passed in about the last orbit, up to the last time that one went out of reach with none over the site.
-    pub fn hosts_before_a_gap(&self, site: SiteId, now: SkyTime) -> Vec<HostId> {
+    /// The hosts that passed over the site in about the last orbit, and are out of reach. Any of them may have failed to
+    /// hand a session over.
+    pub fn departed_hosts(&self, site: SiteId, now: SkyTime) -> Vec<HostId> {
         let passes = self.windows(site, now.saturating_sub(self.timing.real(LOOK_BACK_S)), now);
-        let reach = |host, rise| self.geometry.reach(host, self.timing.orbit_time(rise + JUST_AFTER));
-        let reaches = passes.iter().filter_map(|pass| reach(pass.host, pass.rise));
-        let ends = reaches.filter(|it| it.end.is_finite()).map(|it| self.timing.sky_time(it.end));
-        let gap = ends.filter(|&end| end <= now && self.in_range(site, end + JUST_AFTER).is_empty()).max();
-        let before = passes.iter().filter(|pass| Some(pass.rise) < gap).map(|pass| pass.host);
-        before.filter(|&host| !self.reachable(host, now)).collect()
+        passes.iter().map(|pass| pass.host).filter(|&host| !self.reachable(host, now)).collect()
     }
 
     /// The hosts that could have taken the session from `crew` itself, from `from` on. A session that was served any
