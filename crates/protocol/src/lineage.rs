@@ -152,7 +152,17 @@ impl Crew {
     /// confirmed recovery that it does not list began from an older one. Only a close that has the totals was committed.
     /// No operator can accept this loss.
     pub(crate) fn has_lost_close(&self, Evidence { crew: other, ended, .. }: &Evidence) -> bool {
-        ended.as_ref().is_some_and(|it| it.progress.is_some()) && !other.has_recovery(self.confirmed)
+        ended.as_ref().is_some_and(|it| it.progress.is_some() && !self.has_given_up_close(it))
+            && !other.has_recovery(self.confirmed)
+    }
+
+    /// Whether an operator reopened the session under a release that allowed it. Those recorded no site in a tombstone.
+    pub(crate) fn has_given_up_close(&self, it: &Tombstone) -> bool {
+        it.ending.is_some()
+            && it.site.is_none()
+            && it.owner.is_none()
+            && self.loss_accepted < Term::FIRST_GENERATION
+            && !it.crew.has_recovery(self.loss_accepted)
     }
 
     /// Whether the tombstone proves that this crew is closed, once these hosts have shown one. A close by force may have

@@ -13,6 +13,7 @@ impl Node {
         client: ClientId,
         message: ClientMessage,
     ) {
+        let is_doubted = self.tombstones.get(&session).is_some_and(|it| self.doubts(now, it));
         let ctx = &mut self.host.at(now, session);
         if let Some(replica) = self.replicas.get_mut(&session) {
             replica.wake = now;
@@ -24,7 +25,7 @@ impl Node {
             lost.station_facts.refresh(ctx, lost.metadata.spec.site);
         }
         let applies = |it: &&Tombstone| it.ending.is_some();
-        let closed = self.tombstones.get(&session).filter(applies);
+        let closed = self.tombstones.get(&session).filter(applies).filter(|_| !is_doubted);
         let ending_by = |it: &Tombstone| {
             let unlisted = it.undelivered.unlisted_inputs(it.progress.as_ref().map_or(0, |it| it.inputs));
             it.undelivered.ending(client, hello.acknowledged, hello.outputs, unlisted)

@@ -45,6 +45,9 @@ impl Polls {
 
 impl Node {
     pub(super) fn on_poll(&mut self, now: Time, station: StationId, poll: Poll) {
+        if self.tombstones.values().any(|it| self.doubts(now, it)) {
+            return;
+        }
         let mut listed =
             poll.list_from.map_or_else(Vec::new, |first| self.sessions_from(first, station.site));
         let next = listed.get(LISTED_AT_ONCE).copied();

@@ -13,6 +13,8 @@ use crate::{HostId, MemberId, SessionId, Time, Write};
 
 const SESSIONS_AT_ONCE: usize = 64;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+/// Long enough for two sweeps and their answers.
+const DOUBTING_TIME: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// A host names each of its closed sessions to the other voters in turn. The pause between such sweeps doubles.
@@ -68,7 +70,18 @@ impl Node {
     pub(super) fn on_have_tombstone(&mut self, now: Time, from: HostId, session: SessionId) {
         if self.lacks_tombstone(session) {
             self.host.at(now, session).send(from, PeerBody::AskTombstone);
+        } else if let Some(own) =
+            self.evidence(session).filter(|it| it.ended.is_none() && it.crew.loss_accepted.0 > 0)
+        {
+            self.host
+                .at(now, session)
+                .send(from, PeerBody::Tombstone(Tombstone::released_by(own.crew).into()));
         }
+    }
+
+    /// The other voters have yet to say whether an earlier release reopened the session.
+    pub(super) fn doubts(&self, now: Time, tombstone: &Tombstone) -> bool {
+        tombstone.ending.is_some() && tombstone.site.is_none() && now.since(self.started_at) < DOUBTING_TIME
     }
 
     pub(super) fn on_tombstone_asked(&mut self, now: Time, from: HostId, session: SessionId) {
@@ -78,6 +91,10 @@ impl Node {
     }
 
     pub(super) fn on_tombstone(&mut self, now: Time, from: HostId, session: SessionId, tombstone: Tombstone) {
+        let is_given_up = |own| tombstone.crew.is_well_formed() && tombstone.crew.has_given_up_close(own);
+        if tombstone.ending.is_none() && self.tombstones.get(&session).is_some_and(is_given_up) {
+            return self.store_tombstone(now, session, tombstone);
+        }
         let knows_later =
             self.tombstones.get(&session).is_some_and(|own| own.crew.since > tombstone.crew.since);
         let is_sound = tombstone.ending.is_some() && tombstone.crew.is_well_formed();
