@@ -112,7 +112,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
 | [The simulator's excuses](simulator-excuses.md) | Each is bounded, listed in the promises and counted. With the seeds and mutants that were run afterwards |
 | [Simulating stations](simulating-stations.md) | The simulator runs the real station, and draws its faults with the hosts' |
-| [Clients' records](clients-records.md) | An independent check of 142 power cuts and 502 restarts on bad disks |
+| [Clients' records](clients-records.md) | Two independent checks, under power cuts and restarts on bad disks |
 | [Admitted weaknesses](admitted-weaknesses.md) | What became of those that had no bug's file |
 | [Racing commands](racing-commands.md) | A seed races, pauses and kills the real commands, under faults of hosts and stations |
 | [Replaced tests](replaced-tests.md) | An independent check that each is as strict as the one before |

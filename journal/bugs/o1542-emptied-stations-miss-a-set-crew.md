@@ -10,7 +10,7 @@ Found by the second reader of the replaced tests, in giving O150's case emptied 
     audit/cases/run O1542
 
 ## An attempt
-On the branch `commands-attempts`, every host that passed in the last orbit and is out of reach counts as silent. The case passed.
+In `a321bc4b`, which is kept in history, every host that passed in the last orbit and is out of reach counts as silent. The case passed.
 
-It was left out, because `create` then refuses any name after a plain restart of both stations, with their disks whole (`a_restart_of_the_stations_refuses_no_name`, on that branch).
+It was left out, because `create` then refuses any name after a plain restart of both stations, with their disks whole (`a_restart_of_the_stations_refuses_no_name`, in that commit).
 By reading, that lasts for up to 100 minutes. A station cannot tell its own disk from an old one.

@@ -31,7 +31,7 @@ A model that had not written it compared it with the earlier one. It is: the rec
 Its mark accepted any failure to carry on, and now accepts only a client that is told `closed`.
 
 ## An attempt
-On the branch `commands-attempts`, a host keeps a converted tombstone from clients and stations for 5 s after it starts. Meanwhile a former voter can show the reopened crew, and the close is then dropped.
+In `a321bc4b`, which is kept in history, a host keeps a converted tombstone from clients and stations for 5 s after it starts. Meanwhile a former voter can show the reopened crew, and the close is then dropped.
 The case and its control passed in their one run. So did a form in which the hosts with tombstones start 8 s early.
 
 It was left out. It erases a record of a close, and has not been run against the other cases of closes or the simulator.
