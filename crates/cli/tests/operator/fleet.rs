@@ -231,7 +231,8 @@ impl Fleet {
         let output = self.command(&format!("{line} --json")).output().unwrap();
         let [json, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
         assert_eq!(output.status.code(), Some(0), "statite {line}: {json}{errors}");
-        assert!(errors.is_empty() || errors.starts_with("Warning: "), "statite {line}: {errors}");
+        let is_expected = |it: &str| line.contains("session restore") && it.starts_with("Warning: ");
+        assert!(errors.lines().all(is_expected), "statite {line}: {errors}");
         serde_json::from_str(&json).unwrap()
     }
 }

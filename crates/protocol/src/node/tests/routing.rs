@@ -112,9 +112,11 @@ fn a_restarted_host_is_released_only_by_a_member_of_that_crew_that_has_just_answ
 /// A host that is in the asker's crew and was released before that knows nothing of the asker's log.
 #[test]
 fn a_tombstone_is_shown_only_if_it_names_a_newer_crew_or_an_ending() {
-    let shows = |ending, about| {
+    let shows = |ending: Option<_>, about| {
         let mut alone = Alone::restarted(at(1, 9), &[]);
-        alone.answer_probes_as(member(1), &crew(at(2, 30), &[1, 2, 3]));
+        if ending.is_none() {
+            alone.answer_probes_as(member(1), &crew(at(2, 30), &[1, 2, 3]));
+        }
         alone.hear(1, release(member(0), ending));
         matches!(holding(&mut alone, about), Holding::Retired(_))
     };
