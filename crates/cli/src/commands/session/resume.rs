@@ -157,6 +157,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         let request = Request::Resume { session: session.id(), resume: resume.clone() };
         operator.call(source, &Call::Node(request)).into_diagnostic()?;
     }
+    let mut has_dropped = false;
     if needs.is_none() {
         if session.state() != Some(&State::Serving) && !session.status().is_closing {
             ensure_no_other_copy_runs(operator, &survey, &[session.id()], session.origin())?;
@@ -174,7 +175,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
                 "no host has stored that a silent one may have given a save of {name}; try again"
             );
         }
-        session = ask_until_changed(operator, session, &resume, &args)?;
+        (session, has_dropped) = ask_until_changed(operator, session, &resume, &args)?;
     }
 
     // Only the confirmation of a recovery bars them by itself, and that may have come before this command's request.
@@ -206,6 +207,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             format!("Nothing was changed. To accept this, run `statite session resume {name} {flags}`")
         }
         None if is_running => format!("{name} is {}", session.state_name()),
+        None if has_dropped => {
+            format!("That event is dropped, but {name} has stopped again: {}", describe(&session))
+        }
         None => format!("{name} is not serving: {}", describe(&session)),
     };
     let json = json!({
@@ -213,7 +217,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "waits_for": waits_for(&session), "risks": risks, "needs": needs,
     });
     out.print(json, &text);
-    Ok(exit::verdict(is_running))
+    // A repeat would drop the next event.
+    Ok(exit::verdict(is_running || has_dropped))
 }
 
 /// The loss may have been shown on another machine. A new source has forgotten that, so [`ShownLoss`] is kept too.
@@ -349,13 +354,13 @@ fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<Strin
 }
 
 /// Repeats the request, because it is lost if the source fails. It stops once the session's state changes: the operator
-/// accepted only the halt that was shown, and must not lift a later one.
+/// accepted only the halt that was shown, and must not lift a later one. Also returns whether it has dropped an event.
 fn ask_until_changed(
     operator: &mut Operator,
     mut session: SessionSurvey,
     resume: &Resume,
     args: &Args,
-) -> Result<SessionSurvey> {
+) -> Result<(SessionSurvey, bool)> {
     let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
     let is_same_halt = |now: &SessionSurvey| match was_unconfirmed {
         true => awaits_confirmation(now),
@@ -379,6 +384,6 @@ fn ask_until_changed(
     // A session that waits for memory resumes by itself, and then runs the event that was to be dropped.
     match refusal.filter(|_| changed.is_none() || args.drop_event) {
         Some(refusal) => Err(refusal).into_diagnostic(),
-        None => Ok(session),
+        None => Ok((session, args.drop_event && agreed_in.is_some() && changed.is_some())),
     }
 }
