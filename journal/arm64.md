@@ -23,6 +23,8 @@ It passed the first time, in 25 s. The session, with 8 MiB of state and 200 inpu
 1, 2, 3, 5 and 0, of which 3 and 5 were ARM64. All 5,461 outputs, every effect and the final state digest equalled
 those of a run on x86-64 that never moved, and no projection on either side diverged.
 
+It passed again with ARM64 hosts of `d0d6cd67`, with 5,703 outputs from five hosts in turn.
+
 ## What it does not show
 
 This is the only result in the repository that used a second instruction set, and it used qemu-user, not

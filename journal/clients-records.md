@@ -24,4 +24,7 @@ No input was lost, no output was wrong and no effect was applied twice. These ru
 Ten runs were flagged. Three waited for an operator as documented, and four had mistakes in the scripts. Three stalled on overloaded cores, which is the likely cause and is not proved.
 Recoveries needed `--disks-are-current` 40 times, after a station had lost its record.
 
+The lead repeated its widest mix on a release build of `21fd6bc5`: 15 runs, 183,647 acknowledged inputs, 5,652 effects and 265 faults, with 34 power cuts. The checker found no promise of safety broken.
+One client was neither served nor refused for 2.9 s, on a shared machine. That has not been traced.
+
 [The list of promises](../audit/promise-list.md#the-independent-list) has its verdicts.

@@ -45,3 +45,14 @@ So that did not bring the pause back under its limit, and a busy machine was the
 
 The 0.2 s is the wait before a source goes on with one station. No promise of safety was broken, and the second was not tested. The lab failed all six runs, since later faults never fell due.
 Each bug's file says what else its fix costs in availability.
+
+## The whole scenarios
+One run of each at `21fd6bc5`, on the same kind of machine. Every input was served, and promise 7 was kept. The lab's verdicts on promises 1 to 6 were not saved.
+
+| Scenario | Inputs | Faults | Slowest resume, s | Pause p95, ms | Refusals | The machine's wait for cores, s |
+|---|---|---|---|---|---|---|
+| `faults.toml` | 53,479,821 | 46 | 1.81 | 300 | 86 | 649 |
+| `station-faults.toml` | 19,199,935 | 20 | 0.91 | 993 | 14 | 91 |
+| `crossing-faults.toml` | 38,399,821 | 18 | 0.30 | 13 | 0 | 261 |
+
+All three failed the limit on the pause, and the first two also promise 11: [T1733](bugs/t1733-whole-fault-scenarios-refuse-clients.md).

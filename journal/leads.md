@@ -46,13 +46,11 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 - `dense_on_two_cores` leaves promise 4 unchecked on a busy machine, and why has not been traced.
 - Three cases each have a radio with a thin way up. Their timing differs, so they were not merged.
 - The model's `RevocationMakesCurrent` flaw no longer has a test that fails with it.
-- `status` says only `loading` or unreachable for a session that an objection has stopped; only logs and the `diverged` metric say why.
 - Damaged memory that no turn reads spreads by seeding until no right copy is left. A logged hash of the whole state after each seeding would find it.
 - A stored base from a donor whose disk hangs still takes the 60 s stall limit (by reading; H1590's kind).
 - A stream whose first item is large takes its time on the link for the path's delay (by reading).
 - Simulator seed 2058 fails (move to a standby that clients cannot hear) if the first directive is sent 45 ms sooner.
 - By reading: a closing log that has run its last turn is confirmed with no operator after both stations were emptied. If it has lost a rejection, that effect could be called again after later ones.
-- A release names no probe, so a host whose disk was put back would obey one from before its restart. Only the simulator's network can deliver that.
 - `harsh_seeds_keep_every_promise_of_safety` ignores failures of progress.
 - The lab's checker of promise 11 takes any two faults within 5 s for a cause, however harmless they are.
 - journal/simulator-excuses.md lists seeds that were not traced, and rules whose mutants still survive.
@@ -69,8 +67,22 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 - With a dead, revoked host, `create` took 8 s and `close --force` 6 s.
 
 Testers of the fixes in `e2901d06` saw these, and had no time to repeat them:
-- A session that an objection has stopped is saved from a disputed host, with no word of the divergence. One such save came from the wrongly seeded voter, and was restored, presumably with the wrong state.
 - With the source's disk hung, `save` and `upgrade` take 30 s.
-- With six clients and a collection of three slow steps, 6 of 150 inputs failed. Another client's input may overtake a second try.
 - `restore` does not say that the new session starts suspended.
-- After stations have lost their records, `resume` says that a running session "was recovered from disks". It once also said that the hosts had not recorded the owner.
+- After stations have lost their records, `resume` says that a running session "was recovered from disks".
+
+## Since `4e55f980`
+By reading, unless it says otherwise:
+- A save misses an objection that no answering host has heard. Hosts' own saves of left-out entries are not marked as disputed.
+- Clients of a session that an objection has stopped hear only `unreachable`.
+- A crew whose hosts are all revoked may be said to have no data, although its disks are whole.
+- Seen once: after a station has lost its record, an interrupted restore keeps its name until it is closed by force. docs/sessions.md says to repeat it.
+- Seen twice, on shared cores: a client was neither served nor refused for 2.4 and 2.9 s.
+- Seen: with a dead host, `add-stations --disks-are-current` seems to take about 30 s.
+- Revoking a site's first station may be refused while the site has no host in range.
+- An input that is overtaken after two collections can still fail. So can one behind answers of nearly 64 KiB, which fill its batch.
+- Inputs that are offered during a collection's steps count as a backlog.
+- Urgent moves still restart a recovery's wait for a silent service (R1523).
+- A refused `--drop-event` advises upgrading a WASI command, which cannot be upgraded.
+- The simulator's operator cannot finish a forced close that has left no source.
+- The testers of the fixes of R1322, R1523, R1525, O1712 and O1720 had little time, and ran few of their forms. No tester has tried those of O1711, T1714, O1761 and O1762.

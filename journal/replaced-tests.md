@@ -144,7 +144,7 @@ The same second reader read these at `b40fcbd1`, but for `a_log_holds_the_marks_
 - The model's `a_revocation_makes_no_station_current_...` no longer shows that its rule is needed, since a record in doubt now stops the same histories. It demands that the properties hold, with an empty disk as before and with an old one.
 - `a_log_holds_the_marks_only_once_...` let a station that no record lists lack its record, which is R1365. It now allows that only on a first disk.
 - `refused_create_ends_a_running_session`, and `forget_a_silent_crew` in `stations_keep_endings`, restart every station with a record lost. They now demand that the session asks for an operator's word, and give it. Their other demands are the same.
-- `a_tombstone_is_shown_only_if_...` and `a_released_host_that_alone_knows_of_a_save_...` released a restarted host without answering its probes, which is R1690. They now answer first, and their assertions are the same.
+- `a_tombstone_is_shown_only_if_...` and `a_released_host_that_alone_knows_of_a_save_...` released a restarted host without answering its probes, which is R1690. They now answer first, and their assertions are the same. A second reader found that the first no longer showed that a close needs no such answer, and that was put back.
 
 ## A reading of the changes up to `98c718bc`
 Two testers who wrote none of them found these less strict:
@@ -159,4 +159,4 @@ Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a
 - `diverged_source_ends_a_session` gives `--accept-divergence` once a plain restore has refused, and now also counts the restored inputs.
 
 ## Warnings beside JSON (O1609)
-`Fleet::json` in the operator's tests parsed both streams joined. It now parses standard output, and demands that standard error is empty or begins with a warning.
+`Fleet::json` in the operator's tests parsed both streams joined. It now parses standard output, and demands that standard error is empty. Only `session restore` may print warnings there; a second reader found that allowing them for every command was looser.

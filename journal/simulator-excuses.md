@@ -79,6 +79,19 @@ None of the 34,300 broke a promise of safety. Six were late, and all six fail wi
 | 1690000887, 1691017790 | Neither a new input served nor a refusal within 2 s | Not traced |
 | Harsh 1691023422 | A client was told nothing for 2 s | Not traced |
 
+## The last sweep
+At `21fd6bc5`, 20 of the 100,000 seeds from 1709000000 failed. Every fifth block of 2,500 was harsh. None lost an input, diverged or had two emitters.
+
+| What failed | Seeds |
+|---|---|
+| A false reason for a refusal (R1731, R1732) | 1709007173, 1709079320 |
+| A refusal after one fault | 1709002225, 1709008704, 1709015864, 1709025859, 1709034814, 1709040314, 1709058850, 1709063244, 1709078990, 1709093418 |
+| Neither service nor a refusal within 2 s | harsh 1709010787, harsh 1709011428, 1709054366, 1709081979 |
+| Late reopening | 1709019576, 1709019892, 1709089629 |
+| A crew that is not whole 20 s after the faults | harsh 1709099788 |
+
+The 18 after the first row have not been traced, and count under [T5](bugs/t5-failing-seeds.md). Of all 20, 17 also fail before the fixes of R1322, R1525 and R1690.
+
 ## The mutants
 In 25 files on stations, confirmation, owners, effects, divergence and lines, each condition was forced to be true and to be false, and each assignment or method call that is a statement was left out.
 An environment variable chose the mutant, so one build served for all. Each got the protocol's unit tests and stories in which it changes a value, cheapest first, for up to 6 s.

@@ -9,3 +9,5 @@ Open. **T1751: if both stations restart while a crew is out of reach, revoking o
 Found by the tester of the fixes to stations and commands.
 
     audit/cases/run replacing_a_station_stops_a_session
+
+[T1715](t1715-station-that-is-up-cannot-serve-alone.md#an-attempt) has an attempt at both.

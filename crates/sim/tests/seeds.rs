@@ -78,6 +78,25 @@ fn harsh_seeds_keep_every_promise_of_safety() {
     assert!(sweep.tally.get("inputs that followed another without a poll") > 0);
 }
 
+fn expect_no_failure(seed: u64) {
+    let sweep = sweep(seed..seed + 1, 1, |_| {});
+    assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
+}
+
+/// Known issue R1731.
+#[test]
+#[should_panic(expected = "falsely told that the session is suspended")]
+fn a_forced_close_that_only_a_distant_host_has_gives_no_false_reason() {
+    expect_no_failure(1_709_007_173);
+}
+
+/// Known issue R1732.
+#[test]
+#[should_panic(expected = "falsely told that the session is waiting")]
+fn a_session_with_a_source_is_not_said_to_be_recovering() {
+    expect_no_failure(1_709_079_320);
+}
+
 /// Each of these once refused a session that could have been served, or left its crew unsound. A seed
 /// drifts as the protocol changes, so what guards each fix is the story that journal/simulation.md names.
 #[test]
