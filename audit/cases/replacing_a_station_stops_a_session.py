@@ -2,7 +2,7 @@
 so its records have been copied. No record was ever lost, and the crew has not restarted, so it must serve when it returns.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 def replace_after_restarting(*names):
@@ -23,7 +23,6 @@ def replace_after_restarting(*names):
 
 
 @case("T1751", seconds=50)
-@expected_to_fail("it is not served, and waits for an operator")
 def both():
     replace_after_restarting("farm/1", "farm/2")
 

@@ -1,7 +1,7 @@
 """Both stations restart while a crew is out of reach. They copy each other, and `status` calls both `up`, which says that each
 could serve the site alone. One then fails, and the crew returns. No disk is harmed, so the session must be served."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 def lose_a_station_after_restarting(*names):
@@ -21,7 +21,6 @@ def lose_a_station_after_restarting(*names):
 
 
 @case("T1715", seconds=35)
-@expected_to_fail("it is not served beside")
 def both():
     lose_a_station_after_restarting("farm/1", "farm/2")
 

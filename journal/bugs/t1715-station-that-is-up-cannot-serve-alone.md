@@ -1,4 +1,4 @@
-Open. **T1715: if both stations restart while a crew is out of reach, and one then fails, the other cannot serve that session, although it was `up`.**
+Fixed. **T1715: if both stations restart while a crew is out of reach, and one then fails, the other cannot serve that session, although it was `up`.**
 
 - **Promise.** stations.md: `up` means that a station could serve the site alone. One that has heard from the other since it started serves running sessions.
 - **Trigger.** Both stations restart on sound disks while the crew is frozen, and copy each other. One stops, and the crew returns.
@@ -10,5 +10,8 @@ Found by the tester of the operator's tools.
 
     audit/cases/run station_that_is_up_cannot_serve_alone
 
-## Why it is open
-It is the cost of [O1613's fix](o1613-old-stations-end-each-others-doubt.md). Stations could safely end each other's doubt only if they told sources and each other by which configuration they had judged, which changes their messages. That was not tried.
+## Fix
+A station reports whose whole records it has copied since it started. A source counts those as read and kept when it ends a doubt, and still judges by the hosts' configuration. Recoveries are unchanged.
+
+## Cost
+Reports and copied pages have grown. Earlier builds of protocol 5 cannot read them.

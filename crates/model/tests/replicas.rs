@@ -71,6 +71,22 @@ fn stations_that_may_all_have_forgotten_a_close_are_not_refilled() {
     needs_rule(Bounds { empty_disks: 1, old_disks: 1, ..close() }, Flaw::RefillInDoubt);
 }
 
+/// T1715 and T1751.
+#[test]
+fn a_copy_of_a_whole_record_stands_in_for_its_facts() {
+    needs_rule(Bounds { empty_disks: 1, old_disks: 1, power_cuts: 1, ..close() }, Flaw::AnyCopyStandsIn);
+    for bounds in [rollback(), close()] {
+        holds(Bounds { power_cuts: 2, empty_disks: 1, revocations: 1, ..bounds });
+    }
+}
+
+/// O1613.
+#[test]
+fn only_a_source_finds_that_no_record_is_lost() {
+    let bounds = Bounds { additions: 1, old_disks: 2, empty_disks: 1, silences: 0, ..close() };
+    needs_rule(bounds, Flaw::StationsEndDoubt);
+}
+
 #[test]
 fn a_revocation_makes_no_station_current_with_what_it_copied_before() {
     holds(Bounds { revocations: 1, additions: 1, old_disks: 1, ..close() });

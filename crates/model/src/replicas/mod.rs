@@ -14,6 +14,8 @@ pub use self::world::World;
 
 pub const NO_SILENT_ROLLBACK: &str =
     "nothing that was shown or closed is undone, but as the fault model allows";
+pub const ONE_STATION_SERVES: &str =
+    "once sound stations have copied each other, one can serve a running crew";
 pub const POWER_CUT_NEEDS_NOBODY: &str = "a power cut that harms no disk needs no operator";
 
 /// How often each thing may happen.
@@ -46,6 +48,10 @@ pub enum Flaw {
     UnlistedStationAgrees,
     /// A running crew refills stations that have all restarted, although one has lost its record.
     RefillInDoubt,
+    /// Stations find by their own configuration that no record is lost.
+    StationsEndDoubt,
+    /// A copy stands in for a record that was not whole.
+    AnyCopyStandsIn,
     RefillNamesNoStart,
     NoteBeforeCatchingUp,
     /// Any one station's records make another current.
@@ -110,6 +116,13 @@ pub struct ReplicasModel {
     pub flaw: Option<Flaw>,
 }
 
+impl ReplicasModel {
+    fn is_unharmed(&self, world: &World) -> bool {
+        let Bounds { turns, silences, power_cuts, late_refills, .. } = world.left;
+        world.left == Bounds { turns, silences, power_cuts, late_refills, ..self.bounds }
+    }
+}
+
 impl Model for ReplicasModel {
     type State = World;
     type Action = Step;
@@ -159,10 +172,12 @@ impl Model for ReplicasModel {
         vec![
             Property::<Self>::always(NO_SILENT_ROLLBACK, |_, world| world.undone == 0 || world.is_excluded()),
             Property::<Self>::always(POWER_CUT_NEEDS_NOBODY, |model, world| {
-                let Bounds { turns, silences, power_cuts, late_refills, .. } = world.left;
-                let is_unharmed =
-                    world.left == Bounds { turns, silences, power_cuts, late_refills, ..model.bounds };
-                !is_unharmed || world.reopens_after_a_power_cut(model.flaw)
+                !model.is_unharmed(world) || world.reopens_after_a_power_cut(model.flaw)
+            }),
+            Property::<Self>::always(ONE_STATION_SERVES, |model, world| {
+                let losses = [Step::FallSilent(1), Step::Empty(1), Step::Revoke(1)];
+                !model.is_unharmed(world)
+                    || losses.iter().all(|&it| world.serves_after_restarts_and(model.flaw, it))
             }),
             Property::<Self>::sometimes("a turn is shown", |_, world| world.shown != 0),
         ]

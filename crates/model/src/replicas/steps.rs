@@ -1,7 +1,7 @@
 //! What each step does. The comments name the code in `crates/protocol` that has the same rule.
 
 use super::world::*;
-use super::{Flaw, Step};
+use super::{Bounds, Flaw, Step};
 use crate::{require, spend};
 
 impl World {
@@ -102,6 +102,10 @@ impl World {
             if station.disk.configuration.revoked & !(known[number] | station.copied) != 0 {
                 station.copied &= 1 << number;
             }
+            // `Station::has_facts_of`.
+            if !station.is_in_doubt {
+                station.has_facts_of = 0;
+            }
         }
         Some(self)
     }
@@ -116,6 +120,14 @@ impl World {
         steps.try_fold(self, |world, step| world.after(flaw, step)).is_some()
     }
 
+    pub(super) fn serves_after_restarts_and(mut self, flaw: Option<Flaw>, loss: Step) -> bool {
+        self.left = Bounds { power_cuts: 2, silences: 1, empty_disks: 1, revocations: 1, ..self.left };
+        let restarts = members(FOUNDERS).flat_map(|it| [Step::CutPower(it), Step::AnswerAgain(it)]);
+        let copies = members(FOUNDERS).map(|station| Step::Copy { station, from: 1 - station });
+        let mut steps = restarts.chain(copies).chain([loss, Step::Show { crew: 0 }]);
+        steps.try_fold(self, |world, step| world.after(flaw, step)).is_some()
+    }
+
     fn serving(&self, crew: usize) -> Option<Crew> {
         Some(self.crews[crew]).filter(|it| it.phase == Phase::Serving)
     }
@@ -123,6 +135,11 @@ impl World {
     /// A revoked station never runs again.
     fn answers(&self, station: usize) -> bool {
         has(self.configuration.listed(), station) && !self.stations[station].is_silent
+    }
+
+    /// A refill has the facts of every record that its source has read, so one that rests on a close passes that on.
+    fn shows_no_close(&self, station: usize) -> bool {
+        self.answers(station) && !self.stations[station].disk.is_closed
     }
 
     /// They learn each other's configurations.
@@ -158,10 +175,10 @@ impl World {
     ) -> Option<bool> {
         let founders = FOUNDERS & configuration.listed();
         let is_listed = has(FOUNDERS | self.on_disks(founders, |it| it.stations), number) || founders == 0;
-        let listed = members(configuration.listed());
         let knows_facts = flaw == Some(Flaw::RefillInDoubt)
-            || listed.clone().any(|it| self.answers(it) && !self.stations[it].is_in_doubt)
-            || (listed.clone().all(|it| self.answers(it)) && !self.has_lost_a_record(flaw, configuration));
+            || members(configuration.listed())
+                .any(|it| self.shows_no_close(it) && !self.stations[it].is_in_doubt)
+            || self.have_all_facts(flaw, configuration);
         let Station { disk, copied, is_in_doubt, .. } = &mut self.stations[number];
         let lacks_mark = log.generation > disk.generation && disk.mark.turns & !log.turns != 0;
         require(!disk.is_closed && disk.generation <= log.generation && !lacks_mark)?;
@@ -215,7 +232,7 @@ impl World {
         require(self.crews[crew].phase == Phase::Recovering)?;
         let listed = self.crews[crew].configuration.listed();
         require(listed & !self.granted == 0 && members(listed).all(|it| self.answers(it)))?;
-        require(!self.has_lost_a_record(flaw, self.crews[crew].configuration))?;
+        require(!self.has_lost_a_record(flaw, self.crews[crew].configuration, listed, 0))?;
         (self.crews[crew].phase, self.crews[crew].log.generation, self.granted) =
             (Phase::Serving, RECOVERY, 0);
         members(listed).for_each(|it| self.stations[it].is_in_doubt = false);
@@ -224,13 +241,28 @@ impl World {
         Some(())
     }
 
-    /// `SiteRecords::is_any_lost`.
-    fn has_lost_a_record(&self, flaw: Option<Flaw>, configuration: Configuration) -> bool {
+    /// `Stations::have_all_facts`.
+    fn have_all_facts(&self, flaw: Option<Flaw>, configuration: Configuration) -> bool {
+        let asked =
+            members(configuration.listed()).filter(|&it| self.shows_no_close(it)).map(|it| 1 << it).sum();
+        let copied = members(asked).fold(0, |all, it| all | self.stations[it].has_facts_of);
+        configuration.listed() & !(asked | copied) == 0
+            && !self.has_lost_a_record(flaw, configuration, asked, copied)
+    }
+
+    /// `SiteRecords::is_any_lost_but`.
+    fn has_lost_a_record(
+        &self,
+        flaw: Option<Flaw>,
+        configuration: Configuration,
+        asked: u8,
+        copied: u8,
+    ) -> bool {
         let listed = configuration.listed();
         let those = |are: fn(Disk) -> bool| {
-            members(listed).filter(|&it| are(self.stations[it].disk)).map(|it| 1 << it).sum::<u8>()
+            members(asked).filter(|&it| are(self.stations[it].disk)).map(|it| 1 << it).sum::<u8>()
         };
-        let (whole, in_records) = (those(|it| it.stations != 0), self.on_disks(listed, |it| it.stations));
+        let (whole, in_records) = (those(|it| it.stations != 0), self.on_disks(asked, |it| it.stations));
         let needed = in_records | ((FOUNDERS | configuration.added) & !those(|it| it.is_first));
         let ignored = match flaw {
             Some(Flaw::EmptyStationAgrees) => listed,
@@ -238,14 +270,15 @@ impl World {
             Some(Flaw::UnlistedStationAgrees) => !in_records,
             _ => 0,
         };
-        whole == 0 || needed & !whole & !self.on_disks(listed, |it| it.revoked & !it.stations) & !ignored != 0
+        let kept = whole | copied;
+        kept == 0 || needed & !kept & !self.on_disks(asked, |it| it.revoked & !it.stations) & !ignored != 0
     }
 
     /// `Station::on_catch_up` and `StationRecord::merge`.
     fn copy(&mut self, flaw: Option<Flaw>, station: usize, from: usize) -> Option<()> {
         require(station != from && self.answers(station) && self.answers(from))?;
         let other = self.stations[from];
-        let Station { disk, copied, .. } = &mut self.stations[station];
+        let Station { disk, copied, has_facts_of, .. } = &mut self.stations[station];
         require(!other.disk.is_uninitialized || disk.is_uninitialized)?;
         let generation = other.disk.mark.generation;
         let takes_mark =
@@ -259,7 +292,12 @@ impl World {
         disk.is_closed |= other.disk.is_closed;
         disk.configuration = disk.configuration.merged(other.disk.configuration);
         *copied |= if flaw == Some(Flaw::CatchUpFromAnyone) { FOUNDERS | ADDED } else { other.copied };
-        if !other.is_in_doubt {
+        let stands_in = other.disk.stations != 0 || flaw == Some(Flaw::AnyCopyStandsIn);
+        *has_facts_of |= other.has_facts_of | u8::from(stands_in) << from;
+        let (configuration, both) = (disk.configuration, 1 << station | 1 << from);
+        let ends_doubt =
+            flaw == Some(Flaw::StationsEndDoubt) && !self.has_lost_a_record(flaw, configuration, both, 0);
+        if ends_doubt || !other.is_in_doubt {
             self.stations[station].is_in_doubt = false;
         }
         Some(())
@@ -286,7 +324,7 @@ impl World {
     fn restart(&mut self, flaw: Option<Flaw>, station: usize, disk: Disk) -> Option<()> {
         require(has(self.configuration.listed(), station))?;
         (self.stations[station].disk, self.stations[station].copied) = (disk, 1 << station);
-        self.stations[station].is_in_doubt = true;
+        (self.stations[station].is_in_doubt, self.stations[station].has_facts_of) = (true, 0);
         self.late_refill.take_if(|&mut (to, _)| to == station && flaw != Some(Flaw::RefillNamesNoStart));
         if flaw != Some(Flaw::NoSecondPass) {
             self.closed_at.iter_mut().chain([&mut self.granted]).for_each(|it| *it &= !(1 << station));

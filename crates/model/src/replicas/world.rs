@@ -73,8 +73,9 @@ pub struct Station {
     pub backup: Option<Disk>,
     pub unmounted: Option<Disk>,
     pub is_silent: bool,
-    /// As in `StationReport`.
+    /// As in `Doubt`.
     pub is_in_doubt: bool,
+    pub has_facts_of: u8,
     /// The stations that it has copied since it started, and itself.
     pub copied: u8,
     /// The evidence that it had to hold when that took effect, less what the fault model lets it have lost.

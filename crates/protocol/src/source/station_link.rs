@@ -1,9 +1,10 @@
 //! A source's way to one station: directly, and through a host in range if that brings no answer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::wire::{HostRequest, PeerBody, StartId, StationReport, ToStation};
+use crate::wire::{Doubt, HostRequest, PeerBody, StartId, StationReport, ToStation};
 use crate::{Action, HostId, Rank, Seq, StationId, StationRecord, Time};
 
 /// After this long without an answer, the next host in range is tried as a relay.
@@ -16,8 +17,10 @@ pub(super) struct StationLink {
     pub start: StartId,
     pub refuses_refills: bool,
     pub is_on_first_disk: bool,
-    /// See [`StationReport::is_in_doubt`].
+    /// See [`Doubt`].
     pub is_in_doubt: bool,
+    /// See [`Doubt::HasFactsOf`].
+    pub has_facts_of: BTreeSet<u32>,
     /// The start in which an operator has said to carry on with its record all the same.
     pub vouched_in: Option<StartId>,
     /// The last [`HostRequest::Check`] that it has answered.
@@ -56,6 +59,7 @@ impl StationLink {
             refuses_refills: false,
             is_on_first_disk: false,
             is_in_doubt: false,
+            has_facts_of: BTreeSet::new(),
             vouched_in: None,
             check: None,
             highest_mark: None,
@@ -90,12 +94,15 @@ impl StationLink {
     }
 
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
-        let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } = report;
+        let StationReport { record, start, refuses_refills, check, is_on_first_disk, doubt } = report;
+        let is_in_doubt = doubt != Doubt::None;
+        let has_facts_of = if let Doubt::HasFactsOf(stations) = doubt { stations } else { BTreeSet::new() };
         if start != self.start {
             self.needs_refill_since = None;
             self.is_late &= self.record.is_none();
         }
-        (self.is_on_first_disk, self.is_in_doubt) = (is_on_first_disk, is_in_doubt);
+        (self.is_on_first_disk, self.is_in_doubt, self.has_facts_of) =
+            (is_on_first_disk, is_in_doubt, has_facts_of);
         (self.start, self.refuses_refills, self.check) = (start, refuses_refills, check.or(self.check));
         self.answered_at = Some(now);
         self.needs_refill_since =
@@ -112,7 +119,7 @@ impl StationLink {
             refuses_refills,
             check: None,
             is_on_first_disk,
-            is_in_doubt,
+            doubt: Doubt::new(is_in_doubt, self.has_facts_of.clone()),
         })
     }
 

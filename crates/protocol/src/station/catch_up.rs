@@ -82,6 +82,10 @@ impl Site {
         self.own.is_some_and(|own| own != number) && !self.revoked.contains(&number)
     }
 
+    fn is_configured(&self, number: &u32) -> bool {
+        self.listed.contains(number) || self.revoked.contains(number)
+    }
+
     fn is_listed(&self) -> bool {
         self.own.is_some_and(|own| self.listed.contains(&own))
     }
@@ -94,6 +98,11 @@ impl<P: Clone> Station<P> {
         // A new site's stations are initialised only by its first session.
         let is_on_its_disk = self.is_initialized() || self.has_missed_no_founding();
         self.site.copied.contains(&other) && is_synced && is_on_its_disk
+    }
+
+    /// See [`wire::Doubt::HasFactsOf`]. It matters only for a record in doubt.
+    pub(super) fn has_facts_of(&self, session: &SessionId) -> BTreeSet<u32> {
+        self.copied_facts.get(session).filter(|_| self.is_in_doubt(session)).cloned().unwrap_or_default()
     }
 
     /// Any host may be cut off from the other station, so all are tried. The copying goes on through the fastest.
@@ -134,8 +143,15 @@ impl<P: Clone> Station<P> {
             {
                 return;
             }
-            PeerStationMessage::Page { includes, from, records, checked, next, .. } => {
+            PeerStationMessage::Page { includes, from, records, checked, next, has_facts_of, .. } => {
                 self.checked.extend(checked);
+                for ((session, record), stations) in records.iter().zip(has_facts_of) {
+                    // Otherwise a source must read that record itself, to learn of the other stations.
+                    if record.stations.iter().all(|it| self.site.is_configured(it)) {
+                        let stations = stations.into_iter().chain(record.is_whole().then_some(other));
+                        self.copied_facts.entry(*session).or_default().extend(stations);
+                    }
+                }
                 (includes, from, records, next)
             }
         };
@@ -168,7 +184,7 @@ impl<P: Clone> Station<P> {
     fn page(&self, from: SessionId, start: StartId) -> PeerStationMessage {
         let (mut records, mut bytes, mut next) = (Vec::new(), 0, None);
         for (&session, record) in self.records.range(from..) {
-            bytes += wire::encode(&(session, record, session)).len();
+            bytes += wire::encode(&(session, record, session, self.has_facts_of(&session))).len();
             if bytes > PAGE_BYTES && !records.is_empty() {
                 next = Some(session);
                 break;
@@ -182,6 +198,7 @@ impl<P: Clone> Station<P> {
             is_initialized: self.is_initialized(),
             from,
             checked: records.iter().map(|&(session, _)| session).filter(|it| !self.is_in_doubt(it)).collect(),
+            has_facts_of: records.iter().map(|(session, _)| self.has_facts_of(session)).collect(),
             records,
             next,
         }

@@ -18,12 +18,18 @@ pub struct SiteRecords<'a> {
 
 impl SiteRecords<'_> {
     pub fn is_any_lost(&self) -> bool {
+        self.is_any_lost_but(&BTreeSet::new())
+    }
+
+    /// The same, if the records of the `copied` stations count as whole.
+    pub(crate) fn is_any_lost_but(&self, copied: &BTreeSet<u32>) -> bool {
         let is_kept = |number: &u32| {
-            self.records.get(number).is_some_and(|it| it.is_whole())
+            copied.contains(number)
+                || self.records.get(number).is_some_and(|it| it.is_whole())
                 || self.records.values().any(|it| it.makes_up_for(*number))
         };
         let mut listed = self.records.values().flat_map(|it| &it.stations);
-        !(self.records.values().any(|it| it.is_whole())
+        !((!copied.is_empty() || self.records.values().any(|it| it.is_whole()))
             && listed.all(is_kept)
             && self.configured.difference(&self.on_first_disks).all(is_kept))
     }

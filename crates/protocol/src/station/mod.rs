@@ -28,7 +28,7 @@ pub use self::losses::SiteRecords;
 pub use self::record::StationRecord;
 use self::refill::Refill;
 use crate::wire::{
-    FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation,
+    Doubt, FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation,
 };
 use crate::{Rank, SessionId, Ticket, Time};
 
@@ -103,8 +103,10 @@ pub struct Station<P> {
     awaited: BTreeMap<SessionId, Ticket>,
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
-    /// The sessions that are no longer [in doubt](StationReport::is_in_doubt).
+    /// The sessions that are no longer [in doubt](Doubt).
     checked: BTreeSet<SessionId>,
+    /// See [`Doubt::HasFactsOf`].
+    copied_facts: BTreeMap<SessionId, BTreeSet<u32>>,
     /// See [`StationRequest::DiscardLostRecords`].
     discards_lost_records: bool,
     refill: Refill<P>,
@@ -127,6 +129,7 @@ impl<P: Clone> Station<P> {
             awaited: BTreeMap::new(),
             answers: Vec::new(),
             checked: BTreeSet::new(),
+            copied_facts: BTreeMap::new(),
             discards_lost_records: false,
         }
     }
@@ -250,7 +253,7 @@ impl<P: Clone> Station<P> {
             refuses_refills: !self.is_initialized(),
             check,
             is_on_first_disk: self.initialization == Initialization::FirstDisk,
-            is_in_doubt: self.is_in_doubt(&session),
+            doubt: Doubt::new(self.is_in_doubt(&session), self.has_facts_of(&session)),
         });
         let message = FromStation::Record { session, report };
         self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));

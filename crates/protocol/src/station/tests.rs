@@ -220,6 +220,7 @@ fn copy(station: &mut Station<()>, other: u32, start: StartId, includes: &[u32])
         from,
         records: Vec::new(),
         checked: Vec::new(),
+        has_facts_of: Vec::new(),
         next: None,
     };
     send(station, ms(0), HostRequest::FromStation(other, page.into()));

@@ -74,9 +74,12 @@ pub enum PeerStationMessage {
         is_initialized: bool,
         from: SessionId,
         records: Vec<(SessionId, StationRecord)>,
-        /// Those of them that are not [in doubt](StationReport::is_in_doubt).
+        /// Those of them that are not [in doubt](Doubt).
         checked: Vec<SessionId>,
         next: Option<SessionId>,
+        /// For each of the records in turn. See [`Doubt::HasFactsOf`].
+        #[serde(deserialize_with = "super::appended::deserialize")]
+        has_facts_of: Vec<BTreeSet<u32>>,
     },
 }
 
@@ -102,9 +105,30 @@ pub struct StationReport {
     pub check: Option<u64>,
     /// See [`Initialization::FirstDisk`](crate::Initialization::FirstDisk).
     pub is_on_first_disk: bool,
+    pub doubt: Doubt,
+}
+
+/// Whether a record may lack facts. The first two are encoded like `false` and `true`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Doubt {
+    #[default]
+    None,
     /// Nothing since the station started has shown that the record has every forced close and owner. Its disk may be old,
     /// and the only other record lost. Its notes count for nothing until it is refilled.
-    pub is_in_doubt: bool,
+    Full,
+    /// The same, but it has since copied these stations' whole records, from them or from one that had. Later forced closes
+    /// and owners are written here too, so it can stand in for their facts. It cannot for their marks.
+    HasFactsOf(BTreeSet<u32>),
+}
+
+impl Doubt {
+    pub fn new(is_in_doubt: bool, has_facts_of: BTreeSet<u32>) -> Self {
+        match is_in_doubt {
+            false => Self::None,
+            true if has_facts_of.is_empty() => Self::Full,
+            true => Self::HasFactsOf(has_facts_of),
+        }
+    }
 }
 
 /// What a station asks and tells each host in its reach, once a second.
@@ -158,7 +182,7 @@ pub enum StationRequest {
     Read(Wanted),
     /// Unless the session has a mark, refuses the notes of its founders from now on. Answered with its record.
     RefuseFirstNote(SessionId),
-    /// An operator gives up what only lost records had. So no record is [in doubt](StationReport::is_in_doubt) until the
+    /// An operator gives up what only lost records had. So no record is [in doubt](Doubt) until the
     /// station restarts.
     DiscardLostRecords,
 }

@@ -8,13 +8,24 @@ use crate::{Facts, SiteRecords, StationRecord};
 
 impl Stations {
     pub(super) fn has_lost_a_record(&self) -> bool {
-        let links = || self.links.iter().map(|(&number, link)| (number, link));
-        let site = SiteRecords {
+        self.records_of(|_| true).is_any_lost()
+    }
+
+    /// Whether these stations have, between them, the facts of every station that the source knows of.
+    fn have_all_facts(&self, is_asked: impl Fn(&StationLink) -> bool) -> bool {
+        let asked = self.links.values().filter(|it| is_asked(it));
+        let copied: BTreeSet<_> = asked.flat_map(|it| &it.has_facts_of).copied().collect();
+        !self.records_of(&is_asked).is_any_lost_but(&copied)
+            && self.links.iter().all(|(number, it)| is_asked(it) || copied.contains(number))
+    }
+
+    fn records_of(&self, is_asked: impl Fn(&StationLink) -> bool) -> SiteRecords<'_> {
+        let links = || self.links.iter().filter(|(_, it)| is_asked(it)).map(|(&number, it)| (number, it));
+        SiteRecords {
             configured: self.links.keys().chain(&self.revoked).copied().collect(),
             records: links().filter_map(|(number, it)| Some((number, it.record.as_ref()?))).collect(),
             on_first_disks: links().filter(|(_, it)| it.is_on_first_disk).map(|(number, _)| number).collect(),
-        };
-        site.is_any_lost()
+        }
     }
 
     /// Whether only an operator can tell that the session has not been closed by force or taken over.
@@ -22,7 +33,7 @@ impl Stations {
         self.committed.is_some()
             && !self.links.is_empty()
             && self.links.values().all(|it| it.is_in_doubt && !it.refuses_refills)
-            && self.has_lost_a_record()
+            && !self.have_all_facts(|_| true)
     }
 
     /// Takes that operator's word, which lasts until the stations restart.
@@ -79,13 +90,12 @@ impl Stations {
     }
 
     /// Forced closes, owners and saves are written at every station, so any record that has been read since has them,
-    /// unless it is in doubt. If all are, they have them together, unless one has been lost.
+    /// unless it is in doubt. If all are, they have them together, unless one was lost before it was copied.
     fn knows_facts_lost_by(&self, link: &StationLink) -> bool {
         let is_fresh = |other: &StationLink| other.answered_at >= link.needs_refill_since;
         let has_them = |it: &StationLink| !it.is_in_doubt || it.vouched_in == Some(it.start);
         link.needs_refill_since.is_some()
-            && (self.links.values().any(|it| is_fresh(it) && has_them(it))
-                || (self.links.values().all(is_fresh) && !self.has_lost_a_record()))
+            && (self.links.values().any(|it| is_fresh(it) && has_them(it)) || self.have_all_facts(is_fresh))
     }
 
     fn is_whole(&self, number: u32) -> bool {

@@ -31,7 +31,11 @@ fn emptied_after_the_other_answered() -> Site {
 fn hear_at(site: &mut Site, now: u64, number: u32, record: StationRecord) {
     let (ctx, report) = (
         &site.host.at(ms(now), spec().id()),
-        StationReport { is_in_doubt: !record.is_whole(), record, ..<_>::default() },
+        StationReport {
+            doubt: crate::wire::Doubt::new(!record.is_whole(), [].into()),
+            record,
+            ..<_>::default()
+        },
     );
     site.stations.on_answer(ctx, id(number), report, None, &Facts::default());
 }
