@@ -15,3 +15,9 @@ A station reports whose whole records it has copied since it started. A source c
 
 ## Cost
 Reports and copied pages have grown. Earlier builds of protocol 5 cannot read them.
+
+## Test
+The cases, and the model's `a_copy_of_a_whole_record_stands_in_for_its_facts` and `only_a_source_finds_that_no_record_is_lost`.
+
+The latter empties only the added station. Without that limit the model finds a path that does not use this rule: its refills carry no facts, so it loses a close that a real refill would pass on.
+A model that allows for that did not finish its search in the time given, and no longer showed the need for `NoteBeforeCatchingUp`'s rule.

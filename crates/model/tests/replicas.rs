@@ -83,8 +83,8 @@ fn a_copy_of_a_whole_record_stands_in_for_its_facts() {
 /// O1613.
 #[test]
 fn only_a_source_finds_that_no_record_is_lost() {
-    let bounds = Bounds { additions: 1, old_disks: 2, empty_disks: 1, silences: 0, ..close() };
-    needs_rule(bounds, Flaw::StationsEndDoubt);
+    let bounds = Bounds { additions: 1, old_disks: 2, silences: 0, loses_only_the_addition: true, ..close() };
+    needs_rule(Bounds { empty_disks: 1, ..bounds }, Flaw::StationsEndDoubt);
 }
 
 #[test]

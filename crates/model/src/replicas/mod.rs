@@ -37,6 +37,8 @@ pub struct Bounds {
     pub additions: u8,
     /// Only station 0 is put back, and only station 1 falls silent. That makes a search several times smaller.
     pub has_fixed_victims: bool,
+    /// Only station 2 is emptied, and every backup is from before it was added.
+    pub loses_only_the_addition: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -131,7 +133,7 @@ impl Model for ReplicasModel {
         vec![World::new(self.bounds)]
     }
 
-    fn actions(&self, _: &World, steps: &mut Vec<Step>) {
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         use Step::*;
         let stations = 0..2 + usize::from(self.bounds.additions);
         steps.extend([DeliverRefill, BackUpCrew, StartFromBackup, ReportClose, Add]);
@@ -161,6 +163,10 @@ impl Model for ReplicasModel {
             ];
             steps.extend(own.map(|step| step(station)));
             steps.extend(stations.clone().map(|from| Copy { station, from }));
+        }
+        if self.bounds.loses_only_the_addition {
+            let is_added = world.configuration.added != 0;
+            steps.retain(|it| !(matches!(it, Empty(0 | 1)) || (is_added && matches!(it, BackUp(_)))));
         }
     }
 

@@ -137,11 +137,6 @@ impl World {
         has(self.configuration.listed(), station) && !self.stations[station].is_silent
     }
 
-    /// A refill has the facts of every record that its source has read, so one that rests on a close passes that on.
-    fn shows_no_close(&self, station: usize) -> bool {
-        self.answers(station) && !self.stations[station].disk.is_closed
-    }
-
     /// They learn each other's configurations.
     fn meet(&mut self, crew: usize, station: usize) -> Option<()> {
         require(self.answers(station))?;
@@ -176,8 +171,7 @@ impl World {
         let founders = FOUNDERS & configuration.listed();
         let is_listed = has(FOUNDERS | self.on_disks(founders, |it| it.stations), number) || founders == 0;
         let knows_facts = flaw == Some(Flaw::RefillInDoubt)
-            || members(configuration.listed())
-                .any(|it| self.shows_no_close(it) && !self.stations[it].is_in_doubt)
+            || members(configuration.listed()).any(|it| self.answers(it) && !self.stations[it].is_in_doubt)
             || self.have_all_facts(flaw, configuration);
         let Station { disk, copied, is_in_doubt, .. } = &mut self.stations[number];
         let lacks_mark = log.generation > disk.generation && disk.mark.turns & !log.turns != 0;
@@ -243,8 +237,7 @@ impl World {
 
     /// `Stations::have_all_facts`.
     fn have_all_facts(&self, flaw: Option<Flaw>, configuration: Configuration) -> bool {
-        let asked =
-            members(configuration.listed()).filter(|&it| self.shows_no_close(it)).map(|it| 1 << it).sum();
+        let asked = members(configuration.listed()).filter(|&it| self.answers(it)).map(|it| 1 << it).sum();
         let copied = members(asked).fold(0, |all, it| all | self.stations[it].has_facts_of);
         configuration.listed() & !(asked | copied) == 0
             && !self.has_lost_a_record(flaw, configuration, asked, copied)
