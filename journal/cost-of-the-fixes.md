@@ -55,4 +55,7 @@ One run of each at `21fd6bc5`, on the same kind of machine. Every input was serv
 | `station-faults.toml` | 19,199,935 | 20 | 0.91 | 993 | 14 | 91 |
 | `crossing-faults.toml` | 38,399,821 | 18 | 0.30 | 13 | 0 | 261 |
 
-All three failed the limit on the pause, and the first two also promise 11: [T1733](bugs/t1733-whole-fault-scenarios-refuse-clients.md).
+A second run of the first two, at `43ef8b21`, served every input. `faults.toml` kept promises 1 to 7 and 10, with 39 refusals and a pause of 40 ms at p95.
+`station-faults.toml` kept them too, except that it does not test the second. It refused nobody, and paused for 15 ms.
+
+In the first runs all three failed the limit on the pause, and the first two also promise 11: [T1733](bugs/t1733-whole-fault-scenarios-refuse-clients.md).

@@ -13,3 +13,6 @@ None.
 
 ## Test
 `audit/cases/run O1725`.
+
+Its set-up failed in a full run at `43ef8b21`: the import never lacked memory. The tester had warned of that, and the lead could not repeat it. The likely cause, which is not proved, is that a host freed memory after its limit was set.
+The set-up now starts again if the import has found memory. Its demand is the same. Nobody else has checked that change.
