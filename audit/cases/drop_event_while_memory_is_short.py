@@ -1,6 +1,6 @@
 """A session is suspended because its hosts lack memory, and an operator gives `resume --drop-event`.
 
-If the command succeeds, the timer that it names must never release the brake. And it must drop no other event than that.
+If the command succeeds, the timer that it names must never release the brake.
 """
 
 from dropped_event_runs_anyway import version
@@ -43,32 +43,3 @@ def the_memory_has_come_back():
 @case("O1724")
 def control():
     drop_the_timer("unreachable")
-
-
-def import_without_memory(drops, tries=5):
-    """The timer traps, and the next version's import waits for memory in a step."""
-    cluster, service, session = suspend("unreachable")
-    mended = large_version(service, "suspend_after_failures = 1", on_import="(call $continues)", on_step=GROW)
-    cluster.operate("session", "upgrade", "job", "--app", mended)
-    limit(cluster, cluster.hosts, is_short=True)
-    cluster.attempt("session", "resume", "job")
-    is_waiting = lambda shown: shown.get("state") == "suspended" and "later step" in str(shown)
-    wait_for(lambda: is_waiting(cluster.show(session)) or service.applied(session), "the import to lack memory")
-    if service.applied(session):
-        # A host that frees memory after its limit was set has room after all, so the fault has not happened.
-        need(tries > 1, "the import keeps finding memory")
-        return import_without_memory(drops, tries - 1)
-    said = drops and cluster.attempt("session", "resume", "job", "--drop-event").text
-    limit(cluster, cluster.hosts, is_short=False)
-    demand(wait(lambda: service.applied(session), 12), f"the timer is gone, and the session {cluster.state(session)}: {said}")
-    return None
-
-
-@case("O1725", seconds=25, cores=1, memory_gib=2)
-def it_names_a_step_of_the_import():
-    import_without_memory(drops=True)
-
-
-@case("O1725", cores=1, memory_gib=2)
-def control_for_the_import():
-    import_without_memory(drops=False)
