@@ -7,7 +7,7 @@
 | Take their I/O out, and simulate them | A seed would repeat exactly. It means rewriting most of `admin`, whose rules were still changing |
 | **Draw the schedule from a seed, and run the real commands** | Chosen. It tests what operators run, with what they are told. But a seed takes about 35 s, and its races may fall differently each time |
 
-`audit/cases/commands_race_for_one_state.py` plays six rounds on five hosts. In each, up to four of `save`, `close`, `restore` and `resume` run at once. Half are paused or killed, and unfinished ones are repeated.
+`audit/cases/tools/commands_race_for_one_state.py` plays six rounds on five hosts. In each, up to four of `save`, `close`, `restore` and `resume` run at once. Half are paused or killed, and unfinished ones are repeated.
 Meanwhile up to three hosts are killed or frozen, and one station is restarted, emptied, put back or replaced. After each round:
 
 - At most one copy acknowledges inputs.

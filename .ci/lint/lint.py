@@ -13,7 +13,7 @@ HERE = Path(__file__).resolve().parent
 NODE_MODULES = Path("target/tools/linters/node_modules")
 OLDER = set((HERE / "older-files.txt").read_text().splitlines())
 GENERATED = "headset/public/"
-TESTS = r"(^|/)(tests?/|test_[^/]*$)|^audit/cases/(files/|[^/]*$)"
+TESTS = r"(^|/)(tests?/|test_[^/]*$)|^audit/cases/(?!harness/)"
 BUILT_FOR_WEBASSEMBLY = r"^(apps|sdk|audit/app|benches/commands)/"
 
 

@@ -4,7 +4,7 @@ Fixed. **H15: on a link below about 290 kbit/s the JavaScript client never got a
 
 Found by a tester of the clients and connectors.
 
-At 192 kbit/s it made 20 connections in 40 s. The case is `audit/cases/large_output_on_a_slow_link.py`.
+At 192 kbit/s it made 20 connections in 40 s. The case is `audit/cases/clients/large_output_on_a_slow_link.py`.
 
 ## Cause
 

@@ -3,7 +3,7 @@ Fixed. **H17: a host that restarted declined its own session, if that had grown 
 ## How it showed
 Found by a tester of the core.
 
-`audit/cases/restart_past_a_limit.py` lets an app outgrow `base_disk_mib`, and restarts one follower.
+`audit/cases/apps/restart_past_a_limit.py` lets an app outgrow `base_disk_mib`, and restarts one follower.
 
 ## Cause
 An invitation was judged as for a new session, although the host had the session's log and base on its disk, and kept them.

@@ -3,7 +3,7 @@ Fixed. **H18: followers that had no memory for a session were never replaced, an
 ## How it showed
 Found by a tester of the core.
 
-`audit/cases/followers_that_cannot_afford_a_session.py` lets an app outgrow both followers, and then kills its source.
+`audit/cases/apps/followers_that_cannot_afford_a_session.py` lets an app outgrow both followers, and then kills its source.
 
 ## Cause
 - Nothing told the source that a follower could not build a copy.

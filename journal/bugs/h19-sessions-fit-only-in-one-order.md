@@ -3,7 +3,7 @@ Fixed. **H19: sessions that hosts had served together did not all come back afte
 ## How it showed
 Found by a tester of the core.
 
-`audit/cases/sessions_fit_only_in_one_order.py` grows one session to 100 MiB on hosts of 256, adds sessions of 12 MiB, and restarts every host.
+`audit/cases/apps/sessions_fit_only_in_one_order.py` grows one session to 100 MiB on hosts of 256, adds sessions of 12 MiB, and restarts every host.
 
 ## Cause
 Each copy left room to cut a base from itself, and not from the others. So a large copy fitted before small ones, and not after them.
@@ -33,7 +33,7 @@ One more field in a replica's metadata, and one in a directive. A host with fewe
 ## Tests
 The first case, which failed with "the host cannot spare 100 MiB". It first demanded that all eight small sessions were admitted, and now creates them for as long as they are. `whether_copies_fit_does_not_depend_on_their_order` has the rule.
 Two unit tests of admission expected hosts to take sessions that left no room for that cut, and now expect them to decline.
-`audit/cases/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, nor were `just_after_its_growth` and `with_one_disk_emptied` without the making of room.
+`audit/cases/apps/growth_takes_anothers_room.py` has the second route. Without the fix `after_a_power_cut` was not served in 120 s, nor were `just_after_its_growth` and `with_one_disk_emptied` without the making of room.
 Those two now wait as long as the first, and demand that the other session is still served. `on_the_host_that_serves_the_other` needs a move, and `while_every_host_fills_with_a_source` has the last route, as has the story `every_disk_that_has_a_turn_knows_how_far_that_grew_the_state`.
 That case first raced a replay, passed on a quieter machine, and was made to decide nothing. Another engineer found that **not as strict**: a fix, or a different failure, would have gone unnoticed.
 It no longer races the replay. The large session's bundle is withheld until the others have grown, and the set-up starts afresh if a host stored its size before the cut. It failed in 5 runs of 5 on a busy machine.

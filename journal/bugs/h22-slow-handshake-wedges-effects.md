@@ -16,7 +16,7 @@ The kept connection is read through TLS for a millisecond. It is used if that br
 A millisecond or so, in an attempt that follows a late connection.
 
 ## Tests
-`handshake_of_400_ms` in `audit/cases/slow_handshake_wedges_effects.py`, which failed without the fix.
+`handshake_of_400_ms` in `audit/cases/effects/slow_handshake_wedges_effects.py`, which failed without the fix.
 
 ## Attacks
 By someone else, on real hosts. Every effect was answered once and in order with handshakes of 0.5 s and 1.8 s and a connection for each call, with TLS 1.2, and with a service that hangs up after 0.3 s of silence.

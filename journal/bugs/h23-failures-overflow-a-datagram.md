@@ -19,7 +19,7 @@ A reliable stream would go on sending after the lease has ended.
 `Emit` has changed, in version 4 of the protocol. A peer can make a connection hold 4.2 MiB of incomplete messages, where it was 2. Until the client shows that it knows, every message still has the whole list.
 
 ## Tests
-`after_nine_minutes_of_inputs` in `audit/cases/failures_overflow_a_datagram.py`, which failed without the fix.
+`after_nine_minutes_of_inputs` in `audit/cases/apps/failures_overflow_a_datagram.py`, which failed without the fix.
 `the_most_failures_that_a_client_can_be_owed_fit_beside_the_largest_output` has the bound.
 
 ## Attacks

@@ -21,7 +21,7 @@ With a short `--wait`, a slow host may be taken for a silent one. A resumption t
 
 ## Tests
 
-`resume`, `drain_beside_frozen_hosts` and `drain_of_a_host_that_freezes` in `audit/cases/commands_overrun_their_wait.py`, which gave the times above without the fix. The first two now take 1.0 s.
+`resume`, `drain_beside_frozen_hosts` and `drain_of_a_host_that_freezes` in `audit/cases/tools/commands_overrun_their_wait.py`, which gave the times above without the fix. The first two now take 1.0 s.
 
 ## Attacks
 

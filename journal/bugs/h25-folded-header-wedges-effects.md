@@ -13,7 +13,7 @@ Folded lines are joined first. The few headers that are needed, and the sizes of
 None.
 
 ## Tests
-`folded` in `audit/cases/folded_header_wedges_effects.py`, which failed without the fix. `an_answer_is_taken_in_forms_that_are_old_but_legal` has the other forms.
+`folded` in `audit/cases/effects/folded_header_wedges_effects.py`, which failed without the fix. `an_answer_is_taken_in_forms_that_are_old_but_legal` has the other forms.
 
 ## Attacks
 Someone else had real hosts read 35 forms of answer, each at once and byte by byte, and found [H31](h31-indented-line-cuts-an-answer.md).

@@ -14,7 +14,7 @@ Holding `opened` back until the ping has been sent would not do, since the ping 
 The rest of a backlog starts a few round trips later. A client that was written to the earlier page still has the bug.
 
 ## Tests
-`the_link_drops_every_ten_seconds` in `audit/cases/backlog_delays_the_takeover.py`, which failed without the fix.
+`the_link_drops_every_ten_seconds` in `audit/cases/handovers/backlog_delays_the_takeover.py`, which failed without the fix.
 
 ## Attacks
 Someone else had the JavaScript client send 900 kB a second through 14 faults: restarts of its terminal, alone or with a host, and fades, with up to 0.6 s of delay. Every input was acknowledged and answered.

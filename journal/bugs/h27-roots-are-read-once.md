@@ -15,7 +15,7 @@ The first attempt read them again only while there were none. The case still fai
 Each attempt to call an untrusted service reads the certificates again.
 
 ## Tests
-`roots_cannot_be_read_at_first` in `audit/cases/slow_handshake_wedges_effects.py`, which failed without the fix.
+`roots_cannot_be_read_at_first` in `audit/cases/effects/slow_handshake_wedges_effects.py`, which failed without the fix.
 
 ## Attacks
 By someone else, on real hosts: the service changed to a new authority between two effects, with handshakes of 0.5 s, and the file followed 2 s later. Every effect was answered in order.

@@ -14,7 +14,7 @@ A host waits up to 5 s for the lock.
 A second host on the same directory is refused 5 s later.
 
 ## Tests
-`before_it_has_become_the_compiler` in `audit/cases/dead_hosts_child_keeps_its_lock.py` failed in every run without the fix. A preloaded library holds the child on its side of the `exec`.
+`before_it_has_become_the_compiler` in `audit/cases/disks/dead_hosts_child_keeps_its_lock.py` failed in every run without the fix. A preloaded library holds the child on its side of the `exec`.
 `while_another_process_has_the_lock` needs no race, and failed too.
 
 ## Attacks

@@ -13,7 +13,7 @@ Such a process makes no call. The effects are kept, and are sent once the cell i
 None.
 
 ## Tests
-`with_effects_to_send` in `audit/cases/removed_cell_keeps_serving.py` failed with "calls its service" without the fix.
+`with_effects_to_send` in `audit/cases/configuration/removed_cell_keeps_serving.py` failed with "calls its service" without the fix.
 
 ## Attacks
 A tester saw no call while the cell was removed, nor after a site was removed by force. The changed case only shares its set-up.

@@ -13,7 +13,7 @@ It also refuses a sky in which no link would lead from a session's source to any
 Up to twenty searches of routes for each session and host overhead, when the sky changes. A session that moves to such satellites after the check, or with `--force`, is stranded as before.
 
 ## Tests
-`two_satellites_are_raised` in `audit/cases/new_elements_strand_a_session.py` failed with "`apply` exited with 0" without the fix. It has the finder's set-up and demand.
+`two_satellites_are_raised` in `audit/cases/configuration/new_elements_strand_a_session.py` failed with "`apply` exited with 0" without the fix. It has the finder's set-up and demand.
 
 ## Attacks
 A tester raised the source alone and with its successor, which was refused, and all satellites, a distant one or only the successor, after which the session was served. The case as first written was weaker than the finder's: a warning with exit status 0 would have passed, and so did any run in which the source had moved.

@@ -21,4 +21,4 @@ quinn takes a run of losses for a small MTU only if it has no small packet. But 
 One padded packet each way for each connection, and small packets for its first round trip. Handshakes are smaller than before. A path that does not carry the configured size gets 1,200 bytes, and three lost probes a second while it is busy. Throughput was not timed.
 
 ## Tests
-`audit/cases/small_packets.py` and `mtu_drops.py`. In `net/tests/delivery.rs`, `messages_cross_a_path_whose_mtu_is_small_or_drops` and `repeated_datagrams_cross_a_path_whose_mtu_is_small_or_drops` also demand that packets grow again when the path widens.
+`audit/cases/network/small_packets.py` and `mtu_drops.py`. In `net/tests/delivery.rs`, `messages_cross_a_path_whose_mtu_is_small_or_drops` and `repeated_datagrams_cross_a_path_whose_mtu_is_small_or_drops` also demand that packets grow again when the path widens.

@@ -49,7 +49,7 @@ The first script was run on a release build, and the program answered again. By 
 A zero byte among them made them fail together, which is [O60](o60-zero-byte-drops-other-lines.md).
 
 The duplicate failed a good line. Its sleeps took no time by the date, so a program that divides by how long it has slept trapped there. Its date now moves on with its sleeps.
-`audit/cases/command_times_its_sleep.py` had no answer without that.
+`audit/cases/apps/command_times_its_sleep.py` had no answer without that.
 
 With that change, real hosts answered programs that time a sleep by either clock, sleep until a date, poll the date, sleep 200 times, or take 30 MiB after a sleep. A line that exits after sleeping for an hour failed alone.
 

@@ -30,7 +30,7 @@ The checker called promise 4 broken if a record ended between the acknowledgemen
 A run with a backlog lasts until that is served.
 
 ## Tests
-`a_minute_behind`, in `audit/cases/backlog_hides_the_end.py`, holds every host to an eighth of its load. Without the wait it failed with "the session never showed its final state".
+`a_minute_behind`, in `audit/cases/handovers/backlog_hides_the_end.py`, holds every host to an eighth of its load. Without the wait it failed with "the session never showed its final state".
 
 `dense_on_two_cores`, beside it, runs a small `dense` on two cores that cannot carry it. It decides nothing, since how far hosts fall behind
 depends on the machine. At `171906a` promise 6 was reported as broken, with "the session never showed its final state", as it was then. That shows

@@ -5,7 +5,7 @@ Fixed. **O1: `session close NAME` deleted a different session.** A name that no 
 Found by the independent review of `171906a`.
 
 With sessions named 1, 2, 3 and so on, repeating `session close 7` closed the session whose id began with 7, and printed "7 is closed".
-The case is `audit/cases/close_wrong_session.py`.
+The case is `audit/cases/closing/close_wrong_session.py`.
 
 ## Cause
 

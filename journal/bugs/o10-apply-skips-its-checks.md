@@ -4,7 +4,7 @@ Fixed. **O10: `cluster apply` compared a file with itself if its version was ahe
 
 Found by the independent review of `171906a`.
 
-An operator raised `version` by hand, or edited a version that had reached no host. The cases are `audit/cases/apply_skips_checks.py` and `apply_skips_its_checks.py`.
+An operator raised `version` by hand, or edited a version that had reached no host. The cases are `audit/cases/configuration/apply_skips_checks.py` and `apply_skips_its_checks.py`.
 
 ## Cause
 

@@ -29,7 +29,7 @@ The first turn to run out in 5 s costs the source its copy, as any failed turn d
 ## Tests
 `wasm_toolchain_garbage_does_not_fill_memory_however_much_has_been_live` failed without the fix. The tester's two runs on real hosts each passed 30,000 inputs with it.
 `wasm_toolchain_garbage_of_one_large_block_makes_way_for_the_next` is a tester's app that takes a picture for each input, which the second fix left failing for good. `wasm_toolchain_garbage_of_a_large_block_that_outlives_its_turn_makes_way_for_the_next` failed without the collection for a buffer.
-`cli/tests/authoring/javascript/memory.rs` has the two that were expected to fail, a timer, and an input that can never fit. `audit/cases/js_garbage_makes_way.py` has the second try on real hosts.
+`cli/tests/authoring/javascript/memory.rs` has the two that were expected to fail, a timer, and an input that can never fit. `audit/cases/javascript/js_garbage_makes_way.py` has the second try on real hosts.
 
 ## Attacks
 The test also has a heap of small objects, and one turn that makes more garbage than there is room for.

@@ -15,7 +15,7 @@ A source sends `Discarded` in an `Emit` too, which the client believes. And a cl
 None found.
 
 ## Tests
-`audit/cases/close_never_ends.py` is the tester's. Three of its cases failed without this fix and O94's.
+`audit/cases/closing/close_never_ends.py` is the tester's. Three of its cases failed without this fix and O94's.
 
 ## Attacks
 In a tester's 200 closes with unfinished inputs, late failures, clients that went on sending, and faults, every client was told of the end.

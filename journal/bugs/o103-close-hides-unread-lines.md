@@ -15,7 +15,7 @@ When the close is logged, each copy asks its app whether it is in the middle of 
 A command that ticks for ever, or polls with a timeout, always ends its clients with `discarded`. It cannot be told from one that is still working on a line.
 
 ## Tests
-`audit/cases/close_hides_unread_lines.py` failed without the fix. Its control demands `closed` of a program that has answered every line.
+`audit/cases/closing/close_hides_unread_lines.py` failed without the fix. Its control demands `closed` of a program that has answered every line.
 
 ## Attacks
 A tester restored a busy command from saves made by its close and during it. It answered the waiting lines, and its own close then said `closed`. So did that of an idle program that polls with no timeout, and a close in the middle of a long reply said `discarded`.

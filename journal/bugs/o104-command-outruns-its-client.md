@@ -17,7 +17,7 @@ Waiting for it in any case was rejected, since one slow client would then set th
 While all of its clients are that far behind, a session's timers and answers run at the pace of the slowest.
 
 ## Tests
-`audit/cases/command_outruns_its_client.py` failed without the fix. The tester's run with a paused terminal got all 400 MiB with it.
+`audit/cases/clients/command_outruns_its_client.py` failed without the fix. The tester's run with a paused terminal got all 400 MiB with it.
 `every_turn_waits_for_a_client_that_is_far_behind_only_while_it_is_prompt` had only the slow client, so it demanded this bug. It now makes the same demands beside a client that keeps up,
 and `every_turn_waits_for_the_only_client_until_it_stops_confirming` fixes the new limit.
 

@@ -15,7 +15,7 @@ Each connection that is given up before it is served doubles that wait for the n
 After a long loss of its link, a client may take 7.2 s to leave a connection that will never be answered.
 
 ## Tests
-`audit/cases/js_client_on_a_long_round_trip.py` failed without the fix.
+`audit/cases/clients/js_client_on_a_long_round_trip.py` failed without the fix.
 
 ## Attacks
 A tester's client was served with round trips of 1.5 and 2 s. After a fade of 9 s it took 6.3 s to return, which is within the cost above.

@@ -13,7 +13,7 @@ The command waits up to 10 s for each such host to have it on disk. One that has
 One more request. A host of an earlier build does not know it, and is taken at its word as before.
 
 ## Tests
-`while_writes_fail` in `audit/cases/forced_close_is_not_stored.py` is the finder's, and failed with "it serves again" without the fix.
+`while_writes_fail` in `audit/cases/closing/forced_close_is_not_stored.py` is the finder's, and failed with "it serves again" without the fix.
 
 ## Attacks
 A tester found that the repeat was content with one stored tombstone. `repeated_while_writes_fail_on_two` failed before that was mended.

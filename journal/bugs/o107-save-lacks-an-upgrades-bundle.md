@@ -13,7 +13,7 @@ A member that hears no source lists its distrusted base for a save. An unconfirm
 If that base was the cause of a divergence, `replay` and `restore` find it, and not `save`.
 
 ## Tests
-`bundle_has_not_arrived` in `audit/cases/save_lacks_an_upgrades_bundle.py` is the finder's, and failed with "nothing can be saved" without the fix. It now also replays the save.
+`bundle_has_not_arrived` in `audit/cases/saves/save_lacks_an_upgrades_bundle.py` is the finder's, and failed with "nothing can be saved" without the fix. It now also replays the save.
 `an_upgrade_mends_a_suspended_session_and_a_save_from_either_side_of_it_replays_and_restores` demanded that such a save fails outright. It now demands exit status 1, the words that say what is left out, and a replay.
 
 ## Attacks

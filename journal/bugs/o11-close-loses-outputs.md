@@ -4,7 +4,7 @@ Fixed. **O11: a close told a connected headset `closed` with half of its outputs
 
 Found by the independent review of `171906a`.
 
-A headset on a link of 1 Mbit/s was downloading 3 MB. The case is `audit/cases/close_loses_outputs.py`.
+A headset on a link of 1 Mbit/s was downloading 3 MB. The case is `audit/cases/closing/close_loses_outputs.py`.
 
 ## Cause
 

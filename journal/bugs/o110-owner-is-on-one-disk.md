@@ -13,7 +13,7 @@ A tombstone's owner counts only once its host says that it is on disk. The remai
 One more round of calls for each look at a tombstone that names an owner. Voters are asked in a fixed order, so a restore does not start while the disk of the first or second refuses writes.
 
 ## Tests
-`second_voters_write_fails`, which is the finder's, and `second_voters_disk_is_put_back` in `audit/cases/owner_is_on_one_disk.py`. Both failed with "two copies serve" without the fix.
+`second_voters_write_fails`, which is the finder's, and `second_voters_disk_is_put_back` in `audit/cases/stations/owner_is_on_one_disk.py`. Both failed with "two copies serve" without the fix.
 
 ## Attacks
 A tester raced two restores while each voter's disk in turn refused writes. At most one copy served, and a repeat succeeded once that host had been restarted.

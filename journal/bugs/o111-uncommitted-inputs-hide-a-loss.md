@@ -13,7 +13,7 @@ If the save's end is not known to be committed, the command says that what is mi
 It gives no count for such a save, even where that would have been right.
 
 ## Tests
-`save_from_a_cut_off_source` in `audit/cases/uncommitted_inputs_hide_a_loss.py` is the finder's, and failed without the fix.
+`save_from_a_cut_off_source` in `audit/cases/recovery/uncommitted_inputs_hide_a_loss.py` is the finder's, and failed without the fix.
 
 ## Attacks
 A tester ran the case and its control on real hosts, and read the change. Only a save that is not known to be committed loses its count.

@@ -13,7 +13,7 @@ While its cell is missing, it asks the first cell, as a client that is opened th
 A few handshakes a second from each terminal that has such a client. The cell's processes need the newest cluster file to start again, as before.
 
 ## Tests
-`with_its_processes_stopped_meanwhile` in `audit/cases/removed_cell_keeps_serving.py` is the finder's, and failed without the fix.
+`with_its_processes_stopped_meanwhile` in `audit/cases/configuration/removed_cell_keeps_serving.py` is the finder's, and failed without the fix.
 
 ## Attacks
 A tester kept four such clients waiting while the first cell was frozen for 20 s too. The terminal's threads and descriptors did not grow, and all were served once the cell was back.

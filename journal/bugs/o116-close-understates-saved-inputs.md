@@ -15,7 +15,7 @@ A closing session still compares and acknowledges repeats, and waits for them be
 A close takes up to 2 s longer if a client's new process does not repeat its inputs.
 
 ## Tests
-`audit/cases/close_understates_saved_inputs.py` is the tester's, and failed without the fix. See also the story `a_process_that_takes_over_during_a_close_has_its_repeats_acknowledged_first`.
+`audit/cases/closing/close_understates_saved_inputs.py` is the tester's, and failed without the fix. See also the story `a_process_that_takes_over_during_a_close_has_its_repeats_acknowledged_first`.
 
 ## Attacks
 By reading, `saved_through` is still only what is known to be saved, as the terminal's page says, for a client that returns after the deletion (since fixed as [O1163](o1163-tombstone-understates-saved-inputs.md)) or takes over 1.5 s to repeat its first input.

@@ -18,7 +18,7 @@ Now a source that is running turns says that the app holds the client's inputs, 
 If an app never ends its hold, its clients are told only of congestion.
 
 ## Tests
-`for_five_seconds` in `audit/cases/held_inputs_are_called_unreachable.py`.
+`for_five_seconds` in `audit/cases/clients/held_inputs_are_called_unreachable.py`.
 
 ## Attacks
 None yet.

@@ -15,7 +15,7 @@ The timeout leaves a timer alone that this turn has set already.
 Such a turn has one more byte on its tape, so earlier logs replay as they ran. An earlier build cannot replay it.
 
 ## Tests
-`audit/cases/command_poll_oversleeps.py` is the tester's, and failed without the fix.
+`audit/cases/apps/command_poll_oversleeps.py` is the tester's, and failed without the fix.
 
 ## Attacks
 A tester's program wrote exactly 1 MiB before a sleep of 1.5 s, and again before a poll of an hour. The sleep lasted its time and the poll ended at once, also across a move and a restart of every host.

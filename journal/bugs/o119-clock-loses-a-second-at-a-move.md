@@ -15,7 +15,7 @@ Whenever a follower becomes hot, the source runs the membrane's own timer, which
 One small entry each time that a follower becomes hot, if the app has a clock. A handover that was due just then begins up to a tick later. No format has changed.
 
 ## Tests
-`audit/cases/clock_loses_a_second_at_a_move.py` lost 0.68 s without the fix. With it, none of 50 moves on an overloaded machine lost over 7 ms.
+`audit/cases/apps/clock_loses_a_second_at_a_move.py` lost 0.68 s without the fix. With it, none of 50 moves on an overloaded machine lost over 7 ms.
 
 ## Attacks
 A tester moved an idle session to new hosts, and to standbys that had just been paused or restarted. None of eight moves lost over 10 ms, and the clock never went back.

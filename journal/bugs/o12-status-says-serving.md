@@ -4,7 +4,7 @@ Fixed. **O12: `status` said "serving" while nothing could commit,** and `close -
 
 Found by the independent review of `171906a`.
 
-Writes failed on both followers, and clients were refused for 18 s. The case is `audit/cases/status_says_serving.py`. The second part was found by reading.
+Writes failed on both followers, and clients were refused for 18 s. The case is `audit/cases/tools/status_says_serving.py`. The second part was found by reading.
 
 ## Cause
 

@@ -20,7 +20,7 @@ Other events still run, and timers never wait like this while the app holds its 
 Timers are late by as long as such a client takes to get under 4 MiB, and a new source assumes that it has inputs until its first hello.
 
 ## Tests
-`audit/cases/slow_client_is_never_served.py` failed without the fix, and the tester's run is served with it.
+`audit/cases/clients/slow_client_is_never_served.py` failed without the fix, and the tester's run is served with it.
 `timers_wait_until_a_client_that_they_have_outrun_has_had_its_input_run` and `timers_wait_for_an_input_only_for_a_while_and_hold_up_nothing_else` fix the limits.
 
 ## Attacks

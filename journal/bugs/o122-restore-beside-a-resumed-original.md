@@ -29,7 +29,7 @@ A session with a waiver that was started with `--original-will-never-run` or `--
 An earlier build shows a session that has stopped like this as `restoring`, and its clients say that the app failed.
 
 ## Tests
-In `audit/cases/restore_beside_a_resumed_original.py`, `while_its_hosts_are_silent` is the finder's case with the copy closed. It needed the original to go on serving, and demanded that the restore fail. It now demands that they do not both happen, and that an original whose state was restored is `disputed`. A tester checked that change, added the second demand, and put the time that the original has to stop back from 30 s to the first case's 12 s.
+In `audit/cases/saves/restore_beside_a_resumed_original.py`, `while_its_hosts_are_silent` is the finder's case with the copy closed. It needed the original to go on serving, and demanded that the restore fail. It now demands that they do not both happen, and that an original whose state was restored is `disputed`. A tester checked that change, added the second demand, and put the time that the original has to stop back from 30 s to the first case's 12 s.
 `beside_a_copy_that_runs` is the finder's first case, and goes on to take the state back. Both failed without the fix.
 
 These still failed: `before_its_hosts_have_reached_the_copys` and `restored_again_before_then`.
@@ -47,7 +47,7 @@ The [stations](../endings-at-stations.md) tell those two histories apart. They h
 A restore reads the newest owner from every site's stations, and records the next at all of both sites'. An original that an operator wrongly vouched for is shut out too.
 
 The cases above resumed a closed session, so they now demand that this is refused, and that the backups can be restored as a new session once the copy has stopped.
-`audit/cases/stations_keep_endings.py` has a suspended original with its copy at another site, and one that was vouched for. The story is `accepting_a_loss_does_not_undo_a_change_of_owner`.
+`audit/cases/closing/stations_keep_endings.py` has a suspended original with its copy at another site, and one that was vouched for. The story is `accepting_a_loss_does_not_undo_a_change_of_owner`.
 
 ## Without stations
 The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:an_original_is_not_resumed_beside_its_silent_copy`.

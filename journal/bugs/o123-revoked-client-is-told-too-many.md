@@ -16,7 +16,7 @@ A client that had expired or fallen behind was given the log's count, and raised
 A revoked client that reaches no source hears of it up to 600 ms later, and is not told how far its inputs are saved. No format changes.
 
 ## Tests
-In `audit/cases/revoked_client_is_told_too_many.py`, `after_an_accepted_loss` is the finder's. It and `a_host_that_does_not_serve_the_session_names_no_inputs` failed without the fix,
+In `audit/cases/configuration/revoked_client_is_told_too_many.py`, `after_an_accepted_loss` is the finder's. It and `a_host_that_does_not_serve_the_session_names_no_inputs` failed without the fix,
 as did `a_client_that_expires_before_it_hears_of_a_loss_is_told_of_the_loss`. `the_source_names_the_inputs_that_are_saved` shows that an ordinary revocation still gives the count.
 
 ## Attacks

@@ -13,7 +13,7 @@ Found by a tester of the clients, with no fault. `session.send("torque 1250")` s
 A caller that passed an array of numbers or an `ArrayBuffer` must now wrap it.
 
 ## Tests
-The three cases in `audit/cases/js_client_sends_other_bytes.py` failed without the fix.
+The three cases in `audit/cases/clients/js_client_sends_other_bytes.py` failed without the fix.
 
 ## Attacks
 By reading, the headset's page sends only `Uint8Array`s, and Node.js's `Buffer` is one. The app's own `statite.send` already refused other types.

@@ -13,7 +13,7 @@ Every call says `Accept-Encoding: identity`.
 One header.
 
 ## Tests
-`compressed` in `audit/cases/compressed_answer_reaches_the_app.py` failed without the fix.
+`compressed` in `audit/cases/effects/compressed_answer_reaches_the_app.py` failed without the fix.
 
 ## Attacks
 By reading, a service that compresses all the same still has its bytes passed on as they are.

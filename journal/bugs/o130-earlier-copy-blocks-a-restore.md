@@ -16,7 +16,7 @@ Left to try: keeping a session's ancestors in its tombstone, which needs a new v
 None.
 
 ## Tests
-These still failed: `after_a_forced_close` in `audit/cases/earlier_copy_blocks_a_restore.py`, which is the finder's.
+These still failed: `after_a_forced_close` in `audit/cases/saves/earlier_copy_blocks_a_restore.py`, which is the finder's.
 
 ## Attacks
 None.

@@ -13,7 +13,7 @@ The fix of [O58](o58-restore-hides-a-copys-inputs.md) left out any owner that wa
 A tombstone counts the effects from before its session was restored too. So a copy that did nothing is named if the app had ever made an effect, and `after_the_save` is then null. `later_owners` has `effects`.
 
 ## Tests
-`only_effects` in `audit/cases/restore_hides_a_copys_effects.py` is the finder's, and failed without the fix.
+`only_effects` in `audit/cases/saves/restore_hides_a_copys_effects.py` is the finder's, and failed without the fix.
 
 ## Attacks
 Comparing the count with the save's was considered. A copy of an earlier save can make effects and stay below it.

@@ -13,7 +13,7 @@ Once the session serves, the command has each client barred as `cluster revoke c
 One more call for each such client.
 
 ## Tests
-`while_serving` in `audit/cases/resume_bars_nobody.py` is the finder's, and failed without the fix.
+`while_serving` in `audit/cases/recovery/resume_bars_nobody.py` is the finder's, and failed without the fix.
 
 ## Attacks
 The case repeats the command, with a client that has never joined as well. It succeeds, and another client is still served.

@@ -13,7 +13,7 @@ If the base is of a later version than the failure, `replay` says that the turn 
 None.
 
 ## Tests
-`from_a_later_base` in `audit/cases/replay_after_an_upgrade.py` is the finder's, and failed without the fix.
+`from_a_later_base` in `audit/cases/tools/replay_after_an_upgrade.py` is the finder's, and failed without the fix.
 
 ## Attacks
 Its control, with no upgrade, still fails in the same way as on the source.

@@ -13,7 +13,7 @@ It is read once the state has been taken over, when the original can no longer m
 One more call to each host that had answered.
 
 ## Tests
-`resumed_during_the_upload` in `audit/cases/restore_misses_a_resumption.py` is the finder's, and now demands the right count. It failed without the fix.
+`resumed_during_the_upload` in `audit/cases/saves/restore_misses_a_resumption.py` is the finder's, and now demands the right count. It failed without the fix.
 
 ## Attacks
 By reading, an original that cannot be read just then is reported as not known, and never as having nothing more.

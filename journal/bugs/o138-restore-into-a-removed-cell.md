@@ -13,7 +13,7 @@ A process that has been removed or revoked founds nothing (`check_founding`).
 None.
 
 ## Tests
-`cell_removed_during_the_upload` in `audit/cases/restore_into_a_removed_cell.py` is the finder's, and failed without the fix.
+`cell_removed_during_the_upload` in `audit/cases/saves/restore_into_a_removed_cell.py` is the finder's, and failed without the fix.
 
 ## Attacks
 By reading, a session can still be founded between `apply`'s look at the hosts and its change, as at a site that is removed. It is kept, and carries on once the change is undone.

@@ -13,7 +13,7 @@ The command cancels them before it tries another crew (`Request::CancelReservati
 One more request. An earlier build refuses it, and its reservation lapses as before. So does that of a command which is killed.
 
 ## Tests
-`audit/cases/reservations_take_their_own_room.py` failed without the fix.
+`audit/cases/apps/reservations_take_their_own_room.py` failed without the fix.
 
 ## Attacks
 The tester's own cases, with a restore straight after the close, and a restore and creations while one host drains, pass with the fix.

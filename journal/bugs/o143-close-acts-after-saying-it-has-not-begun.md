@@ -14,7 +14,7 @@ A reader noticed that a second command, which finds no source, knows nothing of 
 None.
 
 ## Tests
-`closes_after_saying_it_has_not_begun`, in `audit/cases/failed_close_acts_later.py`, is the finder's, and failed without the fix.
+`closes_after_saying_it_has_not_begun`, in `audit/cases/closing/failed_close_acts_later.py`, is the finder's, and failed without the fix.
 `second_command_allows_for_the_first` failed with the first fix.
 
 ## Attacks

@@ -13,7 +13,7 @@ It logs that note only once the session's turns have stopped.
 An interrupted command can leave the session stopped as `unsaved`, and must then be repeated. It can take up to three times `--wait`. A note that an earlier build has left on a running session stays in force.
 
 ## Tests
-`interrupted_discard_outlives_its_command`, in `audit/cases/failed_close_acts_later.py`, is the finder's, and failed without the fix. It now also accepts that the killed command has stopped the session, since the close is asked for first, but only if the client has been told `closed`. It has to hit a window of 0.1 s to show the old bug.
+`interrupted_discard_outlives_its_command`, in `audit/cases/closing/failed_close_acts_later.py`, is the finder's, and failed without the fix. It now also accepts that the killed command has stopped the session, since the close is asked for first, but only if the client has been told `closed`. It has to hit a window of 0.1 s to show the old bug.
 
 ## Attacks
 A tester killed `close --discard-unsaved` and `close --save` after nine delays from 10 to 300 ms, the first both with and without unsaved inputs. Whenever the session served on, a plain close then refused to delete it, and repeating the first command always closed it.

@@ -17,5 +17,5 @@ Two more rounds of calls, only for a change that removes something, and only to 
 If the announcement arrives between two founders' calls, both commands can fail.
 
 ## Tests
-In `audit/cases/site_removed_beside_a_creation.py`, `just_after_the_survey` and `in_a_cell_that_is_being_removed` hold `apply` up on a pipe, so they need no luck. The finder's race now decides too.
+In `audit/cases/configuration/site_removed_beside_a_creation.py`, `just_after_the_survey` and `in_a_cell_that_is_being_removed` hold `apply` up on a pipe, so they need no luck. The finder's race now decides too.
 `no_session_is_founded_at_a_site_whose_removal_was_interrupted_until_apply_is_run_again` has the hosts' part, through a power cut.

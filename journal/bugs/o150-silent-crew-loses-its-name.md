@@ -17,7 +17,7 @@ Emptied stations beside a silent crew look exactly like a new site's, so [only a
 `create` and `restore` need every station of the site, and a sync at each. A name may have at most 1,024 bytes.
 
 ## Tests
-Both cases in `audit/cases/silent_crew_loses_its_name.py` failed without the fix. `audit/cases/stations_keep_endings.py` has empty and old station disks, an earlier namesake, two sites, and creations that race.
+Both cases in `audit/cases/stations/silent_crew_loses_its_name.py` failed without the fix. `audit/cases/closing/stations_keep_endings.py` has empty and old station disks, an earlier namesake, two sites, and creations that race.
 
 ## Attacks
 Only those cases, by the fix's author.

@@ -5,4 +5,4 @@ The first fix only reported that, as `flapping`.
 
 A host now keeps every connection of a station that still answers, and sends each note and each read to all of them. It passes on no request for a grant while two may be alive, and `status` says `duplicated`.
 A recovered source goes by the highest mark that it has heard from a station. [The design entry](../station-process.md#two-processes-with-one-credential) has the other options, and what nobody can tell.
-The cases are in `audit/cases/station_runs_twice.py`.
+The cases are in `audit/cases/stations/station_runs_twice.py`.

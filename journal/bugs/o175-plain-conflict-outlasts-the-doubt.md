@@ -19,5 +19,5 @@ With no fault a slow true conflict no longer waits at all, where it waited 25 s.
 A 502 or 503 within a second keeps the doubt of 25 s. That is how gateways say that a service is down, which is common, and HTTP defines 503 as not handled.
 
 ## Tests
-In `audit/cases/repeated_calls.py`, `a_killed_source_and_a_long_call` gave the app 409 without the fix, and the two slow true conflicts came too late.
+In `audit/cases/effects/repeated_calls.py`, `a_killed_source_and_a_long_call` gave the app 409 without the fix, and the two slow true conflicts came too late.
 `a_true_conflict_is_believed_in_the_end` stated the 25 s, and now states the 5 minutes.

@@ -16,4 +16,4 @@ A station that hears some of the crew and not the source is left only after a re
 The page that stands in for a headset still uses only the station that served it.
 
 ## Tests
-`audit/cases/js_client_changes_station.py` has five faults, each with a busy and an idle headset, and a control that kills the source. `audit/cases/js_client_keeps_its_seal.py` has the seal.
+`audit/cases/clients/js_client_changes_station.py` has five faults, each with a busy and an idle headset, and a control that kills the source. `audit/cases/clients/js_client_keeps_its_seal.py` has the seal.

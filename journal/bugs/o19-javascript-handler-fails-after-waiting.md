@@ -47,15 +47,15 @@ After a failure that was not undone, and until an upgrade, a sound input that wa
 While an input is unfinished, each wake of a loop that calls itself takes time in proportion to its rounds so far. An app that is built now needs hosts that have `inputs_held`.
 
 ## Tests
-`audit/cases/js_handler_fails_after_waiting.py` throws, and runs out of memory, stack and time, on real hosts. Before any fix it had 5 inputs acknowledged, 1 answered and none failed.
+`audit/cases/javascript/js_handler_fails_after_waiting.py` throws, and runs out of memory, stack and time, on real hosts. Before any fix it had 5 inputs acknowledged, 1 answered and none failed.
 In `cli/tests/authoring/javascript.rs`: `…_a_handler_that_throws_after_waiting_…`, and `…_a_handler_that_runs_out_of_memory_after_waiting_…`, which was expected to fail until now.
 In the protocol's stories: `an_input_that_fails_after_its_acknowledgement_is_reported_once_whenever_the_source_dies` and `an_input_that_the_old_version_had_not_finished_is_reported_as_failed`.
 `wasm_toolchain_an_input_fails_if_the_callback_that_it_waits_for_does` had no report before garbage was collected.
 `wasm_toolchain_an_input_fails_if_the_callback_behind_a_shared_promise_does` and `every_late_failure_is_reported_however_many_there_are` were expected to fail until these fixes.
 `wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept` has nine such promises, each with an exception and with a lack of memory, and with the input before and after the failure.
 `wasm_toolchain_an_input_fails_if_too_many_are_unfinished_to_keep_track_of_it` found the input "taken and not tracked".
-`wasm_toolchain_an_input_that_a_client_wakes_fails_alone` and `audit/cases/js_waits_for_a_joining.py` cover the waking input and joining.
-In `audit/cases/js_loop_outlives_an_input.py`, `after_it_has_called_itself_often` and `or_later_inputs_are_reported` left acknowledged inputs with no answer and no report before the watchdog and the whole search.
+`wasm_toolchain_an_input_that_a_client_wakes_fails_alone` and `audit/cases/javascript/js_waits_for_a_joining.py` cover the waking input and joining.
+In `audit/cases/javascript/js_loop_outlives_an_input.py`, `after_it_has_called_itself_often` and `or_later_inputs_are_reported` left acknowledged inputs with no answer and no report before the watchdog and the whole search.
 `cli/tests/authoring/javascript/loops.rs` runs 16 shapes of loop with 3 pauses, 3 failures and 3 other inputs, and demands that each input is answered or reported, and never both. It also has full memory, a failure during loading,
 and slow inputs that the watchdog must spare.
 
@@ -76,7 +76,7 @@ The retry held when memory ran out in a generator, a `finally`, a `catch`, a the
 The audit's check of histories still demands the other order, which is right for its apps.
 
 The end of a turn before an earlier turn's job brought in a new fault. An app hands its inputs to one long-lived loop, and one input makes that throw while another is unfinished. The loop then failed in the next turn, which is not undone,
-and every later input waited for ever. A turn now ends only before a job that some input's handler may be awaiting. `audit/cases/js_loop_outlives_an_input.py` had no answer without that, and
+and every later input waited for ever. A turn now ends only before a job that some input's handler may be awaiting. `audit/cases/javascript/js_loop_outlives_an_input.py` had no answer without that, and
 `wasm_toolchain_work_that_a_client_wakes_fails_alone_however_its_handler_awaits_it` checks what still counts as awaited. If such a loop fails on an earlier input's work, the event that woke it is the one that is reported and undone.
 
 That missed a loop that `start` returns, one in a `Promise.all` and one with a `finally`. Each counted as awaited, and with real hosts each left later inputs waiting for ever. The search now follows those promises to their ends.

@@ -5,7 +5,7 @@ Fixed. **O2: the documented way to restore lost inputs.** Save, close and restor
 Found by the independent review of `171906a`.
 
 Under 1,000 inputs a second, the restored session lacked 1,077 of 3,088 acknowledged inputs. It said so only after the original had been deleted.
-The case is `audit/cases/documented_restore_loses_inputs.py`.
+The case is `audit/cases/saves/documented_restore_loses_inputs.py`.
 
 ## Cause
 
@@ -77,7 +77,7 @@ A save that no source can log is recorded at all of the site's [stations](../end
 One station would not do, since a close needs only one, and that can be the other.
 
 The story that still failed now passes, with the save recorded as the command does it. The one that showed the two histories equal is deleted, since they no longer are.
-`a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine` in `audit/cases/stations_keep_endings.py` runs the commands.
+`a_save_from_a_host_that_never_returns_holds_up_a_close_from_another_machine` in `audit/cases/closing/stations_keep_endings.py` runs the commands.
 
 ## Without stations
 Such a site closes nothing. The word that reopens a session there [records it as saved if a host is silent](o1541-emptied-stations-forget-a-save.md). The case is `stations_without_records:a_save_from_before_stations_holds_up_a_close_while_its_host_is_silent`.

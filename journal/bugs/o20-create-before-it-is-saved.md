@@ -17,7 +17,7 @@ The first fix deleted it if no founder showed a commit or a client. That lost an
 A creation waits for one commit. One that cannot commit now takes 30 s, and fails, and its name is taken until the session is closed.
 
 ## Tests
-`audit/cases/create_before_it_is_saved.py`, in which two hosts cannot write during the creation. Without the fix it failed with "the creation succeeded". It now also repeats the failed creation.
+`audit/cases/stations/create_before_it_is_saved.py`, in which two hosts cannot write during the creation. Without the fix it failed with "the creation succeeded". It now also repeats the failed creation.
 Seed 324006 now passes.
 
 ## Attacks

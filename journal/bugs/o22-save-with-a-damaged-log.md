@@ -19,7 +19,7 @@ That alone failed when both remaining logs were damaged. So a restarted host tha
 Such a save takes 8 s or more, since the ordinary attempts come first, and reads the log again for each base. `session show` lists that earlier base for a `recovered` holder. No format changed.
 
 ## Tests
-`audit/cases/save_with_a_damaged_log.py`. `one_sector` failed without the fix, with "cannot be saved". Each case now also replays the save, and checks which notes it has and what the command says.
+`audit/cases/saves/save_with_a_damaged_log.py`. `one_sector` failed without the fix, with "cannot be saved". Each case now also replays the save, and checks which notes it has and what the command says.
 `another_host_has_the_entry` failed with "no host that answers holds a base" until hosts reported the earlier base. `the_only_disk` has no other copy. Seeds 328101 to 328103 were each run twice more, and every run saved and restored a `lost` session.
 Five runs passed. The second of 328102 lost two inputs in a recovery, before any save, in the way of [R22](r22-damage-to-the-last-frame.md).
 

@@ -13,7 +13,7 @@ The summary stores it. `session save` keeps such a save and exits with 1. `sessi
 One more field in a save's summary.
 
 ## Tests
-`audit/cases/save_with_a_damaged_log.py` now checks the exit status, and restores each short save. Without the fix, `one_sector` failed with "the save exits with 0".
+`audit/cases/saves/save_with_a_damaged_log.py` now checks the exit status, and restores each short save. Without the fix, `one_sector` failed with "the save exits with 0".
 
 ## Attacks
 Only read, for other ways in which a short save succeeds. None was found. The changed lines of the case and of the audit's `Scene.save` check more than before.

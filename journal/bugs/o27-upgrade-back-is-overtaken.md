@@ -3,7 +3,7 @@ Fixed. **O27: `session upgrade` said that the old version ran already, while an 
 ## How it showed
 Found by a tester of the operator's tools.
 
-`audit/cases/upgrade_back_is_overtaken.py` gives up on a slow upgrade, and at once upgrades back to the old version.
+`audit/cases/upgrades/upgrade_back_is_overtaken.py` gives up on a slow upgrade, and at once upgrades back to the old version.
 
 ## Cause
 The command compared its bundle with the committed one. It did not ask whether another upgrade was pending or running, or whether that host was still the source.

@@ -3,7 +3,7 @@ Fixed. **O28: `status` succeeded, with "0 of 0 open sessions are serving", while
 ## How it showed
 Found by a tester of the operator's tools.
 
-`audit/cases/status_misses_a_silent_crew.py` kills the three hosts of one cell.
+`audit/cases/tools/status_misses_a_silent_crew.py` kills the three hosts of one cell.
 
 ## Cause
 Only its own crew knows of a session, and `status` judged only the sessions that some host reported.

@@ -3,7 +3,7 @@ Fixed. **O29: a drain said that a host might be stopped, and a restore then foun
 ## How it showed
 Found by a tester of the operator's tools.
 
-`audit/cases/drain_misses_a_founding.py` drains two hosts while a restore uploads its base to them.
+`audit/cases/configuration/drain_misses_a_founding.py` drains two hosts while a restore uploads its base to them.
 
 ## Cause
 A host checked that it was not draining only when it was reserved. A drain does not see reservations.

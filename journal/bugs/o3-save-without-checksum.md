@@ -4,7 +4,7 @@ Fixed. **O3: a save's log had no checksum.** With one flipped bit it replayed an
 
 Found by the independent review of `171906a`.
 
-"crack 10 mm" became "crack 00 mm" in `turns.log`, and the restored session served that. The case is `audit/cases/save_with_a_flipped_bit.py`.
+"crack 10 mm" became "crack 00 mm" in `turns.log`, and the restored session served that. The case is `audit/cases/saves/save_with_a_flipped_bit.py`.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Fixed. **O30: a headset that was downloading was told `closed` with half of its 
 
 Found by a tester of the clients and connectors.
 
-Its terminal stalled for 3 s during a close. It came back, was served for 9 s, and was ended with 730 of 1,401 outputs. The case is `audit/cases/closed_without_its_outputs.py`.
+Its terminal stalled for 3 s during a close. It came back, was served for 9 s, and was ended with 730 of 1,401 outputs. The case is `audit/cases/closing/closed_without_its_outputs.py`.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Fixed. **O31: with no fault, headsets that confirmed all that they got were ende
 
 Found by a tester of the clients and connectors.
 
-An app sent 210 outputs of 60 KB to each of 15 headsets on links of 10 Mbit/s, and three were ended. The case is `audit/cases/prompt_clients_fall_behind.py`.
+An app sent 210 outputs of 60 KB to each of 15 headsets on links of 10 Mbit/s, and three were ended. The case is `audit/cases/clients/prompt_clients_fall_behind.py`.
 
 ## Cause
 

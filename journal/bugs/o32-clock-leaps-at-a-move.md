@@ -4,7 +4,7 @@ Fixed. **O32: a running session's clock leapt at a planned handover by the lengt
 
 Found by a tester of the clients and connectors.
 
-After a suspension of 15 s, a timer for 12 s fired after 0.14 s. A gap in coverage did the same with no fault. The case is `audit/cases/clock_leaps_at_a_move.py`.
+After a suspension of 15 s, a timer for 12 s fired after 0.14 s. A gap in coverage did the same with no fault. The case is `audit/cases/apps/clock_leaps_at_a_move.py`.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Fixed. **O33: an answer that a reset cut short was given to the app as whole.**
 
 Found by a tester of the clients and connectors.
 
-The answer had no `Content-Length`, and the app got "torque 12" for "torque 1250". The case is `audit/cases/answer_cut_by_a_reset.py`.
+The answer had no `Content-Length`, and the app got "torque 12" for "torque 1250". The case is `audit/cases/effects/answer_cut_by_a_reset.py`.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Fixed. **O34: a command's blocking write was cut short where its turn reached 1 
 
 Found by a tester of the clients and connectors.
 
-A program that did not loop on short writes lost two of 70,001 lines, and its client got lines that it never printed. The case is `audit/cases/command_write_is_cut.py`.
+A program that did not loop on short writes lost two of 70,001 lines, and its client got lines that it never printed. The case is `audit/cases/apps/command_write_is_cut.py`.
 
 ## Cause
 

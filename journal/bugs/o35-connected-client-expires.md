@@ -4,7 +4,7 @@ Fixed. **O35: a client that was connected was ended as `expired`.**
 
 Found by a tester of the clients and connectors.
 
-In a full session, a client lost its place in half a second away, and then waited as `too_many_clients` until `client_expiry` was up. The case is `audit/cases/waiting_client_expires.py`. A second route was found by reading.
+In a full session, a client lost its place in half a second away, and then waited as `too_many_clients` until `client_expiry` was up. The case is `audit/cases/clients/waiting_client_expires.py`. A second route was found by reading.
 
 ## Cause
 

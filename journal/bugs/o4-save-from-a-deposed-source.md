@@ -5,7 +5,7 @@ Fixed. **O4: a save from a deposed source was called confirmed.** It had 10 of 1
 Found by the independent review of `171906a`.
 
 A source was parted from its crew and frozen, and its successor served on. It woke as an operator who could reach only it saved the session.
-The case is `audit/cases/confirmed_save_lacks_inputs.py`.
+The case is `audit/cases/saves/confirmed_save_lacks_inputs.py`.
 
 ## Cause
 

@@ -3,7 +3,7 @@ Fixed. **O44: a repeated `cluster authority retire` said "the cluster has one ke
 ## How it showed
 Found by a tester of the operator's tools.
 
-`audit/cases/retire_that_no_host_heard.py` retires a key while the hosts are down, starts them, and repeats the command.
+`audit/cases/configuration/retire_that_no_host_heard.py` retires a key while the hosts are down, starts them, and repeats the command.
 
 ## Cause
 The first run had changed the operator's cluster file, and the second judged by that.

@@ -3,7 +3,7 @@ Fixed. **O45: two `session create` commands with one name both succeeded.** Ever
 ## How it showed
 Found by a tester of the operator's tools.
 
-`audit/cases/one_name_for_two_sessions.py` runs two at once.
+`audit/cases/stations/one_name_for_two_sessions.py` runs two at once.
 
 ## Cause
 Each found the name free before either had founded its session. Nothing holds a list of names.

@@ -18,7 +18,7 @@ It still keeps its own record until the save is logged, since that crew may turn
 A new message between hosts. Each host that such a session leaves keeps its files until the session is confirmed, as it did before.
 
 ## Tests
-`while_its_client_is_away` in `audit/cases/drain_after_an_unconfirmed_save.py` failed with "the drain waits", and no longer accepts an explanation in place of an end.
+`while_its_client_is_away` in `audit/cases/saves/drain_after_an_unconfirmed_save.py` failed with "the drain waits", and no longer accepts an explanation in place of an end.
 `a_crew_that_is_not_confirmed_takes_a_save_over_from_a_host_that_it_leaves` failed too. It empties the hosts that were left, and a close must still keep the later inputs.
 
 ## Attacks

@@ -22,7 +22,7 @@ After a power cut such a session waits for all three voters, and keeps its data 
 It is then loaded once more, and stays for 10 s. No stored type has changed. A session that an earlier build closed still ends in `discarded`.
 
 ## Tests
-`of_all_hosts` in `audit/cases/restart_ends_a_download.py`, and the story `a_closed_session_keeps_its_outputs_through_power_cuts_however_late_a_host_returns`. Both fail without the fix.
+`of_all_hosts` in `audit/cases/clients/restart_ends_a_download.py`, and the story `a_closed_session_keeps_its_outputs_through_power_cuts_however_late_a_host_returns`. Both fail without the fix.
 
 ## Attacks
 The case's `by_force_while_a_host_stays_down`, and the stories `a_closed_session_that_cannot_be_recovered_is_deleted` and `discarding_a_closed_session_that_awaits_a_host_keeps_what_its_close_recorded`.

@@ -4,7 +4,7 @@ Fixed. **O5: a save failed although two disks together held everything.** It is 
 
 Found by the independent review of `171906a`.
 
-A newcomer had the longest log and no base, and the other survivor had a base from before the start of that log. The case is `audit/cases/save_cannot_join_two_logs.py`.
+A newcomer had the longest log and no base, and the other survivor had a base from before the start of that log. The case is `audit/cases/saves/save_cannot_join_two_logs.py`.
 
 ## Cause
 

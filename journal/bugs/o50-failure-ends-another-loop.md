@@ -19,7 +19,7 @@ Running the loop's job ahead of the handler's was rejected, because JavaScript p
 An input that waits for a promise which a loop also waits for is reported after 10 s, and not at once.
 
 ## Tests
-`wasm_toolchain_a_failure_elsewhere_spares_a_loop_that_it_could_have_woken` and `wasm_toolchain_the_suspension_for_a_late_failure_fails_no_other_input` failed without the fix. `audit/cases/js_failure_ends_another_loop.py` has all three triggers.
+`wasm_toolchain_a_failure_elsewhere_spares_a_loop_that_it_could_have_woken` and `wasm_toolchain_the_suspension_for_a_late_failure_fails_no_other_input` failed without the fix. `audit/cases/javascript/js_failure_ends_another_loop.py` has all three triggers.
 
 ## Attacks
 The first test has ten shapes of loop. A promise that nothing awaits yet is still rejected, so a loop that awaits it only later ends then, with a suspension.

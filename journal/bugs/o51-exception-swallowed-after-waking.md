@@ -18,7 +18,7 @@ The waking input now stays unfinished until the work that it woke is over, and f
 Such an input is not undone, as no late failure is. It is blamed even if the rejection came of the handler that it woke, as it would be in one turn.
 
 ## Tests
-`wasm_toolchain_an_input_that_wakes_another_fails_if_work_that_it_does_not_await_throws` had no report without the fix. `audit/cases/js_exception_swallowed_after_waking.py` is the tester's.
+`wasm_toolchain_an_input_that_wakes_another_fails_if_work_that_it_does_not_await_throws` had no report without the fix. `audit/cases/javascript/js_exception_swallowed_after_waking.py` is the tester's.
 
 ## Attacks
 The generated loops of [O19](o19-javascript-handler-fails-after-waiting.md) include an input that wakes a handler as well as the loop. By reading, without `timers` a joining's exception on this path shows only as a failed turn in the log.

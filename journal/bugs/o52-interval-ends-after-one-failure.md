@@ -14,7 +14,7 @@ At first an interval whose first tick failed ended too, but that was the tester'
 An interval that breaks for good suspends the session three times, and not once.
 
 ## Tests
-`wasm_toolchain_an_interval_goes_on_unless_it_fails_three_times_in_a_row` failed without the fix. `audit/cases/js_interval_ends_after_one_failure.py` is the tester's.
+`wasm_toolchain_an_interval_goes_on_unless_it_fails_three_times_in_a_row` failed without the fix. `audit/cases/javascript/js_interval_ends_after_one_failure.py` is the tester's.
 `wasm_toolchain_a_failed_timer_is_undone_and_spares_…` had demanded that an interval end at its first failure. It now demands that of the third, and that all three are undone.
 
 ## Attacks

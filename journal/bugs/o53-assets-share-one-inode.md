@@ -14,7 +14,7 @@ and a turn that was recorded without it is replayed with zeroes.
 A tape has a new kind of item. A host of an earlier build cannot replay a turn that has it, and reports a divergence. In a session that was running before, an asset's inode changes once.
 
 ## Tests
-`assets_have_inodes_of_their_own_except_in_turns_that_were_recorded_without`, in `membrane/tests/wasi.rs`, and `audit/cases/assets_share_one_inode.py`, which failed on the earlier build.
+`assets_have_inodes_of_their_own_except_in_turns_that_were_recorded_without`, in `membrane/tests/wasi.rs`, and `audit/cases/tools/assets_share_one_inode.py`, which failed on the earlier build.
 
 ## Attacks
 The test replays a turn with the new tape and with an empty one. The case also names one file in two ways.

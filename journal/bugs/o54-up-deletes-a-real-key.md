@@ -18,7 +18,7 @@ The same loss had another route: `statite keys operator --out` could name the ke
 Files that a killed `up` of an earlier build has left must be removed by hand. So must those of an emulated cluster whose key was replaced.
 
 ## Tests
-`after_a_trial` and `by_a_credential` in `audit/cases/up_deletes_a_real_key.py`. Both failed without the fix.
+`after_a_trial` and `by_a_credential` in `audit/cases/tools/up_deletes_a_real_key.py`. Both failed without the fix.
 
 ## Attacks
 None yet.

@@ -15,7 +15,7 @@ A follower that hears no source counts its session as `sourceless`, unless that 
 One more flag in a host's status. A session with no source can count on several hosts, and so does one whose follower is cut off from a crew that is serving.
 
 ## Tests
-`majority_lost` in `audit/cases/metrics_miss_a_stopped_session.py`, which failed without the fix.
+`majority_lost` in `audit/cases/tools/metrics_miss_a_stopped_session.py`, which failed without the fix.
 
 ## Attacks
 None yet.

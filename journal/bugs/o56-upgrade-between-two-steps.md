@@ -17,7 +17,7 @@ An upgrade waits for the steps. A source that has run no batch yet logs an empty
 
 ## Tests
 The story `an_upgrade_waits_for_the_steps_of_an_event_unless_they_never_end`, and `wasm_toolchain_no_handler_runs_once_the_data_has_been_exported` and `wasm_toolchain_a_handler_that_runs_out_does_not_fail_the_upgrade_too`,
-all failed without the fix. `audit/cases/js_upgrade_between_two_steps.py` is the tester's.
+all failed without the fix. `audit/cases/javascript/js_upgrade_between_two_steps.py` is the tester's.
 
 ## Attacks
 The tests include an `exportData` that is async, that wakes handlers, that awaits them, and that throws. An app that is upgraded while suspended in a step exports its state as of that step.

@@ -20,7 +20,7 @@ One more entry for a first save. After a save that has failed while copying, a c
 
 ## Tests
 
-`while_it_copies` in `audit/cases/close_overtakes_a_save.py`, which failed as above without the fix.
+`while_it_copies` in `audit/cases/closing/close_overtakes_a_save.py`, which failed as above without the fix.
 
 ## Attacks
 

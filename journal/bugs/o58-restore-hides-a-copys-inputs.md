@@ -22,7 +22,7 @@ One more call to each host, and one for each such session. `--json` has `later_o
 
 ## Tests
 
-In `audit/cases/restore_hides_a_copys_inputs.py`, `second_restore` read 0 inputs without the fix, and `resumed_original` only "job is serving".
+In `audit/cases/saves/restore_hides_a_copys_inputs.py`, `second_restore` read 0 inputs without the fix, and `resumed_original` only "job is serving".
 
 ## Attacks
 

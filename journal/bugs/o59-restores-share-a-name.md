@@ -19,7 +19,7 @@ One more call to each host that answered the first survey.
 
 ## Tests
 
-`at_once` in `audit/cases/restores_share_a_name.py`, which failed with "both succeeded".
+`at_once` in `audit/cases/saves/restores_share_a_name.py`, which failed with "both succeeded".
 
 ## Attacks
 

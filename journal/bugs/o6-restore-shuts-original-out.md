@@ -5,7 +5,7 @@ Fixed. **O6: a restore shut its original out of the service.** The original's ow
 Found by the independent review of `171906a`.
 
 A suspended session still owed effects when a copy was restored. The service rejected all of them as stale, even after the copy was closed and the original resumed.
-The case is `audit/cases/restore_shuts_original_out.py`.
+The case is `audit/cases/saves/restore_shuts_original_out.py`.
 
 ## Cause
 

@@ -15,7 +15,7 @@ Earlier headers are read as before, and a turn that lacks the byte is replayed a
 
 ## Tests
 `wasm_toolchain_a_binary_input_that_waits_fails_with_no_other_input` failed without the fix. `wasm_toolchain_a_binary_input_that_was_recorded_as_part_of_one_stream_is_replayed_so` covers earlier logs.
-`audit/cases/zero_byte_drops_other_lines.py` is the tester's.
+`audit/cases/apps/zero_byte_drops_other_lines.py` is the tester's.
 
 ## Attacks
 The first test has binary inputs before, after and as the one at fault, with each turn on another engine.

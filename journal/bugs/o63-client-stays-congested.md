@@ -13,7 +13,7 @@ The client remembers what it has reported, and reports the end when a new connec
 An app hears of an end and a new beginning if the congestion outlasts a connection.
 
 ## Tests
-`after_losing_its_terminal` in `audit/cases/js_client_stays_congested.py`, which failed without the fix.
+`after_losing_its_terminal` in `audit/cases/clients/js_client_stays_congested.py`, which failed without the fix.
 
 ## Attacks
 Someone else read it, and found no way round it. Nothing was run.

@@ -17,7 +17,7 @@ A file whose `signature` line has been deleted is judged by its number alone, as
 A comment on the signature's line, which earlier builds ignore.
 
 ## Tests
-`at_once` in `audit/cases/rival_apply_undoes_the_winner.py`, `applying_the_version_that_lost_keeps_the_winners_sky_and_adds_its_own_revocations` and `a_file_from_the_version_that_lost_is_refused_with_or_without_edits`. All fail without the fix.
+`at_once` in `audit/cases/configuration/rival_apply_undoes_the_winner.py`, `applying_the_version_that_lost_keeps_the_winners_sky_and_adds_its_own_revocations` and `a_file_from_the_version_that_lost_is_refused_with_or_without_edits`. All fail without the fix.
 
 ## Attacks
 A tester found [O81](o81-unsent-revocation-undoes-a-layout.md) and [O82](o82-rival-replaces-a-confirmed-layout.md), in which the version that wins is the one that changed no site.

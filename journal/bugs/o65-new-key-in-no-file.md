@@ -13,7 +13,7 @@ A command leaves an edited cluster file alone, so the new key was written into n
 An edit has to be applied or discarded before the key is replaced.
 
 ## Tests
-`with_an_edit` in `audit/cases/new_key_in_no_file.py`, and `adding_a_key_that_another_operator_has_added_writes_it_into_the_cluster_file`. Both fail without the fix.
+`with_an_edit` in `audit/cases/configuration/new_key_in_no_file.py`, and `adding_a_key_that_another_operator_has_added_writes_it_into_the_cluster_file`. Both fail without the fix.
 
 ## Attacks
 A tester read it, and found nothing.

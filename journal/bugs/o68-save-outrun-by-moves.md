@@ -21,7 +21,7 @@ Up to eight deleted bases can take up room on a host, and their files are freed 
 
 ## Tests
 
-`moving` in `audit/cases/save_outrun_by_moves.py`, which failed with "the session's log changed" without the fix. It now takes 41 s, as under a still sky.
+`moving` in `audit/cases/saves/save_outrun_by_moves.py`, which failed with "the session's log changed" without the fix. It now takes 41 s, as under a still sky.
 
 ## Attacks
 

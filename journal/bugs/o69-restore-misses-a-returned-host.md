@@ -18,7 +18,7 @@ None.
 
 ## Tests
 
-`meanwhile` in `audit/cases/restore_misses_a_returned_host.py`, which printed "has not started yet" without the fix.
+`meanwhile` in `audit/cases/saves/restore_misses_a_returned_host.py`, which printed "has not started yet" without the fix.
 
 ## Attacks
 

@@ -5,7 +5,7 @@ Fixed. **O7: answers that came during a close never reached the app.** After an 
 Found by the independent review of `171906a`.
 
 A session was closed, saved and restored while its service answered three effects. The app was given the answer to its fourth alone. The case is
-`audit/cases/restore_drops_answers.py`. The second part was found by reading.
+`audit/cases/saves/restore_drops_answers.py`. The second part was found by reading.
 
 ## Cause
 

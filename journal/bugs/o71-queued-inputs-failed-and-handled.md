@@ -22,7 +22,7 @@ so sparing the first would leave the second's inputs unreported. Leaving these t
 In an app with another timer or an unanswered effect, an input whose resolver has failed is reported after 10 s, and not at once. One that waits for a failing interval is reported at its third failure, and not its first.
 
 ## Tests
-`a_timer_throws_beside_a_live_queue` in `audit/cases/js_reports_are_true.py` failed without the fix. `wasm_toolchain_an_input_in_the_queue_of_a_live_loop_is_not_failed_by_a_timer_that_throws` and
+`a_timer_throws_beside_a_live_queue` in `audit/cases/javascript/js_reports_are_true.py` failed without the fix. `wasm_toolchain_an_input_in_the_queue_of_a_live_loop_is_not_failed_by_a_timer_that_throws` and
 `wasm_toolchain_an_interval_that_keeps_failing_ends_although_an_input_is_unfinished` cover loops and intervals.
 The interval in `wasm_toolchain_no_input_waits_for_a_promise_whose_resolver_has_failed_wherever_that_is_kept` had demanded the report at its first failure, when its next tick could still do the work. It now demands none at the first two, and the same report at the third.
 

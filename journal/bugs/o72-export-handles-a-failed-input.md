@@ -18,7 +18,7 @@ The export ends each input whose handler has returned, and checks its jobs as an
 None found. The old version must have been built with the fix.
 
 ## Tests
-`the_export_wakes_a_handler` and `the_export_wakes_a_handler_whose_input_has_failed` in `audit/cases/js_reports_are_true.py` failed without the fix.
+`the_export_wakes_a_handler` and `the_export_wakes_a_handler_whose_input_has_failed` in `audit/cases/javascript/js_reports_are_true.py` failed without the fix.
 
 ## Attacks
 By reading, a handler that is part of the way through when the data is ready is still reported as failed, and what it has done is kept, as with any late failure. The docs now say so.

@@ -17,7 +17,7 @@ An input is not idle until the effects of the turns in which it ran have been an
 An input in a dead queue is reported only after such effects have been answered.
 
 ## Tests
-`its_effect_is_behind_others` and `it_sets_a_timer_after_waking_another` in `audit/cases/js_reports_are_true.py` failed without the fix.
+`its_effect_is_behind_others` and `it_sets_a_timer_after_waking_another` in `audit/cases/javascript/js_reports_are_true.py` failed without the fix.
 
 ## Attacks
 The generated loops of [O19](o19-javascript-handler-fails-after-waiting.md) still have every input answered or reported.

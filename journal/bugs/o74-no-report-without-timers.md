@@ -17,7 +17,7 @@ It now ticks at the end of any turn in which a tick is due. Its timer only makes
 None found.
 
 ## Tests
-`without_timers_an_effect_is_always_unanswered` in `audit/cases/js_reports_are_true.py` failed without the fix.
+`without_timers_an_effect_is_always_unanswered` in `audit/cases/javascript/js_reports_are_true.py` failed without the fix.
 
 ## Attacks
 By reading, an app that has all 1,024 timers set, and so none for the watchdog, now gets its ticks in the same way.

@@ -17,7 +17,7 @@ A timer that has no callback queues no job.
 None found.
 
 ## Tests
-`a_late_failure_while_no_input_waits` in `audit/cases/js_reports_are_true.py` failed without the fix.
+`a_late_failure_while_no_input_waits` in `audit/cases/javascript/js_reports_are_true.py` failed without the fix.
 
 ## Attacks
 A tester read the change, and found no way round it.

@@ -17,7 +17,7 @@ Work that began after the report is left alone too.
 A handler that catches that exception can go on to call new async functions.
 
 ## Tests
-`its_work_is_passed_to_a_handler_whose_input_has_failed` in `audit/cases/js_reports_are_true.py` failed without the fix.
+`its_work_is_passed_to_a_handler_whose_input_has_failed` in `audit/cases/javascript/js_reports_are_true.py` failed without the fix.
 
 ## Attacks
 By reading, work that a failed input began and that a later one shares, such as a batch, is still ended. The later input is then reported too, if it awaits that work.

@@ -17,7 +17,7 @@ The input is failed either way, as the docs said, and its handler's `await` thro
 None found.
 
 ## Tests
-`without_timers_its_work_throws_after_waking_another` in `audit/cases/js_reports_are_true.py` failed without the fix.
+`without_timers_its_work_throws_after_waking_another` in `audit/cases/javascript/js_reports_are_true.py` failed without the fix.
 
 ## Attacks
 The case also demands that the failed handler does not go on.

@@ -15,7 +15,7 @@ A source gives no count until it has replayed its log and every upgrade in it is
 An upgrade that is asked for while another is logged and not yet committed now follows it, and is not refused.
 
 ## Tests
-`audit/cases/upgrade_after_a_restart.py` failed without the fix.
+`audit/cases/upgrades/upgrade_after_a_restart.py` failed without the fix.
 
 ## Attacks
 None beyond the simulator's, whose operators race each other's upgrades under faults.

@@ -17,7 +17,7 @@ Those hosts also answer from the tombstone in their metadata when they are asked
 One more survey in such a restore. It ends any download, as every restore does.
 
 ## Tests
-`restored_while_the_closed_original_awaits_a_host` in `audit/cases/forced_close_forgets_the_owner.py`, and the story `a_closed_session_that_awaits_a_host_tells_a_restore_what_its_tombstone_would`. Both fail without the fix.
+`restored_while_the_closed_original_awaits_a_host` in `audit/cases/closing/forced_close_forgets_the_owner.py`, and the story `a_closed_session_that_awaits_a_host_tells_a_restore_what_its_tombstone_would`. Both fail without the fix.
 The answer about the newest owner has no test of its own.
 
 ## Attacks

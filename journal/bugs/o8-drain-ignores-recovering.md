@@ -4,7 +4,7 @@ Fixed. **O8: a drain said "may be stopped" while a recovery needed that host's l
 
 Found by the independent review of `171906a`.
 
-After a power cut, two hosts waited for the third. One was drained and replaced, and the session was lost. The case is `audit/cases/drain_ignores_recovering.py`.
+After a power cut, two hosts waited for the third. One was drained and replaced, and the session was lost. The case is `audit/cases/configuration/drain_ignores_recovering.py`.
 
 ## Cause
 

@@ -13,7 +13,7 @@ A save that has only begun no longer replaces that note.
 None.
 
 ## Tests
-`after_a_last_save_has_failed` in `audit/cases/close_overtakes_a_save.py`, which fails without the fix.
+`after_a_last_save_has_failed` in `audit/cases/closing/close_overtakes_a_save.py`, which fails without the fix.
 
 ## Attacks
 A tester restarted every host after the last save had failed, and then ran a failing `save` and a plain `close`, twice each. The session was kept, and a `close --save` with room then saved all of it.

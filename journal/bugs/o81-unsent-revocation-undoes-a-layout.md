@@ -16,7 +16,7 @@ The first fix gave such a revocation no new number. That missed keys, and [S6](s
 An `apply` that changed both the sky and the revocations, and was interrupted before any host had it, loses the former when it is repeated. It says that the hosts' are kept.
 
 ## Tests
-`made_while_no_host_answered` in `audit/cases/revocation_undoes_a_layout.py`, which fails without the fix.
+`made_while_no_host_answered` in `audit/cases/configuration/revocation_undoes_a_layout.py`, which fails without the fix.
 
 ## Attacks
 A tester had the other operator revoke the same or another credential, in place of the advised `apply`, in four rounds. Every site and revocation was kept.

@@ -49,7 +49,7 @@ So do hosts that are `away`. On a train or written passes that keep half of the 
 There are two small files, `reserved-layout` and `notices`. Every command asks the hosts that took its change what else they have, which is one more round. One kind of revocation is refused.
 
 ## Tests
-In `audit/cases/revocation_undoes_a_layout.py`, `made_on_other_hosts`, `with_a_higher_number_and_then_applied`, `made_by_the_same_operator` and `overlapping_applies` each failed without the fix.
+In `audit/cases/configuration/revocation_undoes_a_layout.py`, `made_on_other_hosts`, `with_a_higher_number_and_then_applied`, `made_by_the_same_operator` and `overlapping_applies` each failed without the fix.
 `a_version_that_reached_no_host_does_not_replace_another_with_its_number` has the third form, and `a_version_that_only_carries_a_layout_does_not_replace_a_later_one` the rule.
 
 So did `applies_on_other_hosts`, `made_after_such_a_change_while_a_key_is_replaced`, `made_after_such_a_change_and_a_new_key_that_the_hosts_lack` and `a_key_is_retired_through_a_host_that_lacks_the_change`, in the same file.

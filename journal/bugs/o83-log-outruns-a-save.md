@@ -13,7 +13,7 @@ Later attempts keep the first end that a source has confirmed. The base that had
 None: a save still has every input that was acknowledged before the command began.
 
 ## Tests
-`with_a_log_that_is_trimmed_meanwhile` in `audit/cases/save_outrun_by_moves.py` failed with "its log does not hold entry". It also restores the save, and reads the last note from before it.
+`with_a_log_that_is_trimmed_meanwhile` in `audit/cases/saves/save_outrun_by_moves.py` failed with "its log does not hold entry". It also restores the save, and reads the last note from before it.
 
 ## Attacks
 A tester ran that case with a fault 8 s into the save: all three hosts were killed and restarted, or one came back empty. Both saves ended, in runs of 51 s and 102 s, and were restored with the last note.

@@ -22,7 +22,7 @@ A turn that takes the room has one more byte on its tape, so earlier logs replay
 A waking input that is one too many is failed late, where it used to be undone.
 
 ## Tests
-`an_input_wakes_the_most_that_can_wait` in `audit/cases/js_inputs_are_accounted_for.py` failed with no fix, and `the_first_of_them_runs_out_of_memory` with the first.
+`an_input_wakes_the_most_that_can_wait` in `audit/cases/javascript/js_inputs_are_accounted_for.py` failed with no fix, and `the_first_of_them_runs_out_of_memory` with the first.
 `wasm_toolchain_an_input_that_wakes_the_most_that_can_wait_leaves_room_for_the_next` has waking inputs that return, that go on waiting, and that make room.
 
 ## Attacks

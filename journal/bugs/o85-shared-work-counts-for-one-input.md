@@ -17,7 +17,7 @@ Once the app has failed, a job counts for every handler that waits for it. They 
 After a failure, and until an upgrade, a turn that goes on with shared work takes time in proportion to the inputs that wait for it.
 
 ## Tests
-`two_inputs_await_the_same_work` in `audit/cases/js_inputs_are_accounted_for.py` and `wasm_toolchain_work_that_makes_progress_counts_for_every_input_that_awaits_it` failed without the fix.
+`two_inputs_await_the_same_work` in `audit/cases/javascript/js_inputs_are_accounted_for.py` and `wasm_toolchain_work_that_makes_progress_counts_for_every_input_that_awaits_it` failed without the fix.
 
 ## Attacks
 The test awaits the work directly, through `Promise.all` and through a `then`, and demands that an input which awaits something else is still reported.

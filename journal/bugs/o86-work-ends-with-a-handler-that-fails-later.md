@@ -17,7 +17,7 @@ The watchdog now ends only work that began between the input and the last turn i
 Work that a timer's callback or a loop begins for an idle handler is no longer ended with it, and can be done after the report ([O87](o87-failed-and-done-all-the-same.md)). That was judged better than losing another input's work with no report.
 
 ## Tests
-`its_work_is_passed_to_a_handler_whose_input_fails_later` in `audit/cases/js_inputs_are_accounted_for.py` failed without the fix.
+`its_work_is_passed_to_a_handler_whose_input_fails_later` in `audit/cases/javascript/js_inputs_are_accounted_for.py` failed without the fix.
 
 ## Attacks
 Work that the failed handler began is still ended if another input relies on it without awaiting it. By reading, so is another's work that began before the handler last ran. Both are [O90](o90-neither-done-nor-reported.md).

@@ -19,5 +19,5 @@ Under [the contract](../input-outcomes.md) the runtime fails no input for waitin
 An input behind a dead loop stays pending until an upgrade. The app must be built again.
 
 ## Tests
-`a_later_input_empties_the_queue` and `a_timer_throws_and_a_later_input_empties_the_queue` in `audit/cases/js_inputs_are_accounted_for.py` fail with `bf8c219`.
+`a_later_input_empties_the_queue` and `a_timer_throws_and_a_later_input_empties_the_queue` in `audit/cases/javascript/js_inputs_are_accounted_for.py` fail with `bf8c219`.
 `cli/tests/authoring/javascript/loops.rs` demands of every late failure that its handler threw.

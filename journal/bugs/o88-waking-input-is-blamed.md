@@ -16,5 +16,5 @@ the session is suspended with the error, with or without the `timers` grant. Run
 Such an error needs an operator. The app must be built again, and then needs hosts that have the call `suspend`.
 
 ## Tests
-`the_work_of_a_handler_that_it_woke_throws` in `audit/cases/js_inputs_are_accounted_for.py` fails with `bf8c219`.
+`the_work_of_a_handler_that_it_woke_throws` in `audit/cases/javascript/js_inputs_are_accounted_for.py` fails with `bf8c219`.
 `wasm_toolchain_an_error_that_no_handler_awaits_suspends_the_session_and_spares_the_waking_input` adds the waking input's own work, a lack of memory, and an app with no timer left.

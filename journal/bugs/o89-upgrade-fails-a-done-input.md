@@ -26,7 +26,7 @@ An upgrade pauses inputs for up to 0.5 s more if any is unfinished. If one still
 The flag is a new request, `UpgradeFailingInputs`, at the end of the list, which earlier hosts cannot decode. The log is unchanged, since only the source decides.
 
 ## Tests
-`an_upgrade_comes_before_its_handler_returns` and `the_export_wakes_a_handler_that_awaits_its_work` in `audit/cases/js_inputs_are_accounted_for.py` failed without the refusal. Both now also demand that no input is reported, and go on to upgrade, with the flag and without.
+`an_upgrade_comes_before_its_handler_returns` and `the_export_wakes_a_handler_that_awaits_its_work` in `audit/cases/javascript/js_inputs_are_accounted_for.py` failed without the refusal. Both now also demand that no input is reported, and go on to upgrade, with the flag and without.
 So did `an_upgrade_fails_and_changes_nothing_if_an_input_is_unfinished_after_the_export`. The story `an_upgrade_holds_new_inputs_until_those_that_await_an_answer_are_finished` failed without the wait.
 The cases of H23 and O56 upgrade over unfinished inputs on purpose, and now give the flag.
 

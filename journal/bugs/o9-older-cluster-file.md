@@ -4,7 +4,7 @@ Fixed. **O9: with an older cluster file, a restore landed over the wrong site, a
 
 Found by the independent review of `171906a`.
 
-The cases are `audit/cases/restore_at_wrong_site.py` and `drain_misses_new_cell.py`.
+The cases are `audit/cases/saves/restore_at_wrong_site.py` and `drain_misses_new_cell.py`.
 
 ## Cause
 

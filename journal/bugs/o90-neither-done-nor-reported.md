@@ -22,5 +22,5 @@ In the second the handler has returned, so the input is handled. Its turn writes
 A sound long poll is reported as pending too. A session with unfinished inputs logs its uptime twice a second.
 
 ## Tests
-The four cases of O90 in `audit/cases/js_inputs_are_accounted_for.py` fail with `bf8c219`. That of the second form demands the suspension's reason, and a report for the next input, which awaits its work.
+The four cases of O90 in `audit/cases/javascript/js_inputs_are_accounted_for.py` fail with `bf8c219`. That of the second form demands the suspension's reason, and a report for the next input, which awaits its work.
 The story `an_input_is_pending_after_ten_seconds_however_often_the_session_moves_and_until_it_is_settled` replaces the crew during the wait.

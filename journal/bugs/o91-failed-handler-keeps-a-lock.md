@@ -17,4 +17,4 @@ A handler that runs out of memory, time or stack still gets its `RangeError` fro
 The app must be built again.
 
 ## Tests
-`a_handler_whose_input_has_failed_is_granted_a_lock` in `audit/cases/js_inputs_are_accounted_for.py` fails with `bf8c219`.
+`a_handler_whose_input_has_failed_is_granted_a_lock` in `audit/cases/javascript/js_inputs_are_accounted_for.py` fails with `bf8c219`.

@@ -20,7 +20,7 @@ The story `restores` in `audit/stories.py` keeps its service down until the rest
 One more call of an operator's. An earlier build refuses it, and the flag is then needed as before.
 
 ## Tests
-`never_called_before_a_forced_close_without_a_source` in `audit/cases/unlogged_rejection_disputes_recovery.py` failed with "the restore was refused" without the fix. It now also demands that the effects are delivered in order.
+`never_called_before_a_forced_close_without_a_source` in `audit/cases/recovery/unlogged_rejection_disputes_recovery.py` failed with "the restore was refused" without the fix. It now also demands that the effects are delivered in order.
 `rejected_before_a_forced_close_without_a_source` is still refused.
 
 These still failed: `never_called_by_a_service_that_keeps_no_position`.

@@ -16,7 +16,7 @@ A process that may lack such a report is told `Closed` only in an `Emit`, which 
 A client that has had the report, and then loses every `Emit` for that long, is told `discarded`.
 
 ## Tests
-`audit/cases/close_hides_a_late_failure.py` is the tester's. It and the story `a_process_that_takes_over_during_a_close_is_not_told_closed_without_a_late_failure` failed without the fix.
+`audit/cases/closing/close_hides_a_late_failure.py` is the tester's. It and the story `a_process_that_takes_over_during_a_close_is_not_told_closed_without_a_late_failure` failed without the fix.
 
 ## Attacks
 A tester closed over 200 sessions of two clients each, plainly, by force and with a save, while links faded, and in two of the three runs hosts and terminals were killed and paused. Every client that was told `closed` had an answer or a failure for each acknowledged input.

@@ -14,7 +14,7 @@ So if no host has the operator's version, and the hosts have processes that it l
 One more round of calls for each survey, while the operator's file is ahead.
 
 ## Tests
-`audit/cases/unsent_revocation_hides_a_cell.py` is the finder's case, and failed without the first part.
+`audit/cases/configuration/unsent_revocation_hides_a_cell.py` is the finder's case, and failed without the first part.
 `commands_with_a_file_that_is_ahead_cover_a_cell_that_it_lacks` failed without the second.
 
 ## Attacks

@@ -20,7 +20,7 @@ If those hosts are really gone, the restore needs `--original-will-never-run`. O
 A host that is silent must be revoked before it can leave the sky. One that has no address must be revoked too, or be given its address again, and then leave `book.hosts` and the sky in one change.
 
 ## Tests
-`revoked` and `removed` in `audit/cases/restore_beside_revoked_hosts.py` are the finder's, and failed with "both run" without the fix.
+`revoked` and `removed` in `audit/cases/saves/restore_beside_revoked_hosts.py` are the finder's, and failed with "both run" without the fix.
 
 `after_the_crew_has_moved_to_removed_hosts` and `after_the_crew_has_moved_and_a_voter_has_an_old_disk`, in the same file, failed with "the restore succeeded" before the last fix. `a_silent_host_leaves_the_sky_only_once_it_is_revoked` failed without the rule in `apply`.
 

@@ -14,7 +14,7 @@ The end is kept only while the crew has not been re-formed. Otherwise the next a
 A save that meets a power cut is unconfirmed if the recovery is not confirmed by its next attempt.
 
 ## Tests
-`with_a_rollback_meanwhile` in `audit/cases/save_outrun_by_moves.py` failed with "the session's log changed" without the fix.
+`with_a_rollback_meanwhile` in `audit/cases/saves/save_outrun_by_moves.py` failed with "the session's log changed" without the fix.
 
 ## Attacks
 A tester cut the power during a save on real hosts, and the restored save had every note. With the disks put back and one host left down, the save fails after 26 s and names that host, as it did before the fix.

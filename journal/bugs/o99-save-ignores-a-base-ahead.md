@@ -20,8 +20,8 @@ Reading the crew in the base was considered. A base has none, and its ledger has
 Restoring such a save needs `--accept-doubtful-effects` if it has an unanswered effect. After an accepted loss the operator has to choose between the saves, for example by restoring one, closing it and restoring the other. Each kept base leaves an empty file beside the cluster file until the close.
 
 ## Tests
-`audit/cases/save_ignores_a_lone_base.py` is the finder's, and now also demands that the save has more than the old logs. All but its control failed without the fix.
-`own_base_after_a_power_cut` in `audit/cases/save_after_accepted_losses.py` was expected to fail. It demanded the notes from the save's own directory, which `bases_of_a_history_that_was_given_up` forbids for disks that look the same.
+`audit/cases/saves/save_ignores_a_lone_base.py` is the finder's, and now also demands that the save has more than the old logs. All but its control failed without the fix.
+`own_base_after_a_power_cut` in `audit/cases/saves/save_after_accepted_losses.py` was expected to fail. It demanded the notes from the save's own directory, which `bases_of_a_history_that_was_given_up` forbids for disks that look the same.
 It now demands that a forced close before the save is refused, and that the save which the command names has the notes. It failed without the fix, where the close went ahead.
 
 ## Attacks

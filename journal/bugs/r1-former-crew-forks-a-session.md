@@ -25,7 +25,7 @@ The crew gains two fields, on the wire and on disk, and there are two new messag
 
 ## Tests
 `stories/former_crews.rs`, whose ten stories all failed with the fixes of R1, R7, R11 and R21 switched off together. In the model, `a_recovery_must_hear_from_the_hosts_outside_its_crew` finds two serving crews in seven steps under the old rule, and under one that takes silence for consent.
-`audit/cases/former_crew_forks_a_session.py` failed with "both serve the session" and "no effect was applied", and both cases now pass.
+`audit/cases/recovery/former_crew_forks_a_session.py` failed with "both serve the session" and "no effect was applied", and both cases now pass.
 
 ## Attacks
 Three holes were found. A former crew served once the real one had set ([R25](r25-real-crew-has-set.md)). Recoveries waited for ever for hosts of another shell ([R23](r23-recovery-waits-for-another-shell.md)).

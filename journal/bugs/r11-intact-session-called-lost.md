@@ -15,7 +15,7 @@ A host calls a session lost only once every other host has answered its census a
 A session that really is lost is called `recovering` while any host is silent.
 
 ## Tests
-`a_host_that_the_session_has_left_does_not_call_it_lost`. `audit/cases/intact_session_called_lost.py` failed with "refused for good", and now passes.
+`a_host_that_the_session_has_left_does_not_call_it_lost`. `audit/cases/recovery/intact_session_called_lost.py` failed with "refused for good", and now passes.
 
 ## Attacks
 The first case and its control pass again. No fresh harsh seed, of 26,000, told a client of a loss that had not happened.

@@ -23,7 +23,7 @@ One flag in each client's account, and one in a follower's report.
 
 ## Tests
 `every_host_finds_a_session_lost_and_not_only_the_one_with_the_most_advanced_log`, `a_wrong_resume_after_a_recovery_is_not_told_that_anything_was_lost`, `no_recovery_is_needed_while_a_majority_may_be_holding_an_election`.
-`on_every_host` in `audit/cases/every_base_is_corrupt.py` failed with "its client is told to keep trying".
+`on_every_host` in `audit/cases/disks/every_base_is_corrupt.py` failed with "its client is told to keep trying".
 These still failed: `a_session_with_no_disk_left_is_called_lost`.
 
 ## Attacks
@@ -35,4 +35,4 @@ Two hosts' bases were corrupt, and the third host's directory was away in either
 The [stations](../endings-at-stations.md) know the session and its last crew. Once all of those hosts say that they hold nothing, clients are told `suspended` with that reason, and `session list` shows the session as `missing`. That takes about 5 s, and they hear `unreachable` first.
 `session close --force` makes it final, and ends them. Disks that return before then are recovered as usual.
 
-The story that still failed demanded a final refusal with no operator, which the story beside it forbids. `a_session_with_no_disk_left_is_suspended_until_its_disks_return_or_it_is_closed_by_force` replaces it, and `audit/cases/stations_keep_endings.py` has the same with real processes.
+The story that still failed demanded a final refusal with no operator, which the story beside it forbids. `a_session_with_no_disk_left_is_suspended_until_its_disks_return_or_it_is_closed_by_force` replaces it, and `audit/cases/closing/stations_keep_endings.py` has the same with real processes.

@@ -18,7 +18,7 @@ Eight bytes in each hello and emission. A restarted headset whose very joining w
 
 ## Tests
 `a_barred_client_cannot_keep_a_recovered_session_from_reopening` and `a_barred_client_that_names_ever_later_terms_cannot_keep_a_recovered_session_from_serving`, which were first cases,
-`a_client_that_never_joined_cannot_hold_up_a_recovery_by_its_word_alone` and `a_client_that_joined_after_the_recovered_log_ends_disputes_it`. `audit/cases/stranger_stops_a_recovery.py` now passes.
+`a_client_that_never_joined_cannot_hold_up_a_recovery_by_its_word_alone` and `a_client_that_joined_after_the_recovered_log_ends_disputes_it`. `audit/cases/recovery/stranger_stops_a_recovery.py` now passes.
 
 ## Attacks
 Both first stories are here with their demands unchanged, and the case passes again. Anyone with a token can still join first and lie later, until an operator bars that client.

@@ -3,7 +3,7 @@ Fixed. **R16: one effect that a gateway answered with 500 made a later harmless 
 ## How it showed
 Found by the independent review of `171906a`.
 
-`audit/cases/rejected_effect_disputes_recovery.py`.
+`audit/cases/effects/rejected_effect_disputes_recovery.py`.
 
 ## Cause
 The service's count and digest were compared with every effect in the log, including those that never reached it.

@@ -3,7 +3,7 @@ Fixed. **R17: after a plain restart of two hosts, a session whose earlier client
 ## How it showed
 Found by the independent review of `171906a`.
 
-`audit/cases/new_client_after_restart.py`.
+`audit/cases/clients/new_client_after_restart.py`.
 
 ## Cause
 Only a client that remembers the session can confirm a recovered log.

@@ -16,7 +16,7 @@ A recovery now waits for every host that could hold the session. Excusing one on
 One host that is down holds up every recovery near it, until it returns, is revoked, or an operator resumes with `--accept-loss`.
 
 ## Tests
-`a_former_crew_waits_even_for_a_single_silent_host`, and `one_host_is_down` in `audit/cases/former_crew_and_a_silent_host.py`, which failed with "the former crew serves".
+`a_former_crew_waits_even_for_a_single_silent_host`, and `one_host_is_down` in `audit/cases/recovery/former_crew_and_a_silent_host.py`, which failed with "the former crew serves".
 Since [R26](r26-former-crew-confirmed-without-the-later-disks.md), its two empty disks hold the session by themselves. `one_host_is_down_and_no_disk_is_new` still fails so if a single silent host is done without.
 
 ## Attacks

@@ -15,7 +15,7 @@ A host of a crew that was never confirmed deletes its replica once its census sh
 None.
 
 ## Tests
-`a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_later_one_is_running`, and `holds_its_hosts` in `audit/cases/former_crew_and_a_silent_host.py`, which failed with "cannot move".
+`a_former_crew_that_has_re_formed_is_deleted_once_it_hears_that_the_later_one_is_running`, and `holds_its_hosts` in `audit/cases/recovery/former_crew_and_a_silent_host.py`, which failed with "cannot move".
 
 ## Attacks
 A former crew of a closed session was never deleted, since no later crew was running. And one whose three disks were put back served the closed session again, although a learner had its tombstone.

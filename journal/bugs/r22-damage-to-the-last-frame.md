@@ -44,7 +44,7 @@ The other fixes between the two commits are included, so the figures do not isol
 Four more runs of `dc53222`, of 140 s on another machine, had medians of 3.11 to 3.29 ms, with io_uring and without. They served every input and failed no check of safety. The missed limit is [T13](t13-median-over-its-limit.md).
 
 ## Tests
-`audit/cases/last_frame_is_damaged.py`, and in `crates/store/tests/log`: `a_last_frame_of_any_length_is_missed_at_once_whether_it_is_zeroed_or_overwritten`, `so_is_a_frame_that_a_restart_found_whole_after_its_write_was_cut_short`,
+`audit/cases/disks/last_frame_is_damaged.py`, and in `crates/store/tests/log`: `a_last_frame_of_any_length_is_missed_at_once_whether_it_is_zeroed_or_overwritten`, `so_is_a_frame_that_a_restart_found_whole_after_its_write_was_cut_short`,
 `a_last_frame_from_the_submitter_is_missed_at_once` and `a_newest_segment_that_has_lost_its_first_sector_is_noticed_even_without_the_bounds`. All failed without the fix.
 The random tests in `crashes.rs` demand that no power cut makes a session incomplete.
 

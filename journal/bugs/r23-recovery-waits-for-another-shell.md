@@ -15,7 +15,7 @@ It leaves out the other islands of links. A session is never placed on them.
 None.
 
 ## Tests
-`a_recovery_does_not_wait_for_another_shell`, and `beside_hosts_that_no_link_leads_to` in `audit/cases/power_cut_reopens.py`, which failed with "after the power cut the session is unconfirmed".
+`a_recovery_does_not_wait_for_another_shell`, and `beside_hosts_that_no_link_leads_to` in `audit/cases/closing/power_cut_reopens.py`, which failed with "after the power cut the session is unconfirmed".
 
 ## Attacks
 Its cases passed again. By reading, the census keeps every host that is joined to any member of the crew. Nothing else was tried.

@@ -21,7 +21,7 @@ Until its new base has come, such a host needs disk for its old log and base as 
 The log has a new record, and the metadata and a session's status a new field, within the present versions.
 
 ## Tests
-`audit/cases/old_state_outlives_a_failed_repair.py` saves and replays the old state. The stories `a_host_keeps_its_old_state_until_it_has_been_sent_the_new` and
+`audit/cases/recovery/old_state_outlives_a_failed_repair.py` saves and replays the old state. The stories `a_host_keeps_its_old_state_until_it_has_been_sent_the_new` and
 `it_keeps_that_state_through_restarts_and_gives_it_up_for_a_new_base` fail without the fix. The store's part is in `a_skip_keeps_the_earlier_entries_through_reclaiming_and_restarts_until_a_trim` and `so_is_it_by_a_trim_that_follows_a_skip`.
 
 ## Attacks

@@ -19,8 +19,8 @@ A recovery waits for a host that passed out of reach during the outage, until it
 The metadata and the crew each gain a time.
 
 ## Tests
-Both cases of `audit/cases/real_crew_has_set.py` failed with "the former crew serves", and now pass. `a_recovery_from_disks_of_another_day_asks_the_hosts_that_took_over_then` has the sky of 1,600 hosts.
-`of_an_idle_session_after_other_hosts_have_set_for_good`, in `audit/cases/power_cut_reopens.py`, shows that a plain power cut does not wait for hosts that set before it.
+Both cases of `audit/cases/recovery/real_crew_has_set.py` failed with "the former crew serves", and now pass. `a_recovery_from_disks_of_another_day_asks_the_hosts_that_took_over_then` has the sky of 1,600 hosts.
+`of_an_idle_session_after_other_hosts_have_set_for_good`, in `audit/cases/closing/power_cut_reopens.py`, shows that a plain power cut does not wait for hosts that set before it.
 
 ## Attacks
 On real hosts with an idle session, wall clocks were stepped by an hour: back on one host and on all, forward on all, and back and then right again. Each time a power cut followed, with the clocks put right,

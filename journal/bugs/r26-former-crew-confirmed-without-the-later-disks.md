@@ -39,7 +39,7 @@ A session that is serving stops if such a disk turns up.
 
 ### Tests
 `a_former_crew_stops_when_the_later_ones_disks_return` failed with "the former crew goes on serving". `a_former_crew_that_one_returning_disk_has_stopped_waits_for_an_operator_even_after_a_power_cut` has one log, and one tombstone.
-`a_former_crew_does_not_take_the_word_of_new_disks_that_the_session_was_never_there`, and both cases of `audit/cases/later_crew_has_new_disks.py`, failed too.
+`a_former_crew_does_not_take_the_word_of_new_disks_that_the_session_was_never_there`, and both cases of `audit/cases/recovery/later_crew_has_new_disks.py`, failed too.
 The model finds the bug in `a_disk_that_returns_must_stop_a_crew_that_was_confirmed_without_it`.
 The stories in `new_disks.rs` have the identities. The cases `whose_slow_clocks_are_put_right_at_a_restart`, `of_hosts_that_the_former_crew_never_heard_of`, `that_have_lost_their_segments` and
 `that_have_lost_all_but_their_marks` failed with "the former crew serves". The model has no new disks, and does not check that rule.
@@ -49,7 +49,7 @@ These failed: `a_former_crew_does_not_serve_while_every_disk_of_the_later_one_is
 Fresh simulator seeds, plain and harsh, found no sound crew that was stopped.
 
 Two earlier fixes dated each disk by its host's clock, and compared that with the crew's last service. Hosts that had lost the time with their disks passed for old ones (`whose_clocks_are_slow`), and two that were first started with
-fast clocks made every later power cut wait for an operator (`audit/cases/disk_first_used_by_a_wrong_clock.py`). Dating a mark again at each correction brought in [R45](r45-wrong-clocks-redate-old-disks.md), and missed a clock that
+fast clocks made every later power cut wait for an operator (`audit/cases/disks/disk_first_used_by_a_wrong_clock.py`). Dating a mark again at each correction brought in [R45](r45-wrong-clocks-redate-old-disks.md), and missed a clock that
 only a restart put right. Another tester deleted the later crew's segments and left their marks. Those are why identities have replaced the dates.
 
 A tester of the identities found that [an earlier build's logs](r65-earlier-logs-go-by-dates.md) had lost protection, and that hosts which were [down](r67-hosts-that-were-down-count-as-new.md) or [out of reach](r66-hosts-out-of-reach-count-as-new.md) made a plain power cut need an operator.

@@ -22,7 +22,7 @@ Two bare mount points look like two new disks. If both real disks return later, 
 A host whose log disk alone has been replaced is down until an operator deletes one file.
 
 ## Tests
-`on_every_host` in `audit/cases/log_disks_mounted_again.py`, which failed with "the session carried on without an acknowledged note". It now deletes the mark when a host asks for that, and keeps its faults and its demand.
+`on_every_host` in `audit/cases/disks/log_disks_mounted_again.py`, which failed with "the session carried on without an acknowledged note". It now deletes the mark when a host asks for that, and keeps its faults and its demand.
 `a_log_that_an_operator_has_given_up_is_not_taken_back` demands the exit again, and `a_host_with_one_empty_directory_catches_up` deletes the mark if it is the log that is empty.
 
 ## Attacks

@@ -4,7 +4,7 @@ Fixed. **R28: a service that left its 500s out of its position, as it may, still
 
 Found by a tester of the clients and connectors.
 
-By two routes that [R16](r16-rejected-effect-disputes-a-recovery.md) had left: a 500 during a suspension, and a 500 beside an answer of over 64 KiB. The case is `audit/cases/unlogged_rejection_disputes_recovery.py`.
+By two routes that [R16](r16-rejected-effect-disputes-a-recovery.md) had left: a 500 during a suspension, and a 500 beside an answer of over 64 KiB. The case is `audit/cases/recovery/unlogged_rejection_disputes_recovery.py`.
 
 ## Cause
 

@@ -9,7 +9,7 @@ A census lists hosts from the configuration, which is on the same old disks. Add
 ## Fix
 [Stations](../stations.md) have the later marks, whichever hosts made them. Their records also name any station that was added, so an old configuration hides none of those.
 
-`while_the_added_hosts_are_silent` in `audit/cases/former_crew_with_an_old_book.py` passes with the same faults. `hosts_with_an_old_configuration_ask_a_station_that_was_added` has the same for stations.
+`while_the_added_hosts_are_silent` in `audit/cases/recovery/former_crew_with_an_old_book.py` passes with the same faults. `hosts_with_an_old_configuration_ask_a_station_that_was_added` has the same for stations.
 
 ## Before there were stations
 The rest of this page is about hosts alone. Rules and tests that it names may have gone.
@@ -34,7 +34,7 @@ A recovery takes up to 10 s longer if a host has come back with an empty disk ov
 A hello is a byte larger. A client that the log knows can hold a recovery for an operator by claiming a version, as it can by disputing the log.
 
 ### Tests
-`audit/cases/former_crew_with_an_old_book.py`: `hosts_were_added` failed with "both serve", and `once_they_answer` with "the former crew goes on serving". `one_new_disk_holds_a_recovery_up_for_ten_seconds_and_needs_no_operator` has the wait.
+`audit/cases/recovery/former_crew_with_an_old_book.py`: `hosts_were_added` failed with "both serve", and `once_they_answer` with "the former crew goes on serving". `one_new_disk_holds_a_recovery_up_for_ten_seconds_and_needs_no_operator` has the wait.
 `while_they_are_silent_and_the_terminal_has_heard_of_them` failed with "the former crew serves".
 `no_disk_is_new` broke that demand in three of seven runs, by how the restart fell between the calls, and kept it in four of four with the wait. It depends on a race, and decides nothing.
 `nothing_is_ruled_out_until_added_hosts_have_had_a_second_to_call_one_that_has_just_started` has the wait.

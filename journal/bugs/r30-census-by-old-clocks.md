@@ -17,7 +17,7 @@ If the client's clock is as old as the disks too, nothing present differs from a
 A hello is up to five bytes longer. A client whose clock is ahead makes a recovery ask more hosts. In a sky where those are out of reach, the recovery waits until the clock is put right and the source changes, or an operator resumes. The list moves on with time, so waiting may never be enough.
 
 ## Tests
-`while_the_real_one_is_paused` in `audit/cases/former_crew_with_old_clocks.py` failed with "the former crew serves".
+`while_the_real_one_is_paused` in `audit/cases/recovery/former_crew_with_old_clocks.py` failed with "the former crew serves".
 
 ## Attacks
 A client cannot restart the census by naming ever later times, since only its first hello counts, and a stranger's does not count at all. That is by reading.

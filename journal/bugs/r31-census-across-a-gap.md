@@ -14,7 +14,7 @@ So in a large sky the first successors are still missed if every host over the s
 After a long outage a recovery waits for more hosts. After a plain power cut it asks the same ones as before.
 
 ## Tests
-`of_three_seconds` in `audit/cases/former_crew_before_a_gap.py` failed with "the former crew serves". `a_recovery_asks_every_host_that_rose_while_its_crew_could_be_reached` also has a successor that comes late.
+`of_three_seconds` in `audit/cases/recovery/former_crew_before_a_gap.py` failed with "the former crew serves". `a_recovery_asks_every_host_that_rose_while_its_crew_could_be_reached` also has a successor that comes late.
 
 ## Attacks
 The cases of R23 and R25 passed again.

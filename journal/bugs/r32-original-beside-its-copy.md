@@ -14,7 +14,7 @@ A copy in another cell, or one that has been closed, is not found. That is [R19]
 An original that has got its state back waits for the hosts of a copy to load that copy's ledger.
 
 ## Tests
-`from_backups` in `audit/cases/original_returns_beside_its_copy.py` failed with "both serve".
+`from_backups` in `audit/cases/saves/original_returns_beside_its_copy.py` failed with "both serve".
 
 ## Attacks
 The case failed on the earlier code and passed on this. By reading, a copy that the original has taken its state back from holds nothing up, unless that copy's hosts cannot load it. Each recovery then needs an operator.

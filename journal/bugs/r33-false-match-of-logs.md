@@ -13,7 +13,7 @@ A log is not reused if the crew's recoveries have left its start out, whether or
 Such a host fetches a base.
 
 ## Tests
-`a_host_whose_log_starts_in_a_lost_history_catches_up_before_it_votes`, and `with_its_own_disk` in `audit/cases/host_of_a_lost_history.py`, failed with "has never caught up".
+`a_host_whose_log_starts_in_a_lost_history_catches_up_before_it_votes`, and `with_its_own_disk` in `audit/cases/recovery/host_of_a_lost_history.py`, failed with "has never caught up".
 
 ## Attacks
 By reading, a log that starts before the second recovery of a crew that remembers more than eight was still reused, until [R58](r58-old-log-after-many-recoveries.md) ended the merging of gaps.

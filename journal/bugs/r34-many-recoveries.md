@@ -13,7 +13,7 @@ A base that the host's own log leads to is judged with that log, as in [R21](r21
 None.
 
 ## Tests
-`after_many_recoveries_a_host_with_an_early_base_is_still_released`, and `eighteen` in `audit/cases/many_power_cuts.py`, which failed with "the drain never ends".
+`after_many_recoveries_a_host_with_an_early_base_is_still_released`, and `eighteen` in `audit/cases/recovery/many_power_cuts.py`, which failed with "the drain never ends".
 
 ## Attacks
 `eighteen` failed by chance, when a host had been released after the first recovery. Its tombstone was from a merged gap, so it seemed to show work that the crew lacked, and the host declined every invitation for good.

@@ -21,7 +21,7 @@ Inputs that are acknowledged in the second before a host notices are on one disk
 Three listings a second, and two messages a second to the live thread.
 
 ## Tests
-`the_bases` and `the_segments` in `audit/cases/files_vanish_under_a_host.py` failed with "the notes are gone". The store's part is `deleted_segments_are_noticed_and_what_follows_them_is_kept`.
+`the_bases` and `the_segments` in `audit/cases/disks/files_vanish_under_a_host.py` failed with "the notes are gone". The store's part is `deleted_segments_are_noticed_and_what_follows_them_is_kept`.
 
 ## Attacks
 First by its author. In seven runs of 100 s, running hosts lost their bases, bundles, bounds, spares, or one or all segments, or had a segment cut short or a directory moved away and back.

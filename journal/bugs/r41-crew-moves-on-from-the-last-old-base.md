@@ -22,7 +22,7 @@ A host whose disk is full or failing still gives the old state up, unless there 
 While a recovery is unconfirmed, the hosts that had a base before it keep the session's files, and count it against their limits. While it is in doubt, their drains wait. A release, a dispute and a session's status are one byte larger.
 
 ## Tests
-Both cases in `audit/cases/disputed_crew_moves_on.py` failed with "the later entries cannot be saved".
+Both cases in `audit/cases/recovery/disputed_crew_moves_on.py` failed with "the later entries cannot be saved".
 `former_members_keep_their_old_state_until_a_recovery_is_confirmed_and_hold_up_no_drain` failed with "the old state is deleted", and `a_member_that_stays_keeps_its_old_base_until_a_recovery_is_confirmed` with "the old base is replaced".
 The simulator demanded that every former member delete its files. It now lets one keep a base from before an unconfirmed recovery, if that holds up no drain. It must still delete them if the recovery is then confirmed.
 

@@ -17,7 +17,7 @@ A recovery now asks whether its log knows a disk's identity, and reads no date (
 See R26.
 
 ## Tests
-`of_hosts_that_have_never_restarted` in `audit/cases/wrong_clocks_redate_old_disks.py` failed with "have new disks". It used to wait for the marks to change, and now waits for the hosts to store the wrong time.
+`of_hosts_that_have_never_restarted` in `audit/cases/recovery/wrong_clocks_redate_old_disks.py` failed with "have new disks". It used to wait for the marks to change, and now waits for the hosts to store the wrong time.
 `disks_that_were_replaced_while_it_served_hold_up_no_recovery_whatever_their_dates` has the rule.
 
 ## Attacks

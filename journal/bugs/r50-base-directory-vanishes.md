@@ -17,7 +17,7 @@ A directory that is not found counts as an empty one, as it does for the log.
 With no other host to move to, two such hosts stop the session.
 
 ## Tests
-`on_two_hosts` in `audit/cases/base_directory_vanishes.py`, which failed with "the acknowledged note is gone".
+`on_two_hosts` in `audit/cases/disks/base_directory_vanishes.py`, which failed with "the acknowledged note is gone".
 
 ## Attacks
 On real hosts, the same loss came by two other routes: a disk that fails every call ([R52](r52-dead-base-disk-counts.md)), and a session that has only its bundle in that directory ([R53](r53-missing-bundle-counts.md)).

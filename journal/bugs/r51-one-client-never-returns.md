@@ -12,7 +12,7 @@ A recovered log must be confirmed by every client that it has as connected, sinc
 ## Fix
 [Stations](../stations.md) are the record outside the hosts that every acknowledgement waits for. A client now has 2 s to object.
 
-`a_recovery_does_not_wait_for_a_connected_client_that_never_returns` and `audit/cases/one_client_never_returns.py` pass with the same faults.
+`a_recovery_does_not_wait_for_a_connected_client_that_never_returns` and `audit/cases/clients/one_client_never_returns.py` pass with the same faults.
 
 ## Before there were stations
 The rest of this page is about hosts alone. Rules and tests that it names may have gone.
@@ -37,7 +37,7 @@ What would settle it is a counter on each host that cannot be put back, or a rec
 The wait.
 
 ### Tests
-These failed: `after_a_power_cut` in `audit/cases/one_client_never_returns.py`. Its control passes.
+These failed: `after_a_power_cut` in `audit/cases/clients/one_client_never_returns.py`. Its control passes.
 
 ### Attacks
 The three rows above.

@@ -16,7 +16,7 @@ A listing that fails twice running shows no base. A base that cannot be opened i
 A disk that fails for a moment, or a host that is out of file descriptors, costs a new base for each session. With no other host to move to, two such hosts stop the session meanwhile.
 
 ## Tests
-`with_the_bases` in `audit/cases/base_disk_dies.py`, which failed with "the acknowledged note is gone". Nothing is now acknowledged until the disks work again.
+`with_the_bases` in `audit/cases/disks/base_disk_dies.py`, which failed with "the acknowledged note is gone". Nothing is now acknowledged until the disks work again.
 
 ## Attacks
 Both followers' base disks failed for 15 s, and the source was killed meanwhile. The session served again once they worked, with its acknowledged note.

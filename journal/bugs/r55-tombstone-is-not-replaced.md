@@ -21,7 +21,7 @@ If all three disks lose the close before one of them has been repaired, this is 
 Three new messages between hosts. An idle host sends two small ones a minute for each of its closed sessions, and sweeps at most 64 sessions a second. A copy is marked by a value of `ending` that no tombstone had, so no stored type has changed.
 
 ## Tests
-`on_a_new_disk` in `audit/cases/tombstone_is_not_replaced.py`, and the stories in `tombstones.rs`. All but the last story fail without the fix.
+`on_a_new_disk` in `audit/cases/closing/tombstone_is_not_replaced.py`, and the stories in `tombstones.rs`. All but the last story fail without the fix.
 
 ## Attacks
 Each of the three disks was emptied in turn, with no news of it, and a forced close was made to reach one voter only (both in `tombstones.rs`).

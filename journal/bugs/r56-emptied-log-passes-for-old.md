@@ -20,7 +20,7 @@ A log that has never been written [has a file that says so](r63-truncated-log-pa
 A host whose log lost records during an outage holds up the recoveries of sessions that it does not hold, as one with a new disk does: for 10 s, or with a second such host until an operator resumes them.
 
 ## Tests
-`without_its_segments` in `audit/cases/emptied_log_passes_for_old.py`. `that_have_lost_their_segments` and `that_have_lost_all_but_their_marks` in `later_crew_has_new_disks.py` first make sure that the former crew knew those disks.
+`without_its_segments` in `audit/cases/recovery/emptied_log_passes_for_old.py`. `that_have_lost_their_segments` and `that_have_lost_all_but_their_marks` in `later_crew_has_new_disks.py` first make sure that the former crew knew those disks.
 
 ## Attacks
 The cases in which damaged logs are recovered were run again.

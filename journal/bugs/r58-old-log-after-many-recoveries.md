@@ -15,7 +15,7 @@ A crew grows by about 15 bytes with each recovery, without a bound. It is in eac
 A list that an earlier build may have merged keeps that last exception.
 
 ## Tests
-`an_old_disk` in `audit/cases/old_log_after_many_recoveries.py` failed with "never caught up".
+`an_old_disk` in `audit/cases/recovery/old_log_after_many_recoveries.py` failed with "never caught up".
 `after_any_number_of_recoveries_only_work_that_was_left_out_stops_a_crew` replaces the two tests of merging, and checks every earlier recovery where they checked the last.
 
 ## Attacks

@@ -18,7 +18,7 @@ If each of two crews has a waiver that the other lacks, nothing shows which oper
 That further wait. Waivers are stored among a crew's gaps, so no format has changed. A loss that an earlier build accepted is no waiver, so a recovered history that it gave up can stop the session once more.
 
 ## Tests
-In `audit/cases/given_up_crew_serves_again.py`, `after_an_operator_did_without_a_client` failed with "the session carried on without 30 acknowledged notes". `after_an_operator_did_without_a_host` has the two waivers.
+In `audit/cases/recovery/given_up_crew_serves_again.py`, `after_an_operator_did_without_a_client` failed with "the session carried on without 30 acknowledged notes". `after_an_operator_did_without_a_host` has the two waivers.
 `a_waiver_gives_up_other_histories_for_good_whatever_their_terms` and the two tests after it have the rule. The model has no operator, and does not check it.
 
 ## Attacks

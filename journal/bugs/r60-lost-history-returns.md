@@ -14,7 +14,7 @@ A waiver now outlasts later recoveries. Commands pass over a holder whose log an
 One election, and a new message between hosts.
 
 ## Tests
-The four cases in `audit/cases/lost_history_returns.py` failed, with "the save has the history that was given up", "a plain power cut stops the session" and "host 3 never joins".
+The four cases in `audit/cases/recovery/lost_history_returns.py` failed, with "the save has the history that was given up", "a plain power cut stops the session" and "host 3 never joins".
 
 ## Attacks
 The tester's fourth way, with nine more recoveries, went with the merging of gaps ([R58](r58-old-log-after-many-recoveries.md)).

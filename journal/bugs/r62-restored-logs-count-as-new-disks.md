@@ -15,7 +15,7 @@ The first attempt let any host count that still had a record of the session. Tha
 Other hosts still count as new after a take-back. So do voters that are found damaged only after the crew has changed, or been recovered a second time, without a confirmation.
 
 ## Tests
-`without_an_operator` in `audit/cases/read_error_passes.py` failed with "waits for an operator". `disks_that_have_lost_records_still_speak_for_a_session_that_they_have_kept` has the rule.
+`without_an_operator` in `audit/cases/disks/read_error_passes.py` failed with "waits for an operator". `disks_that_have_lost_records_still_speak_for_a_session_that_they_have_kept` has the rule.
 
 ## Attacks
 A former crew must not pass the test by sending such hosts its own log. `a_former_crew_does_not_come_to_know_new_disks_by_moving_to_them_or_being_recovered_again` tries that.

@@ -18,7 +18,7 @@ The first attempt wrote real bounds at the first start, but `a_host_without_sess
 None.
 
 ## Tests
-`whose_files_have_lost_their_contents` in `audit/cases/later_crew_has_new_disks.py` failed with "the former crew serves".
+`whose_files_have_lost_their_contents` in `audit/cases/recovery/later_crew_has_new_disks.py` failed with "the former crew serves".
 
 ## Attacks
 A tester ran its case, and a variant on real hosts with the logs' files overwritten by zeros at their full length. The former crew did not serve.

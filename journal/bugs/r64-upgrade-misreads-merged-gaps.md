@@ -16,7 +16,7 @@ As a list grows beyond eight recoveries, it notes from which term it is exact. A
 One more entry in such a list. [R58](r58-old-log-after-many-recoveries.md) still holds for a log from within gaps that an earlier build has merged.
 
 ## Tests
-`after_many_recoveries` in `audit/cases/logs_of_protocol_3.py` failed with "went on beyond its recovered log". `a_tombstone_from_a_gap_that_an_earlier_build_merged_stops_nothing` goes on for two more recoveries.
+`after_many_recoveries` in `audit/cases/upgrades/logs_of_protocol_3.py` failed with "went on beyond its recovered log". `a_tombstone_from_a_gap_that_an_earlier_build_merged_stops_nothing` goes on for two more recoveries.
 
 ## Attacks
 The tester's first case, which runs the earlier build itself, was run again.

@@ -25,7 +25,7 @@ That gives the session a waiver, with [its cost](r83-given-up-close-ends-clients
 If two hosts that a recovery asks find records missing at the start that upgrades them, the session waits for an operator. So it does if two hosts are first started with the upgrade. A first turn waits for the source's lease.
 
 ## Tests
-`beside_new_disks_with_slow_clocks` and `beside_logs_without_their_segments` in `audit/cases/logs_of_protocol_3.py` failed with "the former crew serves".
+`beside_new_disks_with_slow_clocks` and `beside_logs_without_their_segments` in `audit/cases/upgrades/logs_of_protocol_3.py` failed with "the former crew serves".
 So did `beside_such_hosts_that_have_restarted` and `beside_logs_that_have_lost_all_but_their_marks`.
 The `control` used to be that last case with the opposite demand. It is now a plain upgrade of three hosts, and `beside_idle_hosts_on_an_operators_word` is one of six, followed by a power cut that needs no operator.
 

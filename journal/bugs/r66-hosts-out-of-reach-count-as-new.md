@@ -12,7 +12,7 @@ A log knows only the disks that its source had heard of, and any other counts as
 ## Fix
 [Stations](../stations.md) say whether the session went on, so it no longer matters whose disks are new.
 
-`since_they_were_out_of_reach` in `audit/cases/hosts_that_a_log_never_met.py` passes with the same faults.
+`since_they_were_out_of_reach` in `audit/cases/recovery/hosts_that_a_log_never_met.py` passes with the same faults.
 
 ## Before there were stations
 The rest of this page is about hosts alone. Rules and tests that it names may have gone.
@@ -31,7 +31,7 @@ What would settle it is a record of each disk that does not depend on reaching i
 The operator's `--accept-loss`.
 
 ### Tests
-`since_they_were_out_of_reach` in `audit/cases/hosts_that_a_log_never_met.py` failed.
+`since_they_were_out_of_reach` in `audit/cases/recovery/hosts_that_a_log_never_met.py` failed.
 
 ### Attacks
 None yet.

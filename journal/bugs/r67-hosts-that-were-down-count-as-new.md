@@ -16,7 +16,7 @@ A host stores what it has heard, in `disks` in its base directory, and starts wi
 A thread, and a file of about 12 bytes for each host, which is written at each start and when a host gets a new disk.
 
 ## Tests
-`since_they_were_down` in `audit/cases/hosts_that_a_log_never_met.py` failed with "have new disks".
+`since_they_were_down` in `audit/cases/recovery/hosts_that_a_log_never_met.py` failed with "have new disks".
 
 ## Attacks
 A tester started five real hosts with that file empty, random, with flipped bits, replaced by a directory, and gone with its disk. A session that was then made came back from a power cut with no operator.

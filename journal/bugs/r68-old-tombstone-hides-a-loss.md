@@ -17,7 +17,7 @@ No host speaks for its own damaged disk any more. The source of the first recove
 See [R62](r62-restored-logs-count-as-new-disks.md).
 
 ## Tests
-`from_an_earlier_stay` in `audit/cases/old_tombstone_hides_a_loss.py` failed with "the former crew serves".
+`from_an_earlier_stay` in `audit/cases/closing/old_tombstone_hides_a_loss.py` failed with "the former crew serves".
 
 ## Attacks
 The cases of R2, R22, R54 and R62 still reopen as they did. `a_former_crew_does_not_come_to_know_new_disks_by_moving_to_them_or_being_recovered_again` makes the damaged hosts voters of a second recovery.

@@ -21,7 +21,7 @@ That of R75.
 
 ## Tests
 
-`power_cut_after_the_copy_had_a_rejection` in `audit/cases/unlogged_rejection_disputes_recovery.py`, which found the original disputed without the fix.
+`power_cut_after_the_copy_had_a_rejection` in `audit/cases/recovery/unlogged_rejection_disputes_recovery.py`, which found the original disputed without the fix.
 `many_unlogged_rejections_among_many_effects_are_found` shows what is left, and still failed.
 
 ## Attacks

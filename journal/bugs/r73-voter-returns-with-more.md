@@ -21,7 +21,7 @@ A crew that a voter's tombstone stops waits for an operator. At first it was del
 If the voter has the close and not yet a tombstone, the session shows as `closed` and keeps its data until `session close --force`.
 
 ## Tests
-`with_more_inputs`, `with_the_close` and `with_a_tombstone` in `audit/cases/voter_returns_with_more.py`. All three fail without the fix.
+`with_more_inputs`, `with_the_close` and `with_a_tombstone` in `audit/cases/recovery/voter_returns_with_more.py`. All three fail without the fix.
 
 ## Attacks
 A tombstone came back on a host that had been drained from the crew. The crew served on until its next recovery, which kept all of its data and waited for an operator. After `resume --accept-loss` it was not stopped again.

@@ -13,7 +13,7 @@ The log, bases and saves are version 3, and version 2 is read as well. A segment
 A host cannot go back to the build before once it has written to its log. Its first write after the upgrade begins a new segment.
 
 ## Tests
-`audit/cases/data_of_version_2.py` has three hosts' directories and a save from `0a8102b`. Both of its cases read every note, and without the fix both failed on the version of what was written next.
+`audit/cases/upgrades/data_of_version_2.py` has three hosts' directories and a save from `0a8102b`. Both of its cases read every note, and without the fix both failed on the version of what was written next.
 By hand, `0a8102b` refused a later log and a later save, and named their version.
 
 ## Attacks

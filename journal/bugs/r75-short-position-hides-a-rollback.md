@@ -16,7 +16,7 @@ The digest must match again. Such a session searches for the unanswered effects 
 Part of R72 is open again. A search hashes at most 32 MiB on the source's thread.
 
 ## Tests
-`rollback_to_when_a_copy_had_the_state` in `audit/cases/unlogged_rejection_disputes_recovery.py` failed with "the log was confirmed without an effect that the service has applied".
+`rollback_to_when_a_copy_had_the_state` in `audit/cases/recovery/unlogged_rejection_disputes_recovery.py` failed with "the log was confirmed without an effect that the service has applied".
 `unlogged_rejections_explain_only_a_record_of_the_logs_own_effects_in_their_order` has the rule.
 
 ## Attacks

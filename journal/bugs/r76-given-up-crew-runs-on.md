@@ -13,7 +13,7 @@ Every source of a recovered session takes that census. It asks a host that runs 
 After an accepted loss too, each source asks every host once, and silent ones every 5 s. Both crews can serve during the partition, which is the risk that the operator accepted, and for those 5 s after it.
 
 ## Tests
-`that_was_only_cut_off` in `audit/cases/given_up_crew_serves_again.py` failed with "both crews have a source".
+`that_was_only_cut_off` in `audit/cases/recovery/given_up_crew_serves_again.py` failed with "both crews have a source".
 `a_crew_that_was_only_cut_off_when_an_operator_gave_it_up_stops_once_it_can_be_reached` loses the first messages.
 
 ## Attacks

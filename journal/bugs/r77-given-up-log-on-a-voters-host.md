@@ -13,7 +13,7 @@ A recovery counts a log that its crew has given up as an empty disk, and so too 
 None.
 
 ## Tests
-`on_the_host_of_a_voter` and `and_is_recovered_there_first` in `audit/cases/lost_history_returns.py` failed with "one old disk stops the session".
+`on_the_host_of_a_voter` and `and_is_recovered_there_first` in `audit/cases/recovery/lost_history_returns.py` failed with "one old disk stops the session".
 
 ## Attacks
 Fresh simulator seeds, plain and harsh. By reading, two such disks leave one log, so the session is lost as with two empty ones, and can be saved from the third.

@@ -30,7 +30,7 @@ The same goes for two disks that are lost before either has answered, which is [
 No type or message changes. A wait for a new disk adds changes of crew, with an entry for each host, until the confirmation. The 10 s begin again with the second disk, and with each restart of a host that has a new one.
 
 ### Tests
-`a_disk_that_is_replaced_after_it_has_answered_the_census_needs_no_operator` fails without the fix, with "it waits for an operator". So did `on_a_host_outside_the_crew` in `audit/cases/second_bad_disk_during_the_wait.py`, which now passes.
+`a_disk_that_is_replaced_after_it_has_answered_the_census_needs_no_operator` fails without the fix, with "it waits for an operator". So did `on_a_host_outside_the_crew` in `audit/cases/disks/second_bad_disk_during_the_wait.py`, which now passes.
 So does `a_source_whose_disk_is_replaced_after_it_has_taken_the_census_needs_no_operator` if the answers are not logged.
 In `disks_that_are_replaced_after_they_have_shown_a_later_crew_still_count_as_new` a former crew serves if what the earlier disk showed is ignored.
 These failed: `nor_does_one_that_is_replaced_at_a_second_power_cut`.

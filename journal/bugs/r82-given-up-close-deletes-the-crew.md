@@ -20,7 +20,7 @@ A recovery cannot tell that from a close that was given up, so it now keeps the 
 The voter's host replaces that tombstone when it joins the crew. A close by force that reaches only hosts which have missed the session's last recovery must be repeated once its crew is back.
 
 ## Tests
-`on_a_voters_own_disk` and `sent_to_an_emptied_voter` in `audit/cases/tombstone_of_a_lost_history.py` failed with "30 acknowledged notes were deleted". Their control has no close.
+`on_a_voters_own_disk` and `sent_to_an_emptied_voter` in `audit/cases/closing/tombstone_of_a_lost_history.py` failed with "30 acknowledged notes were deleted". Their control has no close.
 So did `of_a_close_by_force` until the second fix, and the story `a_close_by_force_that_has_been_given_up_does_not_delete_the_crew_that_carried_on`.
 
 ## Attacks

@@ -33,7 +33,7 @@ A client that the present source has not served hears `closed`, `discarded` or `
 One that waits to believe `lost` complains meanwhile, which can cause a handover.
 
 ## Tests
-`outside_the_crew` in `audit/cases/tombstone_of_a_lost_history.py` failed with "its client is ended as closed". Its control has no close.
+`outside_the_crew` in `audit/cases/closing/tombstone_of_a_lost_history.py` failed with "its client is ended as closed". Its control has no close.
 `a_close_that_has_been_given_up_does_not_end_a_client_of_the_crew_that_carried_on` and `nor_a_new_one_once_that_crew_has_reached_the_host_however_often_its_disk_comes_back` fail without the fix.
 `a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jumped` shows that a true close is still reported, and fails if the jump is not logged.
 `nor_one_that_asks_a_serving_crew_and_the_tombstones_at_once`, `nor_one_that_has_waited_through_a_power_cut_and_hears_the_tombstones_first` and `nor_does_a_closed_log_that_is_recovered_beside_the_crew_that_carried_on` were told `closed` without the wait.
@@ -50,7 +50,7 @@ Beside a follower that was cut off from its crew they were told only `unreachabl
 ## With stations
 A close can no longer be given up: [stations](../endings-at-stations.md) record it, and no crew carries on after it. So a tombstone is right, and the client's wait is deleted.
 
-The stories and the case above resumed a closed session. `no_operator_can_resume_the_backups_of_a_closed_session`, the two stories after it, and `of_a_close` in `audit/cases/tombstone_of_a_lost_history.py` demand the refusal instead.
+The stories and the case above resumed a closed session. `no_operator_can_resume_the_backups_of_a_closed_session`, the two stories after it, and `of_a_close` in `audit/cases/closing/tombstone_of_a_lost_history.py` demand the refusal instead.
 
 ## Without stations
 The command [refuses while silent hosts could hide this](../silence-without-stations.md). The case is `site_without_stations:a_closed_session_is_not_resumed_while_its_last_tombstone_is_silent`.

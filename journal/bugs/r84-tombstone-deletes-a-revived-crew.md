@@ -15,7 +15,7 @@ The tombstone of a close by force still ends it, which is what is left of R82.
 Such a session stays until an operator closes or resumes it.
 
 ## Tests
-`what_it_acknowledged_meanwhile` in `audit/cases/voter_returns_with_more.py`, which found the session deleted without the fix. It can now be saved.
+`what_it_acknowledged_meanwhile` in `audit/cases/recovery/voter_returns_with_more.py`, which found the session deleted without the fix. It can now be saved.
 
 ## Attacks
 A tester ran its case again on real hosts after the second fix of R82, and then cut the power once more. The session was kept, and waited for an operator.

@@ -19,7 +19,7 @@ It also counts among the two new disks that need an operator, as an empty host w
 A session that has lost its majority is now `lost` if one voter is revoked and another's disk is empty, or two are revoked. It used to wait. With one revoked and any other new disk, it needs an operator. What is left can be saved, as before. No format or message changes.
 
 ## Tests
-`after_a_power_cut` in `audit/cases/voter_is_revoked.py` failed with "two whole disks of its crew are up, and the session is recovering". So does the story `a_recovery_does_without_a_voter_that_has_been_revoked`.
+`after_a_power_cut` in `audit/cases/configuration/voter_is_revoked.py` failed with "two whole disks of its crew are up, and the session is recovering". So does the story `a_recovery_does_without_a_voter_that_has_been_revoked`.
 `but_not_without_another_voters_disk_as_well` shows that one disk is still not enough. The tester's own case now passes.
 
 ## Attacks

@@ -13,7 +13,7 @@ A log that has a recorded owner, and has had no client, input, effect or upgrade
 So does such a log that a build of protocol 3 has written.
 
 ## Tests
-`audit/cases/power_cut_during_a_restore.py` failed twice in two runs, with "the session waits for an operator". It passes in any case if the state has loaded before the cut.
+`audit/cases/saves/power_cut_during_a_restore.py` failed twice in two runs, with "the session waits for an operator". It passes in any case if the state has loaded before the cut.
 `a_restored_log_that_has_served_nobody_is_not_taken_for_an_earlier_builds` fails without the fix.
 
 ## Attacks

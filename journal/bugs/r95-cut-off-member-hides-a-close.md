@@ -15,7 +15,7 @@ A client believed a tombstone only if no host had answered as a member in the la
 None.
 
 ## Tests
-`from_a_new_client` in `audit/cases/cut_off_member_hides_a_close.py` failed without the fix. Its `control` has no cut.
+`from_a_new_client` in `audit/cases/closing/cut_off_member_hides_a_close.py` failed without the fix. Its `control` has no cut.
 
 ## Attacks
 A client that was connected at the close, or that connected just after it, was told `closed`. So was every client if the follower was frozen, or was down during the close and started again, even while cut off.

@@ -13,4 +13,4 @@ The [stations](../stations.md) have noted those inputs, so the recovery waits fo
 That of stations.
 
 ## Tests
-`audit/cases/present_client_cannot_dispute.py`. Three of its four cases failed.
+`audit/cases/clients/present_client_cannot_dispute.py`. Three of its four cases failed.

@@ -4,7 +4,7 @@ Fixed. **S1: a renewal renewed every copy of a host's old credential.** The hold
 
 Found by the independent review of `171906a`.
 
-`audit/cases/expired_host_credential_revived.py` takes a host's new certificate from the first half of a handshake, and puts it with the old private key.
+`audit/cases/configuration/expired_host_credential_revived.py` takes a host's new certificate from the first half of a handshake, and puts it with the old private key.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Fixed. **S10: 256 slow connections stopped a fleet's labs from starting.**
 
 Found by the independent review of `171906a`.
 
-`audit/cases/stranger_blocks_fleet_listener.py` sends a byte on each every 3 s.
+`audit/cases/network/stranger_blocks_fleet_listener.py` sends a byte on each every 3 s.
 
 ## Cause
 

@@ -13,7 +13,7 @@ It is stored in both directories, and a host merges the two when it starts. A ho
 A second small file, in the log directory. A host whose log disk is full puts a change in force and does not confirm it. An earlier build ignores the new file.
 
 ## Tests
-`on_every_host` in `audit/cases/revocation_on_a_bare_mount_point.py` fails without the fix. Two tests that delete or damage the file now do so to both.
+`on_every_host` in `audit/cases/configuration/revocation_on_a_bare_mount_point.py` fails without the fix. Two tests that delete or damage the file now do so to both.
 
 ## Attacks
 A key that a tester retired on bare mount points stayed retired on the real disks (`of_a_key`). The older copy was not brought up to date, which is [S12](s12-one-copy-of-the-configuration.md).

@@ -13,7 +13,7 @@ A host that finds them different when it starts writes what it has merged to bot
 Two small writes at such a start. If one fails, the host warns and runs on.
 
 ## Tests
-`after_an_upgrade` in `audit/cases/revocation_on_a_bare_mount_point.py`, which fails without the fix.
+`after_an_upgrade` in `audit/cases/configuration/revocation_on_a_bare_mount_point.py`, which fails without the fix.
 
 ## Attacks
 A tester damaged the log directory's copy and started the hosts on bare mount points, and put back a copy from before a key's retirement in each directory in turn. The newest version returned with the real disks, and outlasted another start without the bases.

@@ -4,7 +4,7 @@ Partly fixed. **S2: a host with an empty disk trusted the retired key again.** I
 
 Found by the independent review of `171906a`.
 
-`audit/cases/retired_key_after_empty_disk.py` replaces the key, and restarts one host with an empty disk and its first cluster file.
+`audit/cases/configuration/retired_key_after_empty_disk.py` replaces the key, and restarts one host with an empty disk and its first cluster file.
 
 ## Cause
 
@@ -35,7 +35,7 @@ Only the stored configuration knew of the new key. And a version signed by the o
 - Letting only the added key sign was considered. `retire` would still need a round to make sure that a majority knows of that key, which is the announcement, and commands that work today would fail.
 - **[Stations keep confirmed changes](../majorities-and-lost-disks.md).** `retire --without-majority` asks them, so it keeps a confirmed revocation if any one answers. Hosts that have renewed their credentials, and missed the retirement together, hear of it from a station.
 
-These remain. In each, the host sees the same in two histories, and must serve in one of them. The last four cases in `audit/cases/retirement_out_of_reach.py` run both histories of each row, and find the hosts' configuration and health equal.
+These remain. In each, the host sees the same in two histories, and must serve in one of them. The last four cases in `audit/cases/configuration/retirement_out_of_reach.py` run both histories of each row, and find the hosts' configuration and health equal.
 
 | What remains | The history in which that is wrong | The history in which it is needed |
 |---|---|---|
@@ -68,10 +68,10 @@ In `cli/tests/operator/leak.rs`:
 `the_old_key_cannot_keep_a_host_from_asking_by_calling_in_its_neighbours_names` printed "gave up waiting until it says what it needs" without its fix.
 `retiring_a_key_undoes_what_its_holder_had_changed` was expected to fail with "the holder's revocation stands". It now has the holder move a host too, and demands the list and then the undoing. `retiring_a_key_can_keep_what_another_operator_had_changed` is the other choice.
 
-Both cases in `audit/cases/retirement_drops_a_revocation.py` printed "was confirmed, and the retirement dropped it" without their fixes. The finder's race of twelve revocations failed before and passed three times after. It is not kept, since a copy of it passed twice without the fix.
+Both cases in `audit/cases/configuration/retirement_drops_a_revocation.py` printed "was confirmed, and the retirement dropped it" without their fixes. The finder's race of twelve revocations failed before and passed three times after. It is not kept, since a copy of it passed twice without the fix.
 `once_its_retirement_is_announced_the_old_key_has_no_change_confirmed` has the hosts' part. O82's case of a revocation with the old key through two hosts of four now expects it to exit with 1.
 
-`a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key` was expected to fail, and now passes. `audit/cases/host_misses_a_retirement.py` has a host that was down, one that was frozen, a holder who runs hosts at its peers' addresses, and a host whose neighbours stay dead.
+`a_host_that_missed_the_retirement_and_reaches_nobody_refuses_the_old_key` was expected to fail, and now passes. `audit/cases/configuration/host_misses_a_retirement.py` has a host that was down, one that was frozen, a holder who runs hosts at its peers' addresses, and a host whose neighbours stay dead.
 `made_through_such_a_host_before_the_key_was_added` replaces `a_revocation_that_the_retirement_lacks_outlasts_the_key_that_signed_it`, which demanded what the last row above rules out.
 
 ## Attacks

@@ -4,7 +4,7 @@ Fixed. **S3: a host that missed `authority add` ignored later revocations.** It 
 
 Found by the independent review of `171906a`.
 
-`audit/cases/revocation_signed_by_new_key.py` adds a key and revokes with it while one host is down.
+`audit/cases/configuration/revocation_signed_by_new_key.py` adds a key and revokes with it while one host is down.
 
 ## Cause
 

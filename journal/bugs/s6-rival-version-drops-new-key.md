@@ -4,7 +4,7 @@ Fixed. **S6: a rival version undid `authority add`.** Hosts that had been renewe
 
 Found by the independent review of `171906a`.
 
-In `audit/cases/rival_version_drops_new_key.py`, a second operator applies a later version, signed without knowing of the new key.
+In `audit/cases/configuration/rival_version_drops_new_key.py`, a second operator applies a later version, signed without knowing of the new key.
 
 ## Cause
 

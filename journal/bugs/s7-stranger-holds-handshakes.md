@@ -4,7 +4,7 @@ Fixed. **S7: one stranger held all of a host's handshakes.** With 4 Mbit/s it ke
 
 Found by the independent review of `171906a`.
 
-`audit/cases/stranger_blocks_handshakes.py` keeps 256 handshakes open from one address, and answers Retries.
+`audit/cases/network/stranger_blocks_handshakes.py` keeps 256 handshakes open from one address, and answers Retries.
 
 ## Cause
 

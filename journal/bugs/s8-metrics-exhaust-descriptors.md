@@ -4,7 +4,7 @@ Fixed. **S8: requests for metrics used up a host's descriptors,** until it could
 
 Found by the independent review of `171906a`.
 
-`audit/cases/metrics_exhaust_descriptors.py` asks as fast as it can, with 40 connections open.
+`audit/cases/tools/metrics_exhaust_descriptors.py` asks as fast as it can, with 40 connections open.
 
 ## Cause
 

@@ -1,5 +1,5 @@
 //! Hosts' directories that `171906a` (version 1), `0a8102bb` (2), `bf8c219` (3) and a build with the stored types of
-//! `193c9407` (4) wrote, as audit/cases/harness/releases.py had them do. audit/cases/data_of_every_release.py runs hosts on
+//! `193c9407` (4) wrote, as audit/cases/harness/releases.py had them do. audit/cases/upgrades/data_of_every_release.py runs hosts on
 //! them, and restores the saves.
 
 use std::collections::BTreeMap;

@@ -2,7 +2,7 @@
 
 files/replaced-station.tar.xz has what the earlier build left on hosts and stations. From the project's root, it is written by:
 
-    STATITE=<the earlier binary> PYTHONPATH=audit:audit/cases python3 -m upgrade_after_a_replaced_station
+    STATITE=<the earlier binary> PYTHONPATH=$(printf %s: audit audit/cases{,/*/}) python3 -m upgrade_after_a_replaced_station
 """
 
 import shutil

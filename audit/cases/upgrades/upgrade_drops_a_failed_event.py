@@ -2,7 +2,7 @@
 
 files/failed-events.tar.xz has what that release left on hosts and stations. From the project's root, it is written by:
 
-    STATITE=<its binary> PYTHONPATH=audit:audit/cases python3 -m upgrade_drops_a_failed_event
+    STATITE=<its binary> PYTHONPATH=$(printf %s: audit audit/cases{,/*/}) python3 -m upgrade_drops_a_failed_event
 """
 
 import shutil

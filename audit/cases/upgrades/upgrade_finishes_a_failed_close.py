@@ -2,7 +2,7 @@
 
 files/failed-close.tar.xz has what that release left on hosts and stations. From the project's root, it is written by:
 
-    STATITE=<its binary> PYTHONPATH=audit:audit/cases python3 -m upgrade_finishes_a_failed_close
+    STATITE=<its binary> PYTHONPATH=$(printf %s: audit audit/cases{,/*/}) python3 -m upgrade_finishes_a_failed_close
 """
 
 import itertools

@@ -2,7 +2,7 @@
 
 files/earlier-tombstone.tar.xz has that release's disks and save. From the project's root, it is written by:
 
-    STATITE=<its binary> PYTHONPATH=audit:audit/cases python3 -m earlier_tombstone_understates_saved_inputs
+    STATITE=<its binary> PYTHONPATH=$(printf %s: audit audit/cases{,/*/}) python3 -m earlier_tombstone_understates_saved_inputs
 """
 
 import json
