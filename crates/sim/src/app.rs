@@ -8,6 +8,8 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::{App, BundleHash, Digest, Effect, Emission, Event, Policy, Seq, Trap};
 
+use crate::jobs::{Submitted, WITH_JOBS};
+use crate::live::{self, WITH_LIVE_DATA};
 use crate::rng::ms;
 
 /// Each input's last byte selects what the app does with it.
@@ -16,6 +18,8 @@ pub const POISON: u8 = 1;
 /// Half a megabyte of output, for the sender or for everyone.
 pub const LARGE: u8 = 2;
 pub const LARGE_TO_ALL: u8 = 3;
+/// A part of a live input. It is made before it has a number, so it begins with noise.
+pub const LIVE: u8 = 4;
 /// This and above are ordinary too. They keep apart the inputs of processes that share a token.
 pub const ANOTHER: u8 = 16;
 
@@ -59,6 +63,8 @@ pub struct State {
     clock: Duration,
     timers: BTreeMap<u64, Duration>,
     unanswered: u64,
+    jobs: Option<Submitted>,
+    has_live_data: bool,
 }
 
 /// The host's clock and randomness, as the app sees them. A projection never reads them.
@@ -91,8 +97,8 @@ impl TurnFault {
         match (self.target, event) {
             (Target::Input, Event::Input { .. })
             | (Target::Timer, Event::Timer { .. })
-            | (Target::Answer, Event::Answer { .. } | Event::CutAnswer { .. })
-            | (Target::Join, Event::Joined { .. }) => {
+            | (Target::Answer, Event::Answer { .. } | Event::CutAnswer { .. } | Event::JobDone(_))
+            | (Target::Join, Event::Joined { .. } | Event::Presence { .. }) => {
                 if self.depends_on_host {
                     STALLS
                 } else {
@@ -140,11 +146,14 @@ impl SimulatedApp {
         match event {
             Event::Start { args } => {
                 state.digest = state.digest.chain(args);
+                state.jobs = args.starts_with(WITH_JOBS).then(Submitted::default);
+                state.has_live_data = args.starts_with(WITH_LIVE_DATA);
                 state.timers.insert(OVERLAY_TIMER, now);
             }
             Event::Joined { client } => {
                 emitted.push(Emission::Output { to: Some(*client), payload: state.show(0) })
             }
+            Event::Presence { .. } => state.digest = state.digest.chain(event.to_string().as_bytes()),
             Event::Input { payload, .. } if payload.last() == Some(&POISON) => {
                 return Err(Trap::new("the input was poison"));
             }
@@ -180,7 +189,16 @@ impl SimulatedApp {
                 state.unanswered = state.unanswered.checked_sub(1).ok_or(Trap::new("nothing was asked"))?;
                 state.digest = state.digest.chain(body);
             }
+            Event::JobDone(result) => {
+                state.forget_job(result.job);
+                state.digest = state.digest.chain(&result.body);
+                emitted.push(Emission::Output { to: None, payload: state.show(0) });
+            }
         }
+        if let (Some(jobs), Event::Input { .. } | Event::Upgrade { .. }) = (&mut state.jobs, event) {
+            emitted.extend(jobs.submit(state.digest).map(Emission::Job));
+        }
+        emitted.extend(state.has_live_data.then(|| live::transient(event, state.digest)));
         // The turn fails last, when it has changed the state and emitted all that it would.
         match calls & (TRAPS | STALLS) {
             0 => Ok(()),
@@ -191,6 +209,10 @@ impl SimulatedApp {
 }
 
 impl State {
+    fn forget_job(&mut self, job: Seq) {
+        self.jobs.as_mut().map(|jobs| jobs.unanswered.remove(&job));
+    }
+
     fn show(&self, padding: usize) -> Bytes {
         let mut bytes = self.digest.0.to_le_bytes().to_vec();
         bytes.put_bytes(0, padding);
@@ -218,6 +240,7 @@ impl App for SimulatedApp {
     fn discard(&mut self, event: &Event) {
         match event {
             Event::Timer { id } => _ = self.state.timers.remove(id),
+            Event::JobDone(result) => self.state.forget_job(result.job),
             Event::Answer { .. } | Event::CutAnswer { .. } => {
                 self.state.unanswered = self.state.unanswered.saturating_sub(1)
             }
@@ -236,6 +259,10 @@ impl App for SimulatedApp {
 
     fn drop_checkpoint(&mut self) {
         self.checkpoint = None;
+    }
+
+    fn follows_presence(&self) -> bool {
+        self.state.has_live_data
     }
 
     fn policy(&self) -> Policy {

@@ -15,6 +15,8 @@ mod forwarder;
 mod host;
 mod incidents;
 mod intensity;
+mod jobs;
+mod live;
 mod network;
 mod operator;
 mod oracle;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Resume, Role, SessionStatus, State};
 use statite_protocol::{HostId, MemberId, Needs, SessionId, SessionSpec};
 
@@ -105,7 +104,7 @@ impl World {
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
             bundle: [0; 32],
-            args: Bytes::new(),
+            args: self.plan.app_args().into(),
             founders,
         })
     }

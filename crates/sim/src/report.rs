@@ -18,10 +18,13 @@ pub enum Promise {
     /// Nobody is shown anything before a station has noted it.
     NoteThenShow,
     EffectsOnce,
+    OneResultPerJob,
     NoDivergence,
     HonestRefusal,
     /// Nothing is deleted, and nothing that is owed is given up, unless an operator says so.
     OnlyAnOperatorDiscards,
+    /// Only stale inputs without numbers are dropped, transient outputs keep their order, and the app is told the truth about its clients.
+    LiveData,
     /// Served or refused within two seconds.
     Resumption,
     RefusalIsRare,

@@ -64,6 +64,42 @@ fn so_does_a_set_with_every_kind_of_incident() {
     }
 }
 
+fn expect_sweep_to_meet(first: u64, wanted: &[&str]) {
+    let sweep = sweep(first..first + 150, 4, |_| {});
+    let failures: Vec<_> = sweep.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    wanted.iter().for_each(|what| assert!(sweep.tally.get(what) > 0, "the seeds had no {what}"));
+}
+
+#[test]
+fn so_does_a_set_whose_app_submits_jobs() {
+    let wanted = [
+        "jobs run",
+        "jobs run to warm up",
+        "jobs told of lost state",
+        "results passed on to a later source",
+        "workers started ahead of a fence",
+        "workers that had lost their instances",
+        "recoveries",
+        "suspensions",
+        "upgrades done",
+    ];
+    expect_sweep_to_meet(Plan::FIRST_WITH_JOBS, &wanted);
+}
+
+#[test]
+fn so_does_a_set_with_live_data() {
+    let wanted = [
+        "parts of live inputs sent",
+        "live inputs dropped",
+        "transient outputs delivered",
+        "transient outputs missed",
+        "clients that joined afresh",
+        "recoveries",
+    ];
+    expect_sweep_to_meet(Plan::FIRST_WITH_LIVE_DATA, &wanted);
+}
+
 /// Some of these sessions wait for good, so this asks only that nothing is lost or wrong, and that no host aborts.
 #[test]
 fn harsh_seeds_keep_every_promise_of_safety() {

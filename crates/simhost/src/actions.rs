@@ -48,7 +48,10 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         Action::DropCopy { session } => {
             host.workers().copies.remove(&session);
             host.on_copy_dropped(session);
+            host.stop_workers(session);
         }
+        Action::OrderWorker(order) => host.order_worker(*order)?,
+        Action::StopWorkers { session } => host.stop_workers(session),
 
         Action::FetchBase(id, fetch) => {
             begin_transfer(host, fetch.session, fetch.donor, Purpose::Base(id, fetch))

@@ -6,7 +6,7 @@ use std::time::Duration;
 use statite_protocol::wire::{HostMessage, PeerMessage, ToStation};
 use statite_protocol::{
     App, BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
-    Position, SessionId, Speed, Term, Ticket, Time, Write,
+    Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
 };
 use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
 
@@ -76,6 +76,12 @@ pub trait Host: Sized {
     /// Hands the driver a report, once the copy has had the time for its job.
     fn report(&mut self, report: JobReport);
     fn on_copy_dropped(&mut self, _: SessionId) {}
+
+    /// A world whose app submits no jobs needs neither of these.
+    fn order_worker(&mut self, order: WorkerOrder) -> Result<(), Self::Error> {
+        unreachable!("this world has no workers for {order:?}")
+    }
+    fn stop_workers(&mut self, _: SessionId) {}
 
     /// Gives the step to [`take_step`](crate::take_step), once its time has passed.
     fn schedule(&mut self, session: SessionId, step: Step<Self::Base>);

@@ -23,6 +23,7 @@ mod former_crews;
 mod late_reports;
 mod lease;
 mod limping;
+mod live_data;
 mod log_paths;
 mod lost_records;
 mod machine;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use statite_protocol::wire::{self, HostMessage, PeerMessage, ToStation};
 use statite_protocol::{
     BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
-    Position, SessionId, Speed, Term, Ticket, Time, Write,
+    Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
 };
 use statite_simhost::{Step, Transfer, Worked, Workers, take_step};
 use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
@@ -163,6 +163,14 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn on_copy_dropped(&mut self, session: SessionId) {
         self.world.process(self.id).map(|process| process.swaps_reports.remove(&session));
+    }
+
+    fn order_worker(&mut self, order: WorkerOrder) -> Checked {
+        self.world.order_worker(self.id, order)
+    }
+
+    fn stop_workers(&mut self, session: SessionId) {
+        self.world.process(self.id).map(|process| process.job_workers.remove(&session));
     }
 
     fn schedule(&mut self, session: SessionId, step: Step<Base>) {

@@ -9,8 +9,10 @@ use statite_protocol::{
     Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
 };
 
+use super::jobs::JobHistory;
+use super::live::LiveHistory;
 use super::stream::Stream;
-use crate::app::{SimulatedApp, input_number, is_broken};
+use crate::app::{LIVE, SimulatedApp, input_number, is_broken};
 use crate::report::{Checked, Promise, ensure};
 use crate::sink::Sink;
 
@@ -29,6 +31,7 @@ pub struct OperatorRequests {
 pub struct Streams {
     pub inputs: Stream<Taken>,
     pub outputs: Stream<Bytes>,
+    pub live: LiveHistory,
 }
 
 #[derive(Debug)]
@@ -43,6 +46,7 @@ pub struct History {
     end: Position,
     pub clients: BTreeMap<ClientId, Streams>,
     pub effects: Stream<Bytes>,
+    pub jobs: JobHistory,
     started: bool,
     answered: Seq,
     /// Turns that one host could not finish, and that no other has run since.
@@ -127,6 +131,8 @@ impl History {
         for emission in emitted {
             match emission {
                 Emission::Handling(_) => {}
+                Emission::Transient(output) => self.emit_transient(index, &output),
+                Emission::Job(job) => self.jobs.submit(job),
                 Emission::Effect(effect) => self.effects.push(index, effect.body),
                 Emission::Output { to, payload } => {
                     let addressed = self.clients.iter_mut().filter(|(id, _)| to.is_none_or(|to| to == **id));
@@ -150,6 +156,7 @@ impl History {
     }
 
     fn note(&mut self, note: &Note, requests: &OperatorRequests) -> Checked {
+        self.note_presence(note);
         let is_requested = match note {
             Note::Failed { failure, suspends } => return self.fail(failure, *suspends),
             Note::Attempted { failure, host } => {
@@ -235,14 +242,18 @@ impl History {
                 let again = self.clients.insert(*client, Streams::default()).is_some();
                 ensure!(!again, NoDivergence, "{client:?} joins again in entry {index}");
             }
+            Event::Presence { client, change } => {
+                self.clients.entry(*client).or_default().live.on_presence(*change)?
+            }
             Event::Input { client, payload } => {
+                self.clients.get_mut(client).map_or(Ok(()), |streams| streams.live.on_input(payload))?;
                 let due = self.clients.get_mut(client).map(|streams| {
                     streams.inputs.push(index, Taken { digest: Digest::default().chain(payload), failed });
                     streams.inputs.last()
                 });
                 let number = input_number(payload);
                 ensure!(
-                    number == due,
+                    number == due || (due.is_some() && payload.last() == Some(&LIVE)),
                     AcknowledgedMeansKept,
                     "entry {index} runs input {number:?} of {client:?} where {due:?} is due"
                 );
@@ -256,7 +267,9 @@ impl History {
                     self.answered
                 );
             }
-            Event::Timer { .. } | Event::Upgrade { .. } => {}
+            Event::JobDone(result) => self.jobs.answer(result)?,
+            Event::Upgrade { .. } => self.jobs.on_upgrade(),
+            Event::Timer { .. } => {}
         }
         Ok(())
     }

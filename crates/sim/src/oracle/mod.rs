@@ -6,6 +6,8 @@
 
 mod entries;
 mod history;
+mod jobs;
+mod live;
 mod marks;
 mod stream;
 
@@ -100,6 +102,10 @@ impl Oracle {
         self.history.effects.last()
     }
 
+    pub fn jobs(&self) -> &jobs::JobHistory {
+        &self.history.jobs
+    }
+
     pub fn outputs(&self, client: ClientId) -> Seq {
         self.history.outputs(client)
     }
@@ -168,6 +174,8 @@ impl Oracle {
     ) -> Checked {
         match message {
             HostMessage::Emit(emit) => self.emitted(host, log, client, emit),
+            HostMessage::Transients(it) => self.sent_transients(host, log, client, it),
+            HostMessage::Standing(it) => self.sent_standing(host, log, client, it),
             HostMessage::Refused { refusal, .. } if !self.may_lose => {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }

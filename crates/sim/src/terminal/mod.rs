@@ -3,6 +3,7 @@
 
 mod excuses;
 mod impostors;
+mod live;
 mod losses;
 mod refusals;
 #[cfg(test)]
@@ -80,6 +81,7 @@ pub struct Terminal {
     /// The inputs that it has been told the app failed on.
     failed: BTreeSet<Seq>,
     client: Client,
+    live: live::Live,
     pub restarts: u64,
     clock: Clock,
     alarm: Alarm,
@@ -136,6 +138,7 @@ impl Terminal {
             specials: VecDeque::new(),
             failed: BTreeSet::new(),
             client: Client::new(Start::Fresh, plan.client_settings.clone(), index as u64, clock.read(joins)),
+            live: live::Live::default(),
             restarts: 0,
             clock,
             alarm: Alarm::default(),
@@ -199,6 +202,9 @@ impl Terminal {
         (self.acknowledged, self.delivered, self.digest) =
             (self.saved.acknowledged, self.saved.delivered, self.saved.digest);
         self.saved.inputs.drain(..).rev().for_each(|input| self.unacknowledged.push_front(input));
+        if plan.has_live_data() && self.restarts.is_multiple_of(2) {
+            self.lose_record();
+        }
         self.reopen(plan, when);
     }
 
@@ -209,8 +215,11 @@ impl Terminal {
         self.failed.clear();
         self.served_offer = None;
         self.restarts += 1;
-        let start =
-            Start::At { acknowledged: self.acknowledged, outputs: self.delivered, digest: Some(self.digest) };
+        self.live.is_afresh = std::mem::take(&mut self.live).is_afresh;
+        let start = match self.live.is_afresh {
+            true => Start::Afresh,
+            false => Start::At { acknowledged, outputs: delivered, digest: Some(digest) },
+        };
         let settings = ClientSettings { buffer_bytes: usize::MAX, ..plan.client_settings.clone() };
         let nonce = self.restarts * NONCE_STEP + self.index as u64;
         self.client = Client::new(start, settings, nonce, self.clock.read(when));
@@ -302,6 +311,7 @@ impl World {
                 (terminal.specials.pop_front().unwrap_or(usual), self.rng.below(self.plan.longest_input));
             self.offer_one(index, length, kind);
         }
+        self.offer_live(index);
         let gap = self.rng.span(Duration::ZERO, pace * 2 * burst).min(self.plan.input_gap * 16);
         self.agenda.after(gap, Event::Terminal { terminal: index, event: TerminalEvent::Offer });
     }
@@ -353,6 +363,7 @@ impl World {
             while let Some(event) = self.terminals[index].client.next_event() {
                 self.on_client_event(index, event)?;
             }
+            self.terminals[index].check_stale_inputs_are_reported(now)?;
             if !self.plan.client_settings.confirm_on_delivery {
                 self.terminals[index].note_withholding(now);
             }
@@ -393,7 +404,13 @@ impl World {
     }
 
     fn on_client_event(&mut self, index: usize, event: ClientEvent) -> Checked {
-        if !matches!(event, ClientEvent::Acknowledged(_) | ClientEvent::Output { .. }) {
+        if !matches!(
+            event,
+            ClientEvent::Acknowledged(_)
+                | ClientEvent::Output { .. }
+                | ClientEvent::Transient(_)
+                | ClientEvent::LiveSent { .. }
+        ) {
             trace!(self, Story, "client {index}: {event:?}");
         }
         let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
@@ -462,6 +479,14 @@ impl World {
                 (terminal.refusal, terminal.answered_at, terminal.has_place) = (None, now, true)
             }
             ClientEvent::Congested(congested) => terminal.congested = congested,
+            ClientEvent::Position { acknowledged, outputs, digest } => {
+                self.on_position(index, acknowledged, outputs, digest)?
+            }
+            ClientEvent::LiveSent { ticket, input, is_last } => {
+                self.on_live_sent(index, ticket, input, is_last)?
+            }
+            ClientEvent::LiveDropped { ticket } => self.on_live_dropped(index, ticket)?,
+            ClientEvent::Transient(output) => self.on_transient(index, &output)?,
         }
         Ok(())
     }

@@ -79,6 +79,11 @@ impl App for Tally {
                 emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
             }
             Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
+            Some(b"frame") => {
+                let (track, is_dependent, payload) =
+                    (Track::default(), payload != "frame 1", payload.repeat(2000).into());
+                emitted.push(Emission::Transient(Transient { to: None, track, is_dependent, payload }))
+            }
             Some(b"flood") => emitted.extend(mib(Some(*client))),
             Some(b"shout") => emitted.extend(mib(None)),
             Some(b"begin") => {

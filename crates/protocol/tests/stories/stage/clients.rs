@@ -25,6 +25,7 @@ pub struct Process {
     /// These two include what it resumed from.
     pub inputs: Vec<Bytes>,
     pub outputs: Vec<Digest>,
+    pub transients: Vec<TransientOutput>,
     pub acknowledged: usize,
     pub failed: Vec<u64>,
     /// Those of `failed` that it was told had left no trace.
@@ -83,7 +84,11 @@ impl Process {
                 }
                 ClientEvent::Congested(congested) => self.congested = congested,
                 ClientEvent::Refused(refusal) => self.refusals.push(refusal),
-                ClientEvent::Reopened => {}
+                ClientEvent::Transient(output) => self.transients.push(output),
+                ClientEvent::Reopened
+                | ClientEvent::Position { .. }
+                | ClientEvent::LiveSent { .. }
+                | ClientEvent::LiveDropped { .. } => {}
             }
         }
         if !self.hoards {
@@ -106,8 +111,12 @@ impl Stage {
 
     /// Starts a process, and does not wait for it.
     pub fn open(&mut self, client: u32, start: Start) -> Pid {
+        self.open_watching(client, start, Tracks::default())
+    }
+
+    pub fn open_watching(&mut self, client: u32, start: Start, tracks: Tracks) -> Pid {
         let pid = self.processes.len();
-        let settings = ClientSettings { confirm_on_delivery: false, ..ClientSettings::default() };
+        let settings = ClientSettings { confirm_on_delivery: false, tracks, ..ClientSettings::default() };
         let mut library = Client::new(start, settings, pid as u64 + 1, self.time());
         library.set_hosts_in_range(&[0, 1, 2, 3, 4, 5].map(HostId));
         let (inputs, outputs, acknowledged, failed, refusals, congested, admitted) = Default::default();
@@ -123,6 +132,7 @@ impl Stage {
             outputs,
             acknowledged,
             failed,
+            transients: Vec::new(),
             undone: Vec::new(),
             pending: Vec::new(),
             refusals,

@@ -1,0 +1,35 @@
+//! Transient outputs. Each frame depends on the one before it, so a watcher that misses one gets no more.
+
+use statite_protocol::{Start, Tracks};
+
+use crate::stage::Stage;
+
+#[test]
+fn a_watcher_misses_nothing_at_planned_handovers_and_nobody_else_is_sent_anything() {
+    let mut stage = Stage::without_clients();
+    let (camera, watcher) = (stage.join(1), stage.open_watching(2, Start::Fresh, Tracks::ALL));
+    stage.settle(watcher);
+    for to in [1, 2, 0] {
+        stage.wanted_source = Some(to);
+        for _ in 0..200 {
+            stage.send_many(camera, "frame", 1);
+            stage.run(3);
+        }
+        assert_eq!(stage.source(), Some(to));
+    }
+    stage.run(200);
+    let numbers = Vec::from_iter(stage.processes[watcher].transients.iter().map(|it| it.number.0));
+    assert_eq!(numbers, Vec::from_iter(1..=600));
+    assert_eq!(stage.processes[camera].transients, []);
+}
+
+#[test]
+fn a_process_that_takes_over_is_not_sent_what_the_last_one_had() {
+    let mut stage = Stage::without_clients();
+    let first = stage.open_watching(1, Start::Fresh, Tracks::ALL);
+    stage.send(first, "frame 1");
+    stage.run_until("the frame has come", |stage| !stage.processes[first].transients.is_empty());
+    let second = stage.open_watching(1, stage.processes[first].point(1, 1), Tracks::ALL);
+    stage.run(500);
+    assert!(stage.processes[second].admitted && stage.processes[second].transients.is_empty());
+}
