@@ -144,7 +144,7 @@ impl Node {
 
     fn bar(&mut self, now: Time, session: SessionId, client: ClientId) -> Response {
         let ledger = self.replicas.get(&session).and_then(|replica| replica.member.ledger());
-        if ledger.is_some_and(|it| it.clients.departed(client).is_some()) {
+        if ledger.is_some_and(|it| it.clients.is_barred(client)) {
             return Response::Done;
         }
         if let Ok(source) = self.source(now, session) {

@@ -12,8 +12,8 @@ use crate::context::Context;
 use crate::member::{LocalClient, LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
-    ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Removal, Seq,
-    ServicePosition, StationId, Term, Time,
+    ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Seq, ServicePosition,
+    StationId, Term, Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
@@ -446,8 +446,7 @@ fn may_object_unproven(clients: &Clients, client: ClientId) -> bool {
 }
 
 fn objection(clients: &Clients, client: ClientId, hello: &Hello) -> Option<Objection> {
-    let is_barred = clients.departed(client).is_some_and(|departed| departed.why == Removal::Barred);
-    (!is_barred && !hello.is_held_by(clients, client)).then(|| Objection {
+    (!clients.is_barred(client) && !hello.is_held_by(clients, client)).then(|| Objection {
         inputs_acknowledged: hello.acknowledged,
         inputs_held: clients.saved_through(client),
         outputs_seen: hello.outputs,

@@ -239,8 +239,8 @@ impl LifeCycle {
             return;
         }
         for &client in clients {
-            let has_departed = || member.ledger().is_some_and(|it| it.clients.departed(client).is_some());
-            if self.barred.insert(client) && !has_departed() {
+            let is_logged = || member.ledger().is_some_and(|it| it.clients.is_barred(client));
+            if self.barred.insert(client) && !is_logged() {
                 self.notes.push(Note::Barred(client));
             }
         }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, BundleHash, ClientId, Closure, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Index,
-    Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
+    App, BundleHash, ClientId, Closure, Digest, Emission, EndedStream, Entry, EntryKind, Event, Failure,
+    HostId, Index, Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
 };
 
 use super::jobs::JobHistory;
@@ -32,6 +32,10 @@ pub struct Streams {
     pub inputs: Stream<Taken>,
     pub outputs: Stream<Bytes>,
     pub live: LiveHistory,
+    /// The last output that any host has sent.
+    pub sent: Seq,
+    /// Where the log says that they ended, if the client may join again.
+    pub readmitted: Option<EndedStream>,
 }
 
 #[derive(Debug)]
@@ -196,6 +200,10 @@ impl History {
                 self.is_final = true;
                 requests.closed
             }
+            Note::Readmitted(client, stream) => {
+                self.clients.entry(*client).and_modify(|it| it.readmitted = Some(**stream));
+                true
+            }
             Note::Barred(client) => requests.barred.contains(client),
             _ => true,
         };
@@ -238,10 +246,10 @@ impl History {
                 let again = std::mem::replace(&mut self.started, true);
                 ensure!(!again, NoDivergence, "entry {index} starts the app again");
             }
-            Event::Joined { client } => {
-                let again = self.clients.insert(*client, Streams::default()).is_some();
-                ensure!(!again, NoDivergence, "{client:?} joins again in entry {index}");
-            }
+            Event::Joined { client } => match self.clients.get_mut(client) {
+                Some(streams) => streams.join_again(*client, index)?,
+                None => _ = self.clients.insert(*client, Streams::default()),
+            },
             Event::Presence { client, change } => {
                 self.clients.entry(*client).or_default().live.on_presence(*change)?
             }

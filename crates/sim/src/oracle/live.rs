@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use statite_protocol::wire::{self, Standing, Transients};
 use statite_protocol::{
-    ClientId, Digest, HostId, Index, Note, Piece, Position, Presence, Term, Track, Transient, TransientOutput,
+    ClientId, Digest, Holder, HostId, Index, Note, Piece, Position, Presence, Term, Track, Transient,
+    TransientOutput,
 };
 
 use super::Oracle;
-use super::history::History;
+use super::history::{History, Streams};
 use super::stream::Stream;
 use crate::app;
 use crate::report::{Checked, Promise, ensure};
@@ -18,8 +19,12 @@ use crate::report::{Checked, Promise, ensure};
 #[derive(Debug, Default)]
 pub struct LiveHistory {
     transients: BTreeMap<Track, Stream<Transient>>,
+    /// Those from before each time that the client was removed. They can still be on their way to an earlier process.
+    ended: Vec<BTreeMap<Track, Stream<Transient>>>,
     /// The parts of live inputs that have been run. No two are offered with the same bytes.
     parts: BTreeSet<u64>,
+    /// The processes that have claimed the token.
+    holders: Vec<Holder>,
     told: Option<Presence>,
     is_logged_as_away: bool,
     is_afresh_and_untold: bool,
@@ -49,6 +54,23 @@ impl LiveHistory {
     }
 }
 
+impl Streams {
+    /// Only a client that the app knows to be removed joins again, and no number that it may have seen is used again.
+    pub(super) fn join_again(&mut self, client: ClientId, index: Index) -> Checked {
+        let is_removed = matches!(self.live.told.take(), Some(Presence::Removed(_)));
+        let Some(ended) = self.readmitted.take().filter(|_| is_removed) else {
+            return Promise::NoDivergence.broken(format!("{client:?} joins again in entry {index}"));
+        };
+        let fits = (self.sent..=self.outputs.last()).contains(&ended.last);
+        ensure!(fits, OneValuePerNumber, "{client:?} was sent output {}, and ends at {ended:?}", self.sent);
+        self.outputs.truncate(ended.last);
+        self.outputs.push(index, "the number that is skipped".into());
+        self.live.ended.push(std::mem::take(&mut self.live.transients));
+        self.live.is_afresh_and_untold = false;
+        Ok(())
+    }
+}
+
 impl History {
     pub(super) fn emit_transient(&mut self, index: Index, output: &Transient) {
         for (_, streams) in self.clients.iter_mut().filter(|(id, _)| output.to.is_none_or(|to| to == **id)) {
@@ -63,11 +85,15 @@ impl History {
         {
             streams.live.is_logged_as_away = matches!(note, Note::Left(_));
             streams.live.is_afresh_and_untold |= matches!(note, Note::Afresh(_));
+            if let Note::Claimed(_, holder) = note {
+                streams.live.holders.push(**holder);
+            }
         }
     }
 
-    fn transients(&self, client: ClientId, track: Track) -> Option<&Stream<Transient>> {
-        self.clients.get(&client)?.live.transients.get(&track)
+    fn transients(&self, client: ClientId, track: Track) -> impl Iterator<Item = &Stream<Transient>> {
+        let live = self.clients.get(&client).into_iter().map(|it| &it.live);
+        live.flat_map(|it| it.ended.iter().chain([&it.transients])).filter_map(move |it| it.get(&track))
     }
 }
 
@@ -85,7 +111,8 @@ impl Oracle {
                 return Promise::Contract.broken(format!("host {} sends a malformed piece", host.0));
             };
             self.justify(host, log, |history| {
-                history.transients(client, track).is_some_and(|it| it.last() >= number)
+                let current = history.clients.get(&client).and_then(|it| it.live.transients.get(&track));
+                current.is_some_and(|it| it.last() >= number)
             })
         })
     }
@@ -98,17 +125,19 @@ impl Oracle {
         standing: &Standing,
     ) -> Checked {
         self.authorise(host, log, standing.term)?;
-        self.justify(host, log, |history| history.inputs(client) >= standing.acknowledged)
+        self.justify(host, log, |history| {
+            let is_claimed = |it: &Streams| it.live.holders.contains(&standing.holder);
+            history.clients.get(&client).is_some_and(is_claimed)
+                && history.inputs(client) >= standing.acknowledged
+                && history.outputs(client) >= standing.outputs
+        })
     }
 
     /// A client that follows `term` gives its application a transient output.
     pub fn delivered_transient(&self, client: ClientId, term: Term, output: &TransientOutput) -> Checked {
         let TransientOutput { track, number, is_dependent, payload, .. } = output;
         let agrees = |it: &Transient| (it.is_dependent, &it.payload) == (*is_dependent, payload);
-        match self
-            .history_of(term)
-            .transients(client, *track)
-            .filter(|it| it.get(*number).is_some_and(agrees))
+        match self.history_of(term).transients(client, *track).find(|it| it.get(*number).is_some_and(agrees))
         {
             Some(all) => self.check_noted(term, all.index_of(*number)),
             None => Promise::OneValuePerNumber

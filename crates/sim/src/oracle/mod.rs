@@ -189,6 +189,7 @@ impl Oracle {
         self.justify(host, log, |history| {
             history.inputs(client) >= emit.acknowledged && history.outputs(client) >= last
         })?;
+        self.history.clients.entry(client).and_modify(|it| it.sent = it.sent.max(last));
         let entry =
             self.history.clients.get(&client).map(|streams| streams.inputs.index_of(emit.acknowledged));
         let disks = self.rebuildable.values().filter(|&&through| Some(through) >= entry).count();
@@ -411,9 +412,9 @@ impl Oracle {
 /// Whether a closing session that has lost this entry finds out all that it said again. A forced close gives up
 /// what is owed, which the session would not do again by itself.
 fn is_logged_again(entry: &Entry, is_forced: bool) -> bool {
-    use Note::{Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
+    use Note::{Afresh, Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
     let is_repeated = |note: &Note| {
-        let is_of_client = matches!(note, Claimed(..) | Confirmed(..) | Left(_) | Returned(_));
+        let is_of_client = matches!(note, Claimed(..) | Afresh(_) | Confirmed(..) | Left(_) | Returned(_));
         let is_plain_close = matches!(note, Note::Closure(_)) && !is_forced;
         is_of_client || is_plain_close || matches!(note, Answered(_) | Served { .. } | Vouched(_))
     };

@@ -38,6 +38,10 @@ impl<T> Stream<T> {
         self.items.push_back((index, item));
     }
 
+    pub fn truncate(&mut self, last: Seq) {
+        self.items.truncate(last.0.saturating_sub(self.forgotten) as usize);
+    }
+
     pub fn forget(&mut self, before: Index) {
         while self.items.pop_front_if(|(index, _)| *index < before).is_some() {
             self.forgotten += 1;

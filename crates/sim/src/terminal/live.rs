@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::{Digest, LiveInput, Seq, Time, Track, TransientOutput};
+use statite_protocol::wire::Reason;
+use statite_protocol::{Digest, LiveInput, Missed, Removal, Seq, Time, Track, TransientOutput};
 
 use super::{ClientKind, Saved, Terminal};
 use crate::report::{Checked, Promise, ensure};
@@ -130,12 +131,28 @@ impl World {
         self.sessions[terminal.session].oracle.delivered_transient(terminal.id, terminal.term, output)
     }
 
+    /// A regular client that has expired or fallen behind starts again without its record, until the faults are over.
+    pub(super) fn return_if_removed(&mut self, index: usize) {
+        let (now, terminal) = (self.agenda.now(), &mut self.terminals[index]);
+        let reason = terminal.refusal.as_ref().map(|it| &it.reason);
+        let may_return = matches!(reason, Some(Reason::Removed(Removal::Expired | Removal::FellBehind)));
+        if may_return
+            && self.plan.has_live_data()
+            && terminal.client_kind == ClientKind::Regular
+            && now < self.faults.over_at
+        {
+            terminal.excuse(now, now);
+            terminal.lose_record();
+            terminal.reopen(&self.plan, now);
+            self.sessions[terminal.session].oracle.remembers_only((index, terminal.id), Seq(0), Seq(0));
+        }
+    }
+
     pub(super) fn on_position(
         &mut self,
         index: usize,
-        acknowledged: Seq,
-        delivered: Seq,
-        digest: Digest,
+        (acknowledged, delivered, digest): (Seq, Seq, Digest),
+        missed: Option<Missed>,
     ) -> Checked {
         let terminal = &mut self.terminals[index];
         ensure!(
@@ -145,7 +162,12 @@ impl World {
         );
         (terminal.acknowledged, terminal.delivered, terminal.digest) = (acknowledged, delivered, digest);
         terminal.saved = Saved { acknowledged, delivered, digest, inputs: Vec::new() };
+        let session = &self.sessions[terminal.session];
+        let may_not_know = session.shared_tokens.contains(&terminal.id) || session.oracle.may_lose;
+        let is_untold = std::mem::take(&mut terminal.is_removed) && missed.is_none() && !may_not_know;
+        ensure!(!is_untold, LiveData, "client {index} was removed, and is not told what it missed");
         self.tally.count("clients that joined afresh");
+        self.tally.add("clients that returned after a removal", missed.is_some().into());
         Ok(())
     }
 }

@@ -472,15 +472,18 @@ impl World {
                 terminal.unsaved_bytes += payload.len();
                 self.fingerprint = self.fingerprint.chain(&payload);
             }
-            ClientEvent::Refused(refusal) => self.on_refusal(index, refusal)?,
+            ClientEvent::Refused(refusal) => {
+                self.on_refusal(index, refusal)?;
+                self.return_if_removed(index);
+            }
             ClientEvent::Failed(failed) => _ = terminal.failed.insert(failed.number),
             ClientEvent::Pending(_) | ClientEvent::Settled(_) => {}
             ClientEvent::Reopened => {
                 (terminal.refusal, terminal.answered_at, terminal.has_place) = (None, now, true)
             }
             ClientEvent::Congested(congested) => terminal.congested = congested,
-            ClientEvent::Position { acknowledged, outputs, digest } => {
-                self.on_position(index, acknowledged, outputs, digest)?
+            ClientEvent::Position { acknowledged, outputs, digest, missed } => {
+                self.on_position(index, (acknowledged, outputs, digest), missed)?
             }
             ClientEvent::LiveSent { ticket, input, is_last } => {
                 self.on_live_sent(index, ticket, input, is_last)?

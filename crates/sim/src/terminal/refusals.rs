@@ -120,6 +120,7 @@ impl World {
             Reason::OutOfStep { .. } => (is_wrong || is_shared, "refusals: out of step"),
             Reason::Displaced { .. } => (is_wrong || is_shared, "refusals: displaced"),
             Reason::Removed(Removal::Barred) => (requests.barred.contains(&terminal.id), "refusals: barred"),
+            Reason::Removed(_) if terminal.live.is_afresh => (requests.closed, "refusals: closed"),
             Reason::Removed(Removal::Expired) => {
                 (session.may_have_expired(terminal.id, &self.plan, now), "refusals: expired")
             }
