@@ -30,6 +30,7 @@ mod directories;
 mod environment;
 mod error;
 mod host;
+mod jobs;
 mod live;
 mod machine;
 mod mail;

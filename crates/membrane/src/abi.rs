@@ -27,6 +27,8 @@ pub(crate) const fn function(
 pub(crate) const INITIALIZE: Function = function("_initialize", &[], &[], None);
 pub(crate) const START: Function = function("statite_start", &[I32], &[], None);
 pub(crate) const JOINED: Function = function("statite_joined", &[I32], &[], None);
+pub(crate) const LEFT: Function = function("statite_left", &[I32, I32], &[], None);
+pub(crate) const RETURNED: Function = function("statite_returned", &[I32, I32], &[], None);
 pub(crate) const INPUT: Function = function("statite_input", &[I32, I32], &[], None);
 pub(crate) const TIMER: Function = function("statite_timer", &[I64], &[], None);
 pub(crate) const ANSWER: Function = function("statite_answer", &[I64, I32, I32], &[], None);
@@ -34,8 +36,12 @@ pub(crate) const EXPORT: Function = function("statite_export", &[], &[], None);
 pub(crate) const IMPORT: Function = function("statite_import", &[I32], &[], None);
 pub(crate) const RETRY: Function = function("statite_retry", &[I32], &[I32], None);
 pub(crate) const COLLECT: Function = function("statite_collect", &[], &[], None);
-pub(crate) const HANDLERS: [Function; 9] =
-    [START, JOINED, INPUT, TIMER, ANSWER, EXPORT, IMPORT, RETRY, COLLECT];
+pub(crate) const JOB_DONE: Function = function("statite_job_done", &[I64, I32, I32], &[], None);
+/// These two are called in a worker, and never in the session's own instance.
+pub(crate) const WORKER_START: Function = function("statite_worker_start", &[I32], &[], None);
+pub(crate) const JOB_RUN: Function = function("statite_job_run", &[I32, I32], &[], None);
+pub(crate) const HANDLERS: &[Function] =
+    &[START, JOINED, LEFT, RETURNED, INPUT, TIMER, ANSWER, EXPORT, IMPORT, RETRY, COLLECT, JOB_DONE, WORKER_START, JOB_RUN];
 
 /// In an app that exports [`COLLECT`], the turns of this timer call that handler.
 pub(crate) const COLLECTION_TIMER: u64 = u64::MAX - 1;
@@ -54,6 +60,8 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("suspend", &[I32, I32], &[], None),
     function("send", &[I32, I32, I32], &[I32], Some(Output)),
     function("broadcast", &[I32, I32], &[I32], Some(Output)),
+    function("send_transient", &[I32, I32, I32, I32, I32], &[I32], Some(Output)),
+    function("broadcast_transient", &[I32, I32, I32, I32], &[I32], Some(Output)),
     function("clock", &[], &[I64], Some(Clock)),
     function("wall_clock", &[], &[I64], Some(WallClock)),
     function("random", &[I32, I32], &[], Some(Random)),
@@ -71,6 +79,8 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("input_ended", &[I32, I64, I32, I32], &[], None),
     function("turn_continues", &[], &[], None),
     function("memory_limit", &[], &[I64], None),
+    function("job_submit", &[I32, I32, I32, I32, I32], &[I64], None),
+    function("job_return", &[I32, I32], &[I32], None),
 ];
 
 /// Why a host call declined. Each depends only on the app's state, so every copy is told the same.
@@ -87,7 +97,7 @@ pub(crate) enum Declined {
 pub mod limits {
     /// Bytes in one output or one effect's body.
     pub const MESSAGE_BYTES: usize = statite_protocol::MAX_PAYLOAD;
-    /// Outputs and effects in one turn.
+    /// Outputs, effects and jobs in one turn.
     pub const TURN_EMISSIONS: usize = 1024;
     /// Their bytes, taken together.
     pub const TURN_EMITTED_BYTES: usize = 1 << 20;
@@ -98,6 +108,9 @@ pub mod limits {
     /// Bytes in an effect's path, or in that of an open asset.
     pub const PATH_BYTES: usize = 1024;
     pub const UNANSWERED_EFFECTS: u64 = 256;
+    pub const JOB_ARGUMENT_BYTES: usize = TURN_EMITTED_BYTES;
+    /// The arguments of all jobs that await their results.
+    pub const UNANSWERED_JOB_BYTES: usize = 16 << 20;
     /// Inputs that the app is still handling after their own turns.
     pub const UNFINISHED_INPUTS: u32 = 16 << 10;
     pub const TIMERS: usize = 1024;

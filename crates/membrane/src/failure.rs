@@ -49,6 +49,8 @@ pub(crate) enum Failure {
     BadPointer { at: u32, len: u32 },
     #[error("a turn read over {} bytes of clocks, probes and randomness", limits::TURN_TAPE_BYTES)]
     TapeFull,
+    #[error("the job returned over {} bytes", limits::MESSAGE_BYTES)]
+    ResultTooLarge,
     #[error("replay diverged: {0}")]
     Diverged(&'static str),
     #[error("the session's first turn must be its start, and only its first")]
@@ -76,6 +78,7 @@ impl Failure {
             | Self::StackOverflow
             | Self::BadPointer { .. }
             | Self::TapeFull
+            | Self::ResultTooLarge
             | Self::OutOfOrder => false,
         }
     }

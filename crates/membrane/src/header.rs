@@ -41,6 +41,7 @@ impl Header {
             files,
             closed,
             process,
+            jobs,
         } = state;
         let start = (bundle, memory_len, globals, started, clock, timers, effects_emitted, effects_answered);
         if is_first_revision {
@@ -57,6 +58,9 @@ impl Header {
             }
         }
         bytes.extend(Some(closed & !CANNOT_CLOSE).filter(|&it| it != 0));
+        if jobs.has_any() {
+            bytes = append(jobs, bytes);
+        }
         xxh3_64(&bytes)
     }
 
@@ -73,7 +77,7 @@ impl Header {
         {
             return Err(ImageError::MemorySize(memory_len));
         }
-        let State { timers, files, effects_emitted, effects_answered, process, .. } = &header.state;
+        let State { timers, files, effects_emitted, effects_answered, process, jobs, .. } = &header.state;
         let possible = rest.is_empty()
             && process.is_some() == summary.is_command
             && process.as_ref().is_none_or(|it| it.is_within_limits() && timers.len() <= 1)
@@ -81,6 +85,7 @@ impl Header {
             && header.globals.len() == program.outline.mutable_globals.len()
             && timers.len() <= limits::TIMERS
             && files.len() <= limits::OPEN_FILES
+            && jobs.is_possible()
             && effects_answered <= effects_emitted
             && *effects_emitted < i64::MAX as u64;
         if possible { Ok(header) } else { Err(ImageError::Header) }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use statite_protocol::Event;
+use bytes::Bytes;
+use statite_protocol::{Event, JobResult, Presence, Removal};
 use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams, WasmResults};
 
 use crate::{
     Program, abi, failure::Failure, load::names, membrane::Membrane, process::Unwinder, stack::STACK_BUDGET,
-    tape::Revision, unfinished::Retry,
+    state::State, tape::Revision, unfinished::Retry,
 };
 
 /// A service's own 502 is repeated, so an app sees this status only in place of a success that it cannot be given.
@@ -20,6 +21,8 @@ pub(crate) struct Instance {
     initializers: [Handler<()>; 2],
     start: Handler<u32>,
     joined: Handler<u32>,
+    left: Handler<(u32, u32)>,
+    returned: Handler<(u32, u32)>,
     input: Handler<(u32, u32)>,
     timer: Handler<u64>,
     answer: Handler<(u64, u32, u32)>,
@@ -27,6 +30,9 @@ pub(crate) struct Instance {
     import: Handler<u32>,
     retry: Option<TypedFunc<i32, i32>>,
     collect: Handler<()>,
+    job_done: Handler<(u64, u32, u32)>,
+    worker_start: Handler<u32>,
+    job_run: Handler<(u32, u32)>,
     main: Handler<()>,
     /// Only a command has one.
     unwinder: Option<Arc<Unwinder>>,
@@ -55,6 +61,8 @@ impl Instance {
             ],
             start: handler(store, instance, abi::START.name)?,
             joined: handler(store, instance, abi::JOINED.name)?,
+            left: handler(store, instance, abi::LEFT.name)?,
+            returned: handler(store, instance, abi::RETURNED.name)?,
             input: handler(store, instance, abi::INPUT.name)?,
             timer: handler(store, instance, abi::TIMER.name)?,
             answer: handler(store, instance, abi::ANSWER.name)?,
@@ -62,6 +70,9 @@ impl Instance {
             import: handler(store, instance, abi::IMPORT.name)?,
             retry: handler(store, instance, abi::RETRY.name)?,
             collect: handler(store, instance, abi::COLLECT.name)?,
+            job_done: handler(store, instance, abi::JOB_DONE.name)?,
+            worker_start: handler(store, instance, abi::WORKER_START.name)?,
+            job_run: handler(store, instance, abi::JOB_RUN.name)?,
             main: handler(store, instance, abi::MAIN.name)?,
             unwinder: is_command.then(|| Unwinder::new(store, instance, depth)).transpose()?,
             can_tell_cut_answers: module.imports().any(|import| import.name() == "answer_is_cut"),
@@ -73,7 +84,7 @@ impl Instance {
     /// An event for which the app has no handler is ignored.
     pub fn handle(&self, store: &mut Store<Membrane>, event: &Event) -> Result<()> {
         if let Event::Start { .. } = event {
-            self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
+            self.initialize(store)?;
         }
         if let Some(unwinder) = &self.unwinder {
             store.data_mut().deliver(event)?;
@@ -84,6 +95,17 @@ impl Instance {
         match event {
             Event::Start { args } => self.call(store, &self.start, args.len() as u32),
             Event::Joined { client } => self.call(store, &self.joined, client.0),
+            Event::Presence { client, change } => {
+                let (handler, detail) = match change {
+                    Presence::Away => (&self.left, 0),
+                    Presence::Removed(Removal::Expired) => (&self.left, 1),
+                    Presence::Removed(Removal::FellBehind) => (&self.left, 2),
+                    Presence::Removed(Removal::Barred) => (&self.left, 3),
+                    Presence::Returned => (&self.returned, 0),
+                    Presence::Afresh => (&self.returned, 1),
+                };
+                self.call(store, handler, (client.0, detail))
+            }
             Event::Input { client, payload } => {
                 self.call(store, &self.input, (client.0, payload.len() as u32))
             }
@@ -101,15 +123,36 @@ impl Instance {
                 let len = turn.payload.len() as u32;
                 self.call(store, &self.answer, (effect.0, u32::from(status), len))
             }
+            Event::JobDone(result) => {
+                let JobResult { job, status, body } = store.data().state.jobs.as_told(result);
+                self.call(store, &self.job_done, (job.0, status as u32, body.len() as u32))
+            }
             // Both versions are called: the old one to export its data, and then the new one to import it, in place of its start.
             Event::Upgrade { .. } if store.data().turn.exported.is_some() => {
                 self.call(store, &self.export, ())
             }
             Event::Upgrade { .. } => {
-                self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))?;
+                self.initialize(store)?;
                 self.call(store, &self.import, store.data().turn.payload.len() as u32)
             }
         }
+    }
+
+    fn initialize(&self, store: &mut Store<Membrane>) -> Result<()> {
+        self.initializers.iter().try_for_each(|initializer| self.call(store, initializer, ()))
+    }
+
+    pub fn start_worker(&self, store: &mut Store<Membrane>) -> Result<()> {
+        self.initialize(store)?;
+        self.call(store, &self.worker_start, store.data().turn.payload.len() as u32)
+    }
+
+    pub fn run_job(&self, store: &mut Store<Membrane>, flags: u32) -> Result<()> {
+        self.call(store, &self.job_run, (flags, store.data().turn.payload.len() as u32))
+    }
+
+    pub fn follows_presence(&self) -> bool {
+        self.left.is_some() || self.returned.is_some()
     }
 
     pub fn can_collect(&self) -> bool {
@@ -124,9 +167,7 @@ impl Instance {
     pub fn retry(&self, store: &mut Store<Membrane>) -> Result<()> {
         let has_steps = match store.data().state.unfinished.next_turn() {
             Retry::Begin(event) => {
-                if let Event::Answer { body, .. } | Event::CutAnswer { body, .. } = &event {
-                    store.data_mut().turn.payload = body.clone();
-                }
+                store.data_mut().turn.payload = payload_of(&event, &store.data().state);
                 store.data_mut().turn.takes_kept_event = true;
                 self.call(store, &self.retry, -1)?;
                 self.handle(store, &event)?;
@@ -177,6 +218,14 @@ impl Instance {
             };
             global.set(&mut *store, value).expect("the global is mutable and keeps its type");
         }
+    }
+}
+
+/// What the app reads with `payload` while it handles `event`.
+pub(crate) fn payload_of(event: &Event, state: &State) -> Bytes {
+    match event {
+        Event::JobDone(result) => state.jobs.as_told(result).body,
+        _ => event.payload().cloned().unwrap_or_default(),
     }
 }
 

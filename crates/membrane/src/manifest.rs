@@ -4,8 +4,10 @@ use std::{cell::Cell, collections::BTreeMap, fmt, path::PathBuf, time::Duration}
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use statite_protocol::Policy;
+use statite_protocol::{MOST_WORKERS, Policy};
 use url::{SyntaxViolation, Url};
+
+use crate::WorkerLimits;
 
 /// An app's `statite.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -27,6 +29,9 @@ pub struct Manifest {
     /// How much the app may use.
     #[serde(default)]
     pub limits: Limits,
+    /// The workers that run the app's jobs, by name. There may be up to 8.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub workers: BTreeMap<String, WorkerLimits>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -242,24 +247,26 @@ impl Manifest {
             }
         }
 
-        let Self { name, limits, .. } = self;
-        let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-        require(
-            plain && (1..=64).contains(&name.len()),
-            "name",
-            name,
-            "1 to 64 letters, digits, `-` or `_`",
-        )?;
-        let memory = limits.memory_mib;
-        require((1..=4096).contains(&memory), "limits.memory_mib", memory, "from 1 to 4096")?;
-        for (key, time) in [("limits.turn_time", limits.turn_time), ("limits.start_time", limits.start_time)]
-        {
-            require(
-                !time.is_zero() && time <= Limits::LONGEST_TURN,
-                key,
-                time,
-                "above zero and at most 300s",
-            )?;
+        let Self { name, limits, workers, .. } = self;
+        let require_name = |key, name: &str| {
+            let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+            require(plain && (1..=64).contains(&name.len()), key, name, "1 to 64 letters, digits, `-` or `_`")
+        };
+        let require_memory = |key, mib: u32| require((1..=4096).contains(&mib), key, mib, "from 1 to 4096");
+        let require_time = |key, time: Duration| {
+            require(!time.is_zero() && time <= Limits::LONGEST_TURN, key, time, "above zero and at most 300s")
+        };
+        require_name("name", name)?;
+        require_memory("limits.memory_mib", limits.memory_mib)?;
+        require_time("limits.turn_time", limits.turn_time)?;
+        require_time("limits.start_time", limits.start_time)?;
+        require(workers.len() <= MOST_WORKERS, "workers", workers.keys(), "at most 8 in number")?;
+        for (name, &WorkerLimits { memory_mib, job_time, start_time, unanswered_jobs: jobs }) in workers {
+            require_name("workers.NAME", name)?;
+            require_memory("workers.NAME.memory_mib", memory_mib)?;
+            require_time("workers.NAME.job_time", job_time)?;
+            require_time("workers.NAME.start_time", start_time)?;
+            require((1..=256).contains(&jobs), "workers.NAME.unanswered_jobs", jobs, "from 1 to 256")?;
         }
         let failures = limits.suspend_after_failures;
         require((1..=16).contains(&failures), "limits.suspend_after_failures", failures, "from 1 to 16")?;
@@ -362,6 +369,10 @@ mod tests {
             ("[capabilities]\nservice = 'http://host/'", "capabilities.service"),
             ("[limits]\nmemory_mib = 5000", "limits.memory_mib"),
             ("[limits]\nturn_time = '0s'", "limits.turn_time"),
+            ("[workers.a]\njob_time = '301s'", "workers.NAME.job_time"),
+            ("[workers.a]\nunanswered_jobs = 0", "workers.NAME.unanswered_jobs"),
+            ("[workers.'a b']", "workers.NAME"),
+            ("workers = { a={}, b={}, c={}, d={}, e={}, f={}, g={}, h={}, i={} }", "at most 8"),
         ] {
             let error = parse(text).unwrap_err().to_string();
             assert!(error.contains(key), "{error}");

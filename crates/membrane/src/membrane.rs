@@ -21,6 +21,7 @@ use crate::{
     state::State,
     tape::{Kind, Revision, Tape},
     time_limit::TimeLimit,
+    worker::InWorker,
 };
 
 pub(crate) struct Membrane {
@@ -42,6 +43,7 @@ pub(crate) struct Membrane {
     pub clients: Option<Vec<ClientId>>,
     /// The known tickets of unfinished inputs, if the host has said. Only recording depends on it.
     pub tickets: Option<BTreeSet<(ClientId, u64)>>,
+    pub worker: Option<Box<InWorker>>,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
     line: Vec<u8>,
@@ -96,6 +98,7 @@ impl Membrane {
             reading: Reading::Nothing,
             clients: None,
             tickets: None,
+            worker: None,
             bindings,
             line: Vec::new(),
             line_level: LogLevel::Info,
@@ -283,17 +286,24 @@ impl Membrane {
     }
 
     fn charge_emission(&mut self, bytes: &[u8]) -> Result<(), Declined> {
-        let spent = &mut self.turn.spent;
         if bytes.len() > limits::MESSAGE_BYTES {
             return Err(Declined::TooLarge);
         }
+        self.charge_emitted_bytes(bytes.len())
+    }
+
+    pub fn charge_emitted_bytes(&mut self, bytes: usize) -> Result<(), Declined> {
+        if self.worker.is_some() {
+            return Err(Declined::Invalid);
+        }
+        let spent = &mut self.turn.spent;
         if spent.emissions == limits::TURN_EMISSIONS
-            || spent.emitted_bytes + bytes.len() > limits::TURN_EMITTED_BYTES
+            || spent.emitted_bytes + bytes > limits::TURN_EMITTED_BYTES
         {
             return Err(Declined::TooMany);
         }
         spent.emissions += 1;
-        spent.emitted_bytes += bytes.len();
+        spent.emitted_bytes += bytes;
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     abi::Declined,
     clock::PULSE,
+    jobs::Submitted,
     limits,
     process::{Process, RESUME},
     unfinished::Unfinished,
@@ -34,6 +35,7 @@ pub(crate) struct State {
     pub closed: u8,
     /// The state of a WASI command, if the app is one.
     pub process: Option<Process>,
+    pub jobs: Submitted,
 }
 
 impl State {

@@ -39,6 +39,7 @@ const GRANT_EVERYTHING: &str = r#"
     name = "module"
     module = "module.wasm"
     limits.memory_mib = 4096
+    workers.any.memory_mib = 4096
 
     [capabilities]
     clock = true

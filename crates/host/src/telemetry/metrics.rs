@@ -14,9 +14,10 @@ use statite_protocol::{Notice, Term};
 use statite_sky::ProcessId;
 
 use super::health::{LiveStats, health_problem};
+use super::jobs::JobMetrics;
 
-type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
-type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
+pub(super) type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
+pub(super) type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
 
 const TROUBLES: [&str; 6] = ["diverged", "copy_failed", "passed_over", "paused", "turn_failed", "sealed"];
 
@@ -24,6 +25,7 @@ pub(crate) struct Metrics {
     pub turns_run: Counter,
     pub turns_replayed: Counter,
     pub app_seconds: Seconds,
+    pub jobs: JobMetrics,
     pub calls: Counter,
     pub failed_calls: Counter,
     pub malformed: Counter,
@@ -47,6 +49,7 @@ impl Metrics {
             turns_run: Counter::default(),
             turns_replayed: Counter::default(),
             app_seconds: Counter::default(),
+            jobs: JobMetrics::new(),
             calls: Counter::default(),
             failed_calls: Counter::default(),
             malformed: Counter::default(),
@@ -101,6 +104,7 @@ impl Metrics {
         let labels = [("host", process.host.0.to_string()), ("cell", process.cell.to_string())];
         registry.register("process", "Which host and cell this process is", Info::new(labels));
         self.register_counts(&mut registry);
+        self.jobs.register(&mut registry);
         registry.register("log_bytes", "Disk that the log takes", ConstGauge::new(log_bytes as i64));
         let healthy = i64::from(health_problem(live_stats).is_none());
         registry.register("healthy", "Whether /health answers 200", ConstGauge::new(healthy));
@@ -147,7 +151,7 @@ impl Metrics {
 
 /// Each counter is exported from the start, at zero. Prometheus would miss the increase of one that first
 /// appeared at 1.
-fn counters(label: &'static str, values: &[&'static str]) -> Labelled<Counter> {
+pub(super) fn counters<M: Default>(label: &'static str, values: &[&'static str]) -> Labelled<M> {
     let family = Labelled::default();
     values.iter().for_each(|&value| drop(family.get_or_create(&[(label, value)])));
     family
@@ -183,12 +187,14 @@ fn register_live_stats(registry: &mut Registry, live_stats: &LiveStats) {
     let expiry = live_stats.credential_expires.map_or(f64::INFINITY, since_1970);
     let elements = live_stats.elements_epoch.map_or(f64::INFINITY, since_1970);
     let pending: u64 = own().map(|session| session.pending_inputs).sum();
+    let jobs: u64 = own().map(|session| session.unanswered_jobs).sum();
     for (name, help, value) in [
         ("configuration_version", "The version of the cluster's configuration", live_stats.version as f64),
         ("credential_expiry_timestamp_seconds", "When this host's credential expires", expiry),
         ("elements_epoch_timestamp_seconds", "The median epoch of the sky's element sets", elements),
         ("state_bytes", "Memory in live copies", state_bytes as f64),
         ("unanswered_effects", "Effects that its sessions' services have not answered", effects as f64),
+        ("unanswered_jobs", "Jobs of its sessions that have no result yet", jobs as f64),
         ("worst_lag_seconds", "How far the slowest copy is behind its log", lag.as_secs_f64()),
         ("pending_inputs", "Inputs that its sessions' apps have been handling for over 10 s", pending as f64),
         ("connections", "Connections to hosts, clients and operators", live_stats.connections as f64),

@@ -2,6 +2,7 @@
 
 mod feed;
 mod health;
+mod jobs;
 mod metrics;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use statite_protocol::{Notice, SessionId};
 
 use self::feed::Feed;
 pub(crate) use self::health::{LiveStats, health_problem, unknown_site};
+pub(crate) use self::jobs::JobPurpose;
 use self::metrics::Metrics;
 use crate::clock::Clock;
 use crate::environment::Environment;

@@ -1,6 +1,8 @@
 //! Host calls: the two interfaces through which an app reaches the [`Membrane`].
 
+mod jobs;
 mod native;
+mod transients;
 pub(crate) mod wasi;
 
 use wasmtime::{Linker, Module};
@@ -11,6 +13,8 @@ use crate::membrane::Membrane;
 pub(crate) fn linker(module: &Module) -> wasmtime::Result<Linker<Membrane>> {
     let mut linker = Linker::new(module.engine());
     native::define(&mut linker)?;
+    jobs::define(&mut linker)?;
+    transients::define(&mut linker)?;
     wasi::define(&mut linker, module)?;
     Ok(linker)
 }

@@ -42,7 +42,7 @@ pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
     Ok(())
 }
 
-fn status(result: Result<(), Declined>) -> i32 {
+pub(super) fn status(result: Result<(), Declined>) -> i32 {
     result.map_or_else(|declined| declined as i32, |()| 0)
 }
 
@@ -85,6 +85,9 @@ fn random(mut caller: Caller, at: u32, len: u32) -> Result<()> {
 }
 
 fn timer_set(mut caller: Caller, id: u64, deadline: u64) -> Result<i32> {
+    if caller.data().worker.is_some() {
+        return Ok(Declined::Invalid as i32);
+    }
     let outcome = caller.data_mut().state.timers.set(id, deadline);
     if outcome.is_ok() {
         caller.data_mut().withdraw_kept_timer(id)?;
@@ -150,7 +153,8 @@ fn inputs_held(caller: Caller) -> u32 {
 /// An app that asks has dealt with any growth that was refused, so that is not why its turn fails, if it does.
 fn memory_limit(mut caller: Caller) -> u64 {
     caller.data_mut().turn.refused_growth = None;
-    caller.data().bundle.manifest().limits.memory_bytes()
+    let Membrane { worker, bundle, .. } = caller.data();
+    worker.as_ref().map_or(bundle.manifest().limits.memory_bytes(), |worker| worker.memory_limit)
 }
 
 fn turn_continues(mut caller: Caller) {

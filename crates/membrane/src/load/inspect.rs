@@ -72,6 +72,8 @@ pub(super) fn deepens(operator: &Operator, outline: &Outline) -> bool {
 /// What rewriting and instantiation need to know about a module.
 pub(crate) struct Outline {
     pub summary: Summary,
+    /// The module's own limit on its memory, which a worker has too.
+    pub declared_max_memory: u64,
     pub imported_functions: u32,
     /// Whether a table could hold a host call.
     pub refers_to_imports: bool,
@@ -101,6 +103,7 @@ pub(crate) fn inspect(bundle: &Bundle) -> Result<Outline, Rejection> {
     inspection.sections(module, features)?;
     inspection.state();
     inspection.entry_points();
+    inspection.workers();
     if inspection.reasons.is_empty() { Ok(inspection.outline) } else { Err(Rejection(inspection.reasons)) }
 }
 
@@ -125,6 +128,7 @@ struct Inspection<'a> {
     reasons: Vec<Reason>,
     uses_host_calls: bool,
     polls: bool,
+    submits_jobs: bool,
     has_asyncify_mark: bool,
     /// The indices of the functions of [`abi::ASYNCIFY`] that it exports.
     asyncify: Vec<u32>,
@@ -146,6 +150,7 @@ impl<'a> Inspection<'a> {
         let globals = types.global_count();
         let outline = Outline {
             summary,
+            declared_max_memory: declared_max,
             imported_functions: 0,
             refers_to_imports: false,
             globals,
@@ -161,6 +166,7 @@ impl<'a> Inspection<'a> {
             reasons: Vec::new(),
             uses_host_calls: false,
             polls: false,
+            submits_jobs: false,
             has_asyncify_mark: false,
             asyncify: Vec::new(),
         }
@@ -209,6 +215,7 @@ impl<'a> Inspection<'a> {
         if let Some(function) = provided.iter().find(|function| function.name == import.name) {
             self.signature(index, function);
             self.polls |= function.name == "poll_oneoff";
+            self.submits_jobs |= function.name == "job_submit";
             match function.needs {
                 Some(capability) if !self.manifest.capabilities.grants(capability) => {
                     self.reasons.push(Reason::NotGranted { import: name, capability })
@@ -367,6 +374,19 @@ impl<'a> Inspection<'a> {
             // Bundling does this once nothing else is wrong, so it is not among the things to fix.
             self.reasons.push(Reason::NotResumable);
         }
+    }
+
+    fn workers(&mut self) {
+        let Self { manifest, outline: Outline { summary, .. }, reasons, submits_jobs: true, .. } = self
+        else {
+            return;
+        };
+        reasons.extend(manifest.workers.is_empty().then_some(Reason::NoWorker));
+        reasons.extend((!summary.handlers.contains(&abi::JOB_RUN.name)).then_some(Reason::NoJobHandler));
+        let needed_mib = summary.initial_memory.div_ceil(1 << 20);
+        let too_small =
+            manifest.workers.iter().filter(|(_, limits)| u64::from(limits.memory_mib) < needed_mib);
+        reasons.extend(too_small.map(|(name, _)| Reason::WorkerMemory { name: name.clone(), needed_mib }));
     }
 
     /// One example of each kind of fault is enough; a large module could give thousands.

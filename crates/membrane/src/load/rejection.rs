@@ -31,6 +31,14 @@ pub enum Reason {
     NoMemory,
     #[error("it starts with {needed_mib} MiB of memory, over its limit; raise `limits.memory_mib`")]
     MemoryLimit { needed_mib: u64 },
+    #[error(
+        "it starts with {needed_mib} MiB of memory, over a worker's limit; raise `workers.{name}.memory_mib`"
+    )]
+    WorkerMemory { name: String, needed_mib: u64 },
+    #[error("it submits jobs, but its manifest names no worker; add a table `[workers.NAME]`")]
+    NoWorker,
+    #[error("it submits jobs, but could not run them; export `statite_job_run`")]
+    NoJobHandler,
     #[error("a data segment is not at a constant address inside its initial memory; link it statically")]
     DataSegment,
     #[error("it imports `{0}`, which hosts do not provide; see docs/app-interface.md for what they do")]

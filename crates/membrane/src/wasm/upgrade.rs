@@ -1,5 +1,5 @@
 //! An upgrade is one turn, with one tape, in two instances: the old version exports its data, and the new one
-//! imports it. The clock, the timers and the count of effects pass from one to the other.
+//! imports it. The clock, the timers and the counts of effects and jobs pass from one to the other.
 
 use std::{mem, sync::Arc};
 
@@ -123,6 +123,7 @@ impl Wasm {
         }
         state.files.clear();
         state.closed = 0;
+        state.jobs.cancel_all();
         let has_timers = new.membrane().grants(Capability::Timers);
         (state.holds_inputs, state.unfinished) = (false, state.unfinished.for_next_version(has_timers));
         if state.unfinished.is_retrying()

@@ -51,6 +51,7 @@ pub fn unheld_json(sky: &Sky, session: &Unheld) -> Value {
         "id": session.id.to_string(), "name": session.name, "site": session.site,
         "site_known": sky.site_named(&session.site).is_some(), "cell": session.cell,
         "state": session.state_name(), "waits_for": session.waits_for(), "holders": [],
+        "unanswered_jobs": null,
         "app": null, "restored_from": null, "unanswered_effects": null, "term": null, "source": null, "successor": null,
         "standby": null, "moves_in_ms": null, "clients": null, "state_bytes": null, "cores": null,
     })
@@ -71,6 +72,9 @@ pub fn details(sky: &Sky, session: &SessionSurvey) -> String {
     }
     if let Some(advice) = advice(session) {
         text += &format!("To go on\t{advice}\n");
+    }
+    if status.unanswered_jobs > 0 {
+        text += &format!("Jobs\t{} unanswered\n", status.unanswered_jobs);
     }
     if status.unanswered_effects > 0 {
         text += &format!("Effects\t{} unanswered\n", status.unanswered_effects);
@@ -118,6 +122,7 @@ pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
         "cell": session.cell,
         "state": session.state_name(),
         "waits_for": waits_for(session),
+        "unanswered_jobs": status.unanswered_jobs,
         "unanswered_effects": status.unanswered_effects,
         "stuck_call": status.stuck_call.map(|it| json!({
             "effect": it.effect, "for_ms": millis(it.age), "status": it.status, "retry_in_ms": millis(it.retry_in),
