@@ -83,17 +83,15 @@ fn expect_no_failure(seed: u64) {
     assert!(sweep.failures.is_empty(), "{}", sweep.failures[0]);
 }
 
-/// Known issue R1731.
+/// R1731. Its story is in the protocol's `endings.rs`.
 #[test]
-#[should_panic(expected = "falsely told that the session is suspended")]
 fn a_forced_close_that_only_a_distant_host_has_gives_no_false_reason() {
     expect_no_failure(1_709_007_173);
 }
 
-/// Known issue R1732.
+/// R1732. Its story is in the protocol's `endings.rs`.
 #[test]
-#[should_panic(expected = "falsely told that the session is waiting")]
-fn a_session_with_a_source_is_not_said_to_be_recovering() {
+fn a_closing_session_whose_log_is_unconfirmed_may_be_said_to_be_recovering() {
     expect_no_failure(1_709_079_320);
 }
 

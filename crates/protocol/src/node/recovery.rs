@@ -77,6 +77,8 @@ pub(super) struct Recovery {
     stalemate_since: Option<Time>,
     /// The hosts that have shown the tombstone of a close.
     closed_on: BTreeSet<HostId>,
+    /// The hosts whose last answer was such a tombstone, even of a close that the crew has outlived.
+    deleted_on: BTreeSet<HostId>,
     pub ended: Option<Tombstone>,
 }
 
@@ -103,6 +105,7 @@ impl Recovery {
             given_up: BTreeSet::new(),
             stalemate_since: None,
             closed_on: BTreeSet::new(),
+            deleted_on: BTreeSet::new(),
             ended: None,
         }
     }
@@ -165,6 +168,10 @@ impl Recovery {
         !self.crew.majority(|voter| !self.closed_on.contains(&voter.host()))
     }
 
+    pub fn has_lost_a_voter_to_a_close(&self) -> bool {
+        self.crew.electors().any(|voter| self.deleted_on.contains(&voter.host()))
+    }
+
     pub fn on_probe_reply(&mut self, now: Time, from: HostId, reply: ProbeReply) {
         let asked_at = Time::at(Duration::from_micros(reply.round.wrapping_sub(self.nonce)));
         if asked_at < self.since || asked_at > now {
@@ -188,6 +195,9 @@ impl Recovery {
             let spare = self.spare_if_given_up(from, &reply.holding);
             self.given_up.remove(&from);
             self.given_up.extend(spare.map(|_| from));
+            let is_deleted = matches!(reply.holding, Holding::Retired(Tombstone { ending: Some(_), .. }));
+            self.deleted_on.remove(&from);
+            self.deleted_on.extend(is_deleted.then_some(from));
             let holding = spare.map_or(reply.holding, |spare| Holding::Nothing { spare });
             self.answers.insert(from, (holding, asked_at));
             self.lacking.remove(&from);

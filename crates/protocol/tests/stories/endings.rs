@@ -279,3 +279,55 @@ fn a_close_that_reached_most_of_one_half_of_a_joint_crew_is_not_taken_for_missin
         assert_eq!(stage.status(1).unwrap().state, Some(State::Lost), "that is no proof for a deletion");
     }
 }
+
+/// R1731: the close deleted what the recovery lacks, and clients were told to look for missing disks.
+#[test]
+fn a_close_that_reached_one_voter_is_named_if_the_others_cannot_do_without_it() {
+    for is_log_lost in [false, true] {
+        let mut stage = Stage::serving();
+        stage.run_until("the logs are trimmed", |stage| {
+            (0..3).all(|host| stage.hosts[host].disk.start > Position::GENESIS)
+        });
+        stage.client_away = true;
+        stage.run(100);
+        (1..3).for_each(|host| stage.kill(host));
+        stage.operate(0, Request::Discard(stage.spec.id()));
+        stage.run(100);
+        let whole = stage.disks();
+        let mut disks = whole.clone();
+        if is_log_lost {
+            disks[1] = Disk::default();
+        } else {
+            disks.iter_mut().for_each(|disk| disk.bases.clear());
+        }
+        stage.restart_with_disks(disks);
+        let guest = stage.open(1, Start::Fresh);
+        stage.send(guest, "input");
+        stage.run(5000);
+        assert_eq!(stage.processes[guest].reason(), Some(&Reason::Suspended(PARTLY_CLOSED.into())));
+
+        stage.restart_with_disks(whole);
+        stage.await_state(|state| *state == State::Serving);
+    }
+}
+
+/// R1732: a source out of range confirms only the crew, so the log of a closing session may still wait.
+#[test]
+fn a_closing_session_is_said_to_be_recovering_only_until_its_log_is_confirmed() {
+    let (mut stage, _) = backed_up();
+    (stage.out_of_range, stage.sink_away) = (vec![0, 1, 2], true);
+    stage.cut_power();
+    stage.run_until("the crew is confirmed", |stage| {
+        stage.source().and_then(|host| stage.status(host)).is_some_and(|it| it.crew.is_confirmed())
+    });
+    stage.close(false);
+    let guest = stage.open(1, Start::Fresh);
+    stage.run(1500);
+    stage.out_of_range.clear();
+    stage.run(600);
+    assert_eq!(stage.processes[guest].reason(), Some(&Reason::Recovering));
+    assert!(matches!(stage.state(), Some(State::Closing { unconfirmed: true, .. })));
+
+    stage.await_state(|state| !state.is_unconfirmed());
+    assert!(matches!(stage.final_refusal(guest).reason, Reason::Ended(_)));
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{FEW_DISKS, NO_DATA, Reason, Refusal, Role, State};
+use statite_protocol::wire::{FEW_DISKS, NO_DATA, PARTLY_CLOSED, Reason, Refusal, Role, State};
 use statite_protocol::{Crew, Ending, MemberId, Removal};
 
 use super::{ClientKind, MOST_CONNECTED, Terminal};
@@ -44,7 +44,11 @@ impl World {
         };
         let is_recovering = crews().max_by_key(|crew| crew.since).is_none_or(|crew| !crew.majority(votes))
             || survey.0.iter().any(|(_, it)| {
-                !it.crew.is_confirmed() || matches!(it.state, Some(State::Unconfirmed { .. }))
+                !it.crew.is_confirmed()
+                    || matches!(
+                        it.state,
+                        Some(State::Unconfirmed { .. } | State::Closing { unconfirmed: true, .. })
+                    )
             });
         let until = &mut self.sessions[number].may_be_recovering_until;
         let is_in_doubt = now < *until || survey.0.iter().any(|(_, status)| status.role == Role::Recovered);
@@ -108,6 +112,9 @@ impl World {
             Reason::Behind => (is_waiting && now < terminal.heard_at + LATELY, "refusals: behind"),
             Reason::Suspended(why) if why == NO_DATA => (oracle.may_lose, "refusals: no data"),
             Reason::Suspended(why) if why == FEW_DISKS => (oracle.may_lose, "refusals: lost"),
+            Reason::Suspended(why) if why == PARTLY_CLOSED => {
+                (requests.forced || (requests.closed && oracle.may_lose), "refusals: partly closed")
+            }
             Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.client_kind == ClientKind::Liar), "refusals: disputed")
