@@ -40,8 +40,22 @@ pub(crate) const JOB_DONE: Function = function("statite_job_done", &[I64, I32, I
 /// These two are called in a worker, and never in the session's own instance.
 pub(crate) const WORKER_START: Function = function("statite_worker_start", &[I32], &[], None);
 pub(crate) const JOB_RUN: Function = function("statite_job_run", &[I32, I32], &[], None);
-pub(crate) const HANDLERS: &[Function] =
-    &[START, JOINED, LEFT, RETURNED, INPUT, TIMER, ANSWER, EXPORT, IMPORT, RETRY, COLLECT, JOB_DONE, WORKER_START, JOB_RUN];
+pub(crate) const HANDLERS: &[Function] = &[
+    START,
+    JOINED,
+    LEFT,
+    RETURNED,
+    INPUT,
+    TIMER,
+    ANSWER,
+    EXPORT,
+    IMPORT,
+    RETRY,
+    COLLECT,
+    JOB_DONE,
+    WORKER_START,
+    JOB_RUN,
+];
 
 /// In an app that exports [`COLLECT`], the turns of this timer call that handler.
 pub(crate) const COLLECTION_TIMER: u64 = u64::MAX - 1;

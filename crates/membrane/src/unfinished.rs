@@ -51,7 +51,12 @@ impl Unfinished {
     pub fn on_failure(&mut self, event: &Event, held_inputs: bool) {
         let is_awaited = matches!(
             event,
-            Event::Joined { .. } | Event::Presence { .. } | Event::Timer { .. } | Event::Answer { .. } | Event::CutAnswer { .. } | Event::JobDone(_)
+            Event::Joined { .. }
+                | Event::Presence { .. }
+                | Event::Timer { .. }
+                | Event::Answer { .. }
+                | Event::CutAnswer { .. }
+                | Event::JobDone(_)
         );
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);

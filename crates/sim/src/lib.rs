@@ -23,6 +23,7 @@ mod oracle;
 mod phase;
 mod plan;
 mod report;
+mod restored;
 mod rng;
 mod sink;
 mod station;

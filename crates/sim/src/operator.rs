@@ -99,7 +99,7 @@ impl World {
             return Promise::Progress.broken("three hosts would not take a new session".into());
         };
         Ok(SessionSpec {
-            ancestors: Vec::new(),
+            ancestors: Vec::from_iter(self.plan.is_restored().then_some(crate::restored::ORIGINAL)),
             kept_id: None,
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
@@ -180,6 +180,7 @@ impl World {
         let (now, id) = (self.agenda.now(), self.sessions[number].id);
         let survey = self.survey(id);
         let Some((source, status)) = survey.source() else { return Ok(()) };
+        self.make_owner(*source, id, status.state.as_ref())?;
         let session = &mut self.sessions[number];
         if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
             (session.oracle.requests.closed, session.oracle.requests.forced) = (true, force);

@@ -96,6 +96,7 @@ fn so_does_a_set_with_live_data() {
         "transient outputs missed",
         "clients that joined afresh",
         "clients that returned after a removal",
+        "sessions restored from a save",
         "recoveries",
     ];
     expect_sweep_to_meet(Plan::FIRST_WITH_LIVE_DATA, &wanted);

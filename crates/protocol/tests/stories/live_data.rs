@@ -1,6 +1,8 @@
 //! Transient outputs. Each frame depends on the one before it, so a watcher that misses one gets no more.
 
-use statite_protocol::{Start, Tracks};
+use std::time::Duration;
+
+use statite_protocol::{ClientId, Seq, Start, Tracks};
 
 use crate::stage::Stage;
 
@@ -32,4 +34,35 @@ fn a_process_that_takes_over_is_not_sent_what_the_last_one_had() {
     let second = stage.open_watching(1, stage.processes[first].point(1, 1), Tracks::ALL);
     stage.run(500);
     assert!(stage.processes[second].admitted && stage.processes[second].transients.is_empty());
+}
+
+#[test]
+fn a_frame_is_shown_only_once_a_station_has_noted_it() {
+    let mut stage = Stage::without_clients();
+    let watcher = stage.open_watching(1, Start::Fresh, Tracks::ALL);
+    stage.settle(watcher);
+    stage.stations.iter_mut().for_each(|it| it.frozen = true);
+    stage.send(watcher, "frame 1");
+    stage.run(100);
+    assert_eq!(stage.ledger().clients.saved_through(ClientId(1)), Seq(1));
+    assert_eq!(stage.processes[watcher].transients, []);
+    stage.stations.iter_mut().for_each(|it| it.frozen = false);
+    stage.run_until("the frame has come", |stage| !stage.processes[watcher].transients.is_empty());
+}
+
+/// As in T15. The stream's window would shrink, and frames would go stale behind it.
+#[test]
+fn the_wait_for_a_note_is_not_taken_for_a_queue() {
+    let mut stage = Stage::without_clients();
+    let (camera, watcher) = (stage.join(1), stage.open_watching(2, Start::Fresh, Tracks::ALL));
+    stage.settle(watcher);
+    for sync_ms in [0, 30, 60, 90] {
+        stage.stations.iter_mut().for_each(|it| it.process.sync_time = Duration::from_millis(sync_ms));
+        for _ in 0..100 {
+            stage.send_many(camera, "frame", 1);
+            stage.run(33);
+        }
+    }
+    stage.run(500);
+    assert_eq!(stage.processes[watcher].transients.len(), 400);
 }

@@ -7,7 +7,7 @@ use statite_protocol::*;
 
 use crate::stage::{Defect, Tally};
 
-fn input(client: u32, payload: &'static str) -> Event {
+pub fn input(client: u32, payload: &'static str) -> Event {
     Event::Input { client: ClientId(client), payload: payload.into() }
 }
 
@@ -15,7 +15,7 @@ fn fresh() -> Machine<Tally> {
     Machine::new(Tally::default(), BaseMetadata::default())
 }
 
-fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
+pub fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
     let position = Position { term: Term(1), index: machine.base_metadata.position.index.next() };
     Batch {
         position,

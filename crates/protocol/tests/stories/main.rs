@@ -4,6 +4,7 @@
 //! did, by holding exactly the message, sync or base that matters.
 
 mod absence;
+mod afresh;
 mod backlogs;
 mod batches;
 mod bursts;
@@ -20,6 +21,7 @@ mod failures;
 mod fence;
 mod forgotten_closes;
 mod former_crews;
+mod jobs;
 mod late_reports;
 mod lease;
 mod limping;
@@ -31,6 +33,7 @@ mod new_disks;
 mod other_histories;
 mod outages;
 mod owners;
+mod presence;
 mod recovery;
 mod redundancy;
 mod reopening;

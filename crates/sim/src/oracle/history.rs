@@ -36,6 +36,8 @@ pub struct Streams {
     pub sent: Seq,
     /// Where the log says that they ended, if the client may join again.
     pub readmitted: Option<EndedStream>,
+    /// It had joined the original, and has yet to join this restored session.
+    pub is_expected: bool,
 }
 
 #[derive(Debug)]
@@ -68,6 +70,18 @@ pub struct History {
 impl History {
     pub fn new(policy: Policy) -> Self {
         Self { app: SimulatedApp::restore(Default::default(), Default::default(), policy), ..Self::default() }
+    }
+
+    /// That of a session which begins with the state that the `original` log leaves. Its clients' streams begin again.
+    pub fn after(policy: Policy, original: &[Entry]) -> Checked<Self> {
+        let mut history = Self::new(policy);
+        original.iter().try_for_each(|entry| history.extend(entry, &OperatorRequests::default()))?;
+        for streams in history.clients.values_mut() {
+            *streams =
+                Streams { live: LiveHistory::after_restore(), is_expected: true, ..Streams::default() };
+        }
+        history.end = if original.is_empty() { Position::GENESIS } else { Position::RESTORED };
+        Ok(history)
     }
 
     pub fn end(&self) -> Position {

@@ -31,6 +31,10 @@ pub struct LiveHistory {
 }
 
 impl LiveHistory {
+    pub fn after_restore() -> Self {
+        Self { is_logged_as_away: true, ..Self::default() }
+    }
+
     pub fn on_input(&mut self, payload: &Bytes) -> Checked {
         let is_here = matches!(self.told, None | Some(Presence::Returned | Presence::Afresh));
         ensure!(is_here && !self.is_afresh_and_untold, LiveData, "an input follows {:?} untold", self.told);
@@ -58,6 +62,10 @@ impl Streams {
     /// Only a client that the app knows to be removed joins again, and no number that it may have seen is used again.
     pub(super) fn join_again(&mut self, client: ClientId, index: Index) -> Checked {
         let is_removed = matches!(self.live.told.take(), Some(Presence::Removed(_)));
+        self.live.is_logged_as_away = false;
+        if std::mem::take(&mut self.is_expected) && !is_removed {
+            return Ok(());
+        }
         let Some(ended) = self.readmitted.take().filter(|_| is_removed) else {
             return Promise::NoDivergence.broken(format!("{client:?} joins again in entry {index}"));
         };
@@ -83,7 +91,7 @@ impl History {
             note
             && let Some(streams) = self.clients.get_mut(client)
         {
-            streams.live.is_logged_as_away = matches!(note, Note::Left(_));
+            streams.live.is_logged_as_away = matches!(note, Note::Left(_)) || streams.is_expected;
             streams.live.is_afresh_and_untold |= matches!(note, Note::Afresh(_));
             if let Note::Claimed(_, holder) = note {
                 streams.live.holders.push(**holder);

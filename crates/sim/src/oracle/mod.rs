@@ -37,6 +37,8 @@ pub struct Oracle {
     pub requests: OperatorRequests,
     policy: Policy,
     entries: Entries,
+    /// The log of the session that this one was restored from, if any.
+    original: Vec<Entry>,
     history: History,
     marks: Marks,
     emitter: Option<(Term, HostId)>,
@@ -76,6 +78,7 @@ impl Oracle {
             requests: OperatorRequests::default(),
             policy,
             entries: Entries::default(),
+            original: Vec::new(),
             history: History::new(policy),
             marks: Marks::default(),
             emitter: None,
@@ -92,6 +95,12 @@ impl Oracle {
             abandoned: Vec::new(),
             acknowledged_entries: BTreeSet::new(),
         }
+    }
+
+    pub fn restore(&mut self, original: Vec<Entry>) -> Checked {
+        self.history = History::after(self.policy, &original)?;
+        self.original = original;
+        Ok(())
     }
 
     pub fn rollbacks(&self) -> u64 {
@@ -361,7 +370,7 @@ impl Oracle {
         self.tally.excuse(Excuse::BehindTheService, self.sink_seen > fork.index);
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
-        let history = std::mem::replace(&mut self.history, History::new(self.policy));
+        let history = std::mem::replace(&mut self.history, History::after(self.policy, &self.original)?);
         self.abandoned.push(Abandoned { history, fork: fork.index });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;

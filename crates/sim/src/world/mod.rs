@@ -187,6 +187,9 @@ impl World {
         for number in 0..self.plan.sessions {
             let spec = self.draw_spec(number)?;
             self.sessions.push(Session::new(&spec, self.terminals.len(), &self.plan));
+            if self.plan.is_restored() {
+                self.upload_save(&spec)?;
+            }
             self.announce(spec.id());
             for founder in spec.founders {
                 self.operate(founder.host(), Request::Found(spec.clone()))?;

@@ -79,6 +79,9 @@ impl App for Tally {
                 emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
             }
             Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
+            Some(b"job") => {
+                emitted.push(Emission::Job(NewJob { worker: 0, continues: false, args: payload.clone() }))
+            }
             Some(b"frame") => {
                 let (track, is_dependent, payload) =
                     (Track::default(), payload != "frame 1", payload.repeat(2000).into());

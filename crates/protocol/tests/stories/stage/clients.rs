@@ -26,6 +26,8 @@ pub struct Process {
     pub inputs: Vec<Bytes>,
     pub outputs: Vec<Digest>,
     pub transients: Vec<TransientOutput>,
+    /// Where it was told to carry on, if it started afresh: the last input and output, and what it missed.
+    pub position: Option<(Seq, Seq, Option<Missed>)>,
     pub acknowledged: usize,
     pub failed: Vec<u64>,
     /// Those of `failed` that it was told had left no trace.
@@ -85,10 +87,13 @@ impl Process {
                 ClientEvent::Congested(congested) => self.congested = congested,
                 ClientEvent::Refused(refusal) => self.refusals.push(refusal),
                 ClientEvent::Transient(output) => self.transients.push(output),
-                ClientEvent::Reopened
-                | ClientEvent::Position { .. }
-                | ClientEvent::LiveSent { .. }
-                | ClientEvent::LiveDropped { .. } => {}
+                ClientEvent::Position { acknowledged, outputs, digest, missed } => {
+                    self.position = Some((acknowledged, outputs, missed));
+                    self.acknowledged = acknowledged.0 as usize;
+                    self.inputs = vec![Bytes::new(); self.acknowledged];
+                    self.outputs = vec![digest; outputs.0 as usize];
+                }
+                ClientEvent::Reopened | ClientEvent::LiveSent { .. } | ClientEvent::LiveDropped { .. } => {}
             }
         }
         if !self.hoards {
@@ -133,6 +138,7 @@ impl Stage {
             acknowledged,
             failed,
             transients: Vec::new(),
+            position: None,
             undone: Vec::new(),
             pending: Vec::new(),
             refusals,

@@ -101,6 +101,13 @@ pub struct Host {
     pub in_transit: Option<(Option<Base>, u64)>,
     /// Reports on orders that have been carried out, and when the copy will have had the time for them.
     pub reports: VecDeque<(Duration, Input)>,
+    /// The processor time that a job takes here, and how long it waits for that, in milliseconds.
+    pub job_time: (u64, u64),
+    pub has_no_idle_core: bool,
+    /// The jobs that it has begun.
+    pub jobs: Vec<Seq>,
+    /// Each with the millisecond at which its order ends.
+    pub worker_reports: VecDeque<(u64, Input)>,
 }
 
 impl Host {

@@ -57,6 +57,10 @@ impl Surroundings<'_> {
         while let Some((_, report)) = self.host().reports.pop_front_if(|(ends, _)| *ends <= now) {
             self.host().inbox.push_back(report);
         }
+        let now = self.stage.now;
+        while let Some((_, report)) = self.host().worker_reports.pop_front_if(|(ends, _)| *ends <= now) {
+            self.host().inbox.push_back(report);
+        }
     }
 
     fn step_transfer(&mut self) {
@@ -141,7 +145,22 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     /// A story's slow host is slow only for its app, which no trial shows.
     fn trial(&mut self) -> (Speed, Cores) {
-        (Speed::REFERENCE, Cores::UNLIMITED)
+        let idle = if self.host().has_no_idle_core { 0.0 } else { Cores::UNLIMITED.idle };
+        (Speed::REFERENCE, Cores { idle, ..Cores::UNLIMITED })
+    }
+
+    /// A job returns its arguments.
+    fn order_worker(&mut self, WorkerOrder { worker, run, .. }: WorkerOrder) -> Done {
+        let (now, host) = (self.stage.now, self.host());
+        let (running, waiting) = if run.is_some() { host.job_time } else { (0, 0) };
+        host.jobs.extend(run.as_ref().map(|run| run.job));
+        let result = run.map(|run| JobResult { job: run.job, status: JobStatus::Done, body: run.args });
+        let progress = result.map_or(WorkerProgress::RanNothing, WorkerProgress::Ran);
+        let report =
+            WorkerReport { worker, running: Duration::from_millis(running), memory_bytes: 0, progress };
+        let report = Input::Worker { session: worker.session, report: report.into() };
+        host.worker_reports.push_back((now + running + waiting, report));
+        Ok(())
     }
 
     fn write(&mut self, ticket: Ticket, writes: Vec<(SessionId, Write)>, _: Duration) -> Done {
