@@ -119,6 +119,11 @@ impl Oracle {
         self.history.outputs(client)
     }
 
+    /// After a restore or a removal. Joining takes a turn, and the client has no streams until then.
+    pub fn has_yet_to_join(&self, client: ClientId) -> bool {
+        self.history.clients.get(&client).is_some_and(|it| it.is_expected || it.readmitted.is_some())
+    }
+
     pub fn inputs(&self, client: ClientId) -> Seq {
         self.history.inputs(client)
     }
