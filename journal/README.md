@@ -64,6 +64,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The stack limit](stack-limit.md) | A call is weighed by its instructions too, and each instance has a real stack that the count cannot outrun |
 | [A turn's time](turn-time.md) | A new turn is charged its thread's processor time. Replay has no limit |
 | [Upgrading an app](upgrading-an-app.md) | An upgrade is one event in the log: the old version exports its data and the new one imports it |
+| [Jobs](jobs.md) | Heavy work runs on the source alone, after its turn's commit, and only its result is logged |
+| [Live data](live-data.md) | Stale data is dropped in a queue before each reliable stream, and a client can join afresh after any absence |
 | [WASI commands](commands.md) | Asyncify makes a command resumable when it is bundled, so its call stack is part of its image |
 | [JavaScript apps](javascript.md) | QuickJS is compiled as an ordinary app, with the scripts among its assets |
 | [A second instruction set](arm64.md) | A session moves between x86-64 and ARM64, under emulation only |

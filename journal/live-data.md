@@ -1,6 +1,6 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Live data
+
+This was built for `b38d524f`, which [was never released](unreleased/README.md), and its numbers are from there. [The last section](#bringing-it-back) says what changed when it was brought back.
 
 ## The problem
 A trial with real video showed that nothing stale could be dropped. After a 10 s outage, overlays stayed old for 28 s. An expert on a slow link fell behind until it was removed for good.
@@ -56,7 +56,7 @@ A session that uses none of this pays three bytes in each hello, and a few tests
 ## What failed
 - **Dropping stale inputs was not enough after an outage.** The client's last dial hangs, and its wait has grown to 7.2 s by then. Browsers open one WebSocket at a time and slow down after failures, so the library tests the link with `HEAD` requests.
 - **The first version of that took over 3 s in one run of two.** Node.js opens a new connection whenever one is aborted, and keeps it for the next request. Those from the outage are dead, and the redial was given one.
-  The library now goes on testing after a redial. With a lifetime of 1.5 s for telemetry and eight cases at once on an overloaded machine it then took 0.8 to 1.4 s, about half of it the backlog. The first redial is now given up sooner. The case was also given a lifetime of 1 s, which was looser, and [has 1.5 s again](../audit.md).
+  The library now goes on testing after a redial. With a lifetime of 1.5 s for telemetry and eight cases at once on an overloaded machine it then took 0.8 to 1.4 s, about half of it the backlog. The first redial is now given up sooner. The case was also given a lifetime of 1 s, which was looser, and [has 1.5 s again](audit.md).
 
 ## Checks
 7,500 fresh seeds of the simulator with live data, 1,500 of them harsh, broke none of its checks. The 6,000 ordinary ones had 8.1 million transient outputs, 301,000 dropped inputs and 1,258 fresh joins. Three seeds failed otherwise.
@@ -66,5 +66,28 @@ Two were [R380](bugs/r380-result-fails-on-one-host.md). In 8000002277, a client'
 - A headset that falls silent without closing is reported as away only after 12 s, since its terminal speaks for it for the first 10.
 - Watchers share their dish's downlink with the technician. One that fills it queues up to 100 ms there. A lower priority for these packets would end that.
 - After a recovery that lost entries, a process that stays connected ignores a track until its numbers pass those that it has seen.
-- A client that has expired cannot join afresh, since its count of outputs is not kept.
 - The redial was run only under Node.js. The headset page uses no live data.
+
+## Bringing it back
+
+Three things had changed underneath, and none caused a conflict.
+
+- **Second tries.** A collection of garbage now comes directly before its event (O1670, O1722), and that event is moved to the front of its batch. Presence came between the two, or after the returning client's own input. It now waits while a collection holds inputs, except for a client that is in the batch.
+- **Attempts.** A host's attempt at "away" counted as the first of two at "removed". The kind of change is now part of an attempt.
+- **The wait for a note** was reported only to the stream of outputs (T15). The stream of transient outputs took it for a queue.
+
+### Joining afresh after a removal
+
+A headset that was away for over an hour needed an operator and a new token.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What is the app told? | `joined`, as after a restore. That is where an app sends a snapshot, and one without a handler for presence hears it too | A new event, which such an app would never get |
+| How is it logged? | A note readmits the client, and a later `Joined` opens its account | `Joined` alone. Earlier logs can have one for a client that had just expired, where it did nothing, so they would replay differently |
+| Where do the numbers come from? | The note carries them | Each copy's ledger. One copy may have replayed the removal and another loaded an earlier release's base, which lacks them |
+| Which numbers? | Inputs carry on. Outputs carry on after a skipped one | From 1, which gives a number two values. Or with no gap, when an old record that had every output could carry on and never learn of the broadcasts in between. Or a new digest, which after a recovery would look like a lost history |
+| What is it told? | Why it was removed, and the last output that it had confirmed | A count. Nothing counts what an app sends to a removed client |
+
+Barring a client that had already expired used to log nothing, since it was out anyway. It is now logged.
+
+A client that an earlier release removed has no record of its outputs, so its new ones begin at 2. If its old process then wakes during a recovery, it can dispute that, and an operator has to bar it.

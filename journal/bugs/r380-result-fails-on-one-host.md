@@ -1,5 +1,3 @@
-*This is about commit `b38d524f`, which [was never released](../README.md).*
-
 Fixed. **R380: a job's result could fail after only one host had tried it.** No release had jobs.
 
 A turn that runs out of time has failed only once it has done so on two hosts. If its event was a job's result, the second host ran the job again, and could get other bytes.

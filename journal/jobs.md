@@ -1,6 +1,6 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Jobs: heavy work outside turns
+
+This was built for `b38d524f`, which [was never released](unreleased/README.md), and its numbers are from there. [The last section](#bringing-it-back) says what changed when it was brought back.
 
 ## The problem
 
@@ -70,6 +70,24 @@ and had equal shares of its turns, with a quarter going to results. 5000010329 h
 - A session without jobs pays one test of an empty vector in each poll. That was not measured.
 - The standby does not warm up, since that would double the cost. After a loss, results wait for the workers' start and for up to a chain.
 - Placement counts only the jobs of sources. Two sessions can choose one successor that has room for the jobs of only one.
-- On a host with no idle core, jobs wait for as long as that lasts, and the session does not move for it. `statite_unanswered_jobs` shows it.
 - The lab's slow hosts run jobs at full speed, and dry runs have no jobs.
 - The driver's `Job` and `JobReport` are a copy's orders, and are older than this use of the word. They should be renamed.
+
+## Bringing it back
+
+**Starved jobs.** In a trial, an app shed half its frames while every status was green. The load was measured as the processor time that jobs got. An app drops frames when results are late, so the less its jobs got, the less they seemed to need.
+
+| Option | |
+|---|---|
+| Count unanswered jobs | An app that sheds keeps that number small |
+| The worker's own `is_starved` | It is sent only during a job of over 250 ms, and a frame takes 21 |
+| **The time that an order took, less its processor time** | Chosen. It needs nothing new from the host. 2 ms of each order are allowed for the threads between, or short jobs would always seem starved, and an order that may start the worker is left out |
+
+A worker that waits for a quarter of the time is starved, and counts as needing all the time for which it had a job. That is an upper bound of at most one core. The quarter, and the 5 s before the source leaves, were not tuned.
+It leaves only for a hot member that has reported enough *idle* cores. A host's own budget would not do: hosts that share a full machine would pass the session round and pay for a warm-up each time, which is [T21](bugs/t21-limping-source-keeps-the-session.md)'s lesson.
+
+**A result from another history.** Reading showed that a member which a recovery had left behind could pass on the result of a job whose number had since been given to other arguments. Messages about jobs now name their sender's last recovery, and a member's results end with one. No seed had met this.
+
+**Restores.** The simulator had none. One seed in four now begins from a save with unanswered jobs, which is made on a single copy. A running session is still never saved there.
+
+**A wrong guess.** The first patch appended the jobs to a base after a field that was left out when false. It compiled and passed every story. The first sweep with jobs failed at once with "job 1 has a second result": the base had decoded without an error, and without its jobs.
