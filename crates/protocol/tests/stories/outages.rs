@@ -34,6 +34,23 @@ fn behind_a_backlog_the_loss_of_any_member_is_answered_with_a_refusal_that_ends(
     }
 }
 
+/// Known issue T1950.
+#[test]
+#[should_panic(expected = "neither served nor refused")]
+fn so_is_the_loss_of_a_voter_that_is_being_swapped_out() {
+    let mut stage = Stage::serving();
+    stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(800));
+    stage.upcoming = vec![3];
+    stage.run(1000);
+    (0..4000).for_each(|_| stage.offer());
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("the swap has begun", |stage| stage.voters(0).is_none());
+    stage.kill(2);
+    let offered = stage.acknowledged + stage.backlog() as u64;
+    stage.run(2000);
+    assert!(stage.is_refused() || stage.acknowledged > offered, "the client was neither served nor refused");
+}
+
 /// The source would have replaced the follower after a second. The simulator found this.
 #[test]
 fn the_loss_of_a_follower_is_answered_though_the_source_is_lost_soon_after() {
