@@ -18,6 +18,7 @@ fn expired() -> (Stage, Pid) {
     stage.send(other, "broadcast");
     stage.run(EXPIRY.as_millis() as u64);
     stage.run_until("it has expired", |stage| stage.ledger().clients.departed(CLIENT).is_some());
+    stage.run(100);
     (stage, gone)
 }
 

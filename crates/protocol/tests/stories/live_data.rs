@@ -50,19 +50,19 @@ fn a_frame_is_shown_only_once_a_station_has_noted_it() {
     stage.run_until("the frame has come", |stage| !stage.processes[watcher].transients.is_empty());
 }
 
-/// As in T15. The stream's window would shrink, and frames would go stale behind it.
+/// As in T15. The stream's window would not grow, and frames would go stale behind it.
 #[test]
 fn the_wait_for_a_note_is_not_taken_for_a_queue() {
     let mut stage = Stage::without_clients();
     let (camera, watcher) = (stage.join(1), stage.open_watching(2, Start::Fresh, Tracks::ALL));
     stage.settle(watcher);
-    for sync_ms in [0, 30, 60, 90] {
-        stage.stations.iter_mut().for_each(|it| it.process.sync_time = Duration::from_millis(sync_ms));
-        for _ in 0..100 {
-            stage.send_many(camera, "frame", 1);
-            stage.run(33);
-        }
-    }
+    stage.send_many(camera, "frame", 1);
     stage.run(500);
-    assert_eq!(stage.processes[watcher].transients.len(), 400);
+    stage.stations.iter_mut().for_each(|it| it.process.sync_time = Duration::from_millis(160));
+    for _ in 0..100 {
+        stage.send_many(camera, "frame", 1);
+        stage.run(33);
+    }
+    stage.run(900);
+    assert_eq!(stage.processes[watcher].transients.len(), 101);
 }

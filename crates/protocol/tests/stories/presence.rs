@@ -121,6 +121,18 @@ fn one_hosts_attempt_at_a_change_does_not_count_for_another_change() {
 }
 
 #[test]
+fn news_that_fails_does_not_hide_a_fresh_start_in_the_same_entry() {
+    let mut machine = with_two_clients();
+    run(&mut machine, vec![], vec![Note::Left(ClientId(2))]);
+    machine.app.is_slow = true;
+    run(&mut machine, vec![], vec![]);
+    machine.run(Batch { host: HostId(1), notes: vec![Note::Afresh(ClientId(2))], ..batch(&machine, vec![]) });
+    machine.app.is_slow = false;
+    run(&mut machine, vec![], vec![]);
+    assert_eq!(machine.app.turns, [news(2, Presence::Afresh)]);
+}
+
+#[test]
 fn no_input_follows_the_news_of_its_clients_removal() {
     let mut machine = with_two_clients();
     run(&mut machine, vec![], [1, 2].map(|it| Note::Barred(ClientId(it))).into());

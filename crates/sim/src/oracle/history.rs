@@ -137,7 +137,10 @@ impl History {
         for (event, length) in &recording.turns {
             self.run(event, tape.split_off(..*length as usize).unwrap_or_default())?;
         }
-        recording.notes.iter().try_for_each(|note| self.note(note, requests))
+        recording.notes.iter().try_for_each(|note| self.note(note, requests))?;
+        // A turn that failed is noted last, but was tried before any of these.
+        recording.notes.iter().for_each(|note| self.note_presence(note));
+        Ok(())
     }
 
     fn run(&mut self, event: &Event, tape: &[u8]) -> Checked {
@@ -174,7 +177,6 @@ impl History {
     }
 
     fn note(&mut self, note: &Note, requests: &OperatorRequests) -> Checked {
-        self.note_presence(note);
         let is_requested = match note {
             Note::Failed { failure, suspends } => return self.fail(failure, *suspends),
             Note::Attempted { failure, host } => {
