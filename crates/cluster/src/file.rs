@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
@@ -180,27 +178,6 @@ pub(crate) fn read(path: &Path) -> Result<(ClusterFile, Option<SignedPart>), Fil
     let mut file: ClusterFile = toml::from_str(&text).map_err(|error| wrong(path, error))?;
     file.sky.embed_files(path.parent().unwrap_or(path)).map_err(|error| wrong(path, error))?;
     Ok((file, signed))
-}
-
-/// A crash leaves either the old contents or the new.
-pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), FileError> {
-    // Whatever has this name is removed, so it is none that a person would choose.
-    let draft = path.with_added_extension("statite-draft");
-    let replace = || {
-        let mut file = create_anew(&draft, mode)?;
-        file.write_all(contents)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        fs::File::open(path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
-    };
-    replace().map_err(|cause| FileError::Write { path: path.to_owned(), cause })
-}
-
-/// Removes any file at `path` first, because it would keep its old permissions.
-fn create_anew(path: &Path, mode: u32) -> io::Result<fs::File> {
-    // If it cannot be removed, creating it fails and reports why.
-    let _ = fs::remove_file(path);
-    fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)
 }
 
 /// Without the byte-order mark and the carriage returns that an editor may have added.

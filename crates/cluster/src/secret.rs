@@ -8,7 +8,8 @@ use std::str::FromStr;
 
 use statite_net::ClusterKey;
 
-use crate::file::{FileError, read_text, replace_file, wrong};
+use crate::file::{FileError, read_text, wrong};
+use crate::replace_file;
 
 /// Reads a [`Credential`](statite_net::Credential) or a [`ClusterKey`] from its one-line file, and makes
 /// that private if a copy or an editor has left it open to others.

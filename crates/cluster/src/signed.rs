@@ -8,9 +8,10 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use statite_net::{Authority, ClusterKey};
 
-use crate::file::{self, ClusterFile, FileError, replace_file, wrong};
+use crate::file::{self, ClusterFile, FileError, wrong};
 use crate::layout_origin::LayoutOrigin;
 use crate::quorum::Quorum;
+use crate::replace_file;
 use crate::signature_line::{self, SignedPart};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
