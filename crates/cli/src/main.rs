@@ -37,6 +37,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    statite_sys::obey_signals_as_first_process();
     statite_sys::prefer(Slices::Short);
     statite_sys::sweep_heap_in_background();
     exit_when_printing_fails();
