@@ -13,6 +13,7 @@ pub(crate) mod overhead;
 pub(crate) mod overload;
 pub(crate) mod pause;
 pub(crate) mod rare_refusal;
+mod stalls;
 
 pub use catch_up::Seeding;
 pub use flat_cost::{Growth, Usage};

@@ -9,14 +9,10 @@ use statite_sky::{Sky, SkyTime};
 
 use super::latency::Sample;
 use super::overload::Containment;
+use super::stalls::Stalls;
 use crate::faults::Faults;
 use crate::violation::{Check, require};
 use crate::{Distribution, Limits, Spread};
-
-/// An input this far above the floor has stalled.
-const STALL: Duration = Duration::from_millis(10);
-/// Stalled inputs that were due closer together than this are one stall.
-const SAME_STALL: Duration = Duration::from_millis(100);
 
 /// Latencies of served inputs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,9 +35,8 @@ impl Latencies {
 #[derive(Default)]
 pub(crate) struct NoHiding {
     pub latencies: Latencies,
-    pub stalls: u64,
+    pub stalls: Stalls,
     pub longest_gap: Duration,
-    last_stalled: Option<SkyTime>,
     last_output: Option<SkyTime>,
 }
 
@@ -58,10 +53,7 @@ impl NoHiding {
         {
             tally.add(above);
         }
-        if above > STALL {
-            self.stalls += u64::from(self.last_stalled.is_none_or(|last| due > last + SAME_STALL));
-            self.last_stalled = self.last_stalled.max(Some(due));
-        }
+        self.stalls.served(due, above);
     }
 
     /// An output was delivered. Only the time for which an input was waiting counts as a gap.

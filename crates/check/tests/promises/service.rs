@@ -98,6 +98,19 @@ fn a_stall_away_from_handovers_is_counted_and_excused_only_by_a_fault() {
     assert_eq!(excused.figures.output_gap_ms.max, Some(206.0));
 }
 
+/// K1817.
+#[test]
+fn each_stall_is_counted_even_if_every_input_is_over_10_ms_above_the_floor() {
+    let stalls_in = |latency, stalls: &[std::ops::Range<u64>]| {
+        let figures = Story { latency, stalls: stalls.into(), ..Story::new() }.verdict().figures;
+        (figures.stalls_per_session_hour.unwrap() / 116.0).round()
+    };
+    let three = [5_000..8_000, 9_000..9_030, 20_000..20_030];
+    assert_eq!([stalls_in(6, &[]), stalls_in(6, &three)], [0.0, 3.0]);
+    // The high latency is one of them.
+    assert_eq!([stalls_in(40, &[]), stalls_in(40, &three)], [1.0, 4.0]);
+}
+
 #[test]
 fn needless_moves_pad_the_sample() {
     let mut story = Story::new().moving(10_000).moving(20_000);
