@@ -9,9 +9,12 @@ const DELAY: &[&str] =
 
 /// Each sample's time in seconds and delay in milliseconds.
 pub(super) fn parse(text: &str) -> Result<Vec<[f64; 2]>, String> {
-    let mut table = Table::parse(text)?;
+    let table = Table::parse(text)?;
     let has_header = table.rows.iter().take_while(|row| !row.has_data()).any(|row| row.filled().count() > 1);
-    let header = has_header.then(|| table.take_header([TIME, DELAY])).transpose()?;
+    let (table, header) = match has_header.then(|| Table::with_header(text, [TIME, DELAY])).transpose()? {
+        Some((table, names, columns)) => (table, Some((names, columns))),
+        None => (table, None),
+    };
     let sample = |row: &Row| {
         let columns = match &header {
             Some((names, columns)) => row.filled().all(|it| it < names.cells.len()).then_some(*columns),
@@ -36,6 +39,7 @@ mod tests {
             "  0   21.5\n0.05  23.9\n",
             "0\t21.5\r0.05\t23.9\r",
             "0;21,5\r\n0,05;23,9\r\n;\r\n",
+            "A dish in January\ntime_s, delay_ms\n0, 21.5\n0.05, 23.9\n",
             "time_s,delay_ms\n0,21.5\n0.05,23.9\n",
             "A dish in January,,\n\n,Delay (ms),Time (s)\n1,\"21.5\",0\n2,23.9,5E-02\n",
         ] {

@@ -54,9 +54,8 @@ pub(super) fn parse(text: &str) -> Result<Vec<ElementSet>, String> {
 }
 
 fn omm_table(text: &str) -> Result<Vec<ElementSet>, String> {
-    let mut table = Table::parse(text)?;
-    let header = table.take_header([&["NORAD_CAT_ID"], &["EPOCH"]]);
-    let (header, _) = header.map_err(|problem| format!("{problem}; give {FORMATS}"))?;
+    let (table, header, _) = Table::with_header(text, [&["NORAD_CAT_ID"], &["EPOCH"]])
+        .map_err(|problem| format!("{problem}; give {FORMATS}"))?;
     let set = |row: &Row| {
         if row.filled().any(|column| header.cell(column).is_empty() && column > 0) {
             return Err(format!("line {} has more columns than the header", row.line));
