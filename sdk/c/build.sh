@@ -14,8 +14,14 @@ if [ -z "$cc" ]; then
 fi
 [ "$name" != --version ] || exec "$cc" --version
 
+sdk=$(dirname "$0")
+wipe=$(mktemp)
+trap 'rm -f "$wipe"' EXIT
+"$cc" --target=wasm32-wasi -O2 -mbulk-memory -c -o "$wipe" "$sdk/wipe.c"
+
 # Given a plain -O2, clang also runs any wasm-opt that it finds, which drops the names that backtraces need.
 # With the stack first in memory, overflowing it traps instead of overwriting the app's data.
-"$cc" --target=wasm32-wasi -mexec-model=reactor -Xclang -O2 -mbulk-memory -I"$(dirname "$0")" \
+"$cc" --target=wasm32-wasi -mexec-model=reactor -Xclang -O2 -mbulk-memory -I"$sdk" \
+    -Wl,--wrap=free,--wrap=statite_payload,"$wipe" \
     -Wl,--stack-first -Wl,-z,stack-size=262144 -Wl,--strip-debug -o "$name.wasm" "$@"
 chmod -x "$name.wasm"

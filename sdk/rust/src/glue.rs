@@ -33,10 +33,14 @@ impl<A: Export> Slot<A> {
 }
 
 impl<A: Import> Slot<A> {
-    /// The data gets a buffer of its own, which is freed afterwards.
+    /// The data gets a buffer of its own. Memory that is freed is still sent with every snapshot, unless it is all zeroes.
     pub fn import(&self, len: usize) {
         initialize();
-        let app = A::import(payload(&mut Vec::new(), len)).unwrap_or_else(|error| abort(&error.to_string()));
+        let mut buffer = Vec::new();
+        let app = A::import(payload(&mut buffer, len)).unwrap_or_else(|error| abort(&error.to_string()));
+        buffer.fill(0);
+        // Otherwise the compiler would drop writes that nothing reads.
+        std::hint::black_box(&mut buffer);
         self.0.borrow_mut().0 = Some(app);
     }
 }

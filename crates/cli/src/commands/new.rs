@@ -56,6 +56,7 @@ impl Language {
                 (".gitignore", "/*.wasm\n"),
                 ("sdk/build.sh", sdk!("c/build.sh")),
                 ("sdk/statite.h", sdk!("c/statite.h")),
+                ("sdk/wipe.c", sdk!("c/wipe.c")),
             ],
             Self::Js => &[
                 (Manifest::FILE_NAME, sdk!("templates/js/statite.toml")),
@@ -67,6 +68,7 @@ impl Language {
                 ("sdk/js/runtime.c", sdk!("js/runtime.c")),
                 ("sdk/c/build.sh", sdk!("c/build.sh")),
                 ("sdk/c/statite.h", sdk!("c/statite.h")),
+                ("sdk/c/wipe.c", sdk!("c/wipe.c")),
             ],
         }
     }

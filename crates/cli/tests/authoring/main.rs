@@ -1,5 +1,6 @@
 //! An app author's first steps, through the real binary.
 
+mod imports;
 mod javascript;
 
 use std::{fs, path::Path, process::Command};
@@ -142,6 +143,17 @@ fn wasm_toolchain_builds_a_new_c_project() {
     a_new_project_builds_and_remembers_across_a_move("c");
 }
 
+struct Offering(Bundle);
+impl Bindings for Offering {
+    fn probe(&mut self) -> u64 {
+        0
+    }
+    fn log(&mut self, _: LogLevel, _: &str) {}
+    fn bundle(&mut self, _: [u8; 32]) -> Result<Bundle, String> {
+        Ok(self.0.clone())
+    }
+}
+
 /// A counter that hands its count on, and starts ten higher in each later version.
 const UPGRADABLE: &str = r#"
 use statite_sdk::{App, Client, Export, Import};
@@ -165,17 +177,6 @@ statite_sdk::app!(Counter, export, import);
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
 fn wasm_toolchain_builds_a_rust_app_that_can_be_upgraded() {
-    struct Offering(Bundle);
-    impl Bindings for Offering {
-        fn probe(&mut self) -> u64 {
-            0
-        }
-        fn log(&mut self, _: LogLevel, _: &str) {}
-        fn bundle(&mut self, _: [u8; 32]) -> Result<Bundle, String> {
-            Ok(self.0.clone())
-        }
-    }
-
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();
     assert_eq!(statite(root, &["new", "counter"]).0, 0);
