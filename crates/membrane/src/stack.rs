@@ -10,7 +10,10 @@
 //! as it could be used again, across calls too. So instructions count as well, each for 64 real bytes,
 //! which also covers the values that instrumentation and bounds checks derive from it.
 
-use std::io;
+use std::{
+    io,
+    sync::{Arc, Mutex, PoisonError},
+};
 
 use corosensei::stack::DefaultStack;
 
@@ -46,17 +49,19 @@ pub(crate) fn weight(operator: &wasmparser::Operator, results: u32) -> u32 {
     }
 }
 
-/// The stack on which one instance's turns run, so that they do not depend on the calling thread's.
+/// The stack on which one copy's turns run, so that they do not depend on the calling thread's.
 ///
-/// It is only address space until it is used, and what an app does use is freed with its instance.
-pub(crate) struct Stack(DefaultStack);
+/// It is only address space until it is used, and what an app does use is freed with its copy. But a kernel that limits a
+/// process's memory counts all of it. So a copy's instances share one, as during an upgrade: only one runs at a time.
+#[derive(Clone)]
+pub(crate) struct Stack(Arc<Mutex<DefaultStack>>);
 
 impl Stack {
     pub fn new() -> io::Result<Self> {
-        DefaultStack::new(REAL_STACK + HOST_CALL_STACK).map(Self)
+        DefaultStack::new(REAL_STACK + HOST_CALL_STACK).map(|stack| Self(Arc::new(stack.into())))
     }
 
     pub fn run<T>(&mut self, turn: impl FnOnce() -> T) -> T {
-        corosensei::on_stack(&mut self.0, turn)
+        corosensei::on_stack(&mut *self.0.lock().unwrap_or_else(PoisonError::into_inner), turn)
     }
 }

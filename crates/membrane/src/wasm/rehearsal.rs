@@ -97,7 +97,7 @@ impl Wasm {
         membrane.reserve_memory(held + most_bytes).ok()?;
         let skipped = Arc::<AtomicU64>::default();
         let bindings = Silent { most_bytes: most_bytes as u64, skipped: skipped.clone() };
-        let mut duplicate = Self::restore(&self.program, self.image().ok()?, Box::new(bindings)).ok()?;
+        let mut duplicate = self.twin(self.image().ok()?, Box::new(bindings)).ok()?;
         // A write that waits for the first client goes on as it will once one has joined.
         let membrane = duplicate.membrane();
         if !std::mem::replace(&mut membrane.process().has_client, true) {

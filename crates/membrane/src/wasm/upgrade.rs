@@ -34,7 +34,8 @@ impl Wasm {
         let program = Program::load(&found, self.program.engine()).map_err(hosts_fault)?;
         self.check_successor(&program).map_err(Trap::new)?;
 
-        let mut new = Self::new(&program, Box::new(SystemBindings::default())).map_err(hosts_fault)?;
+        let mut new = Self::new_on(self.stack.clone(), &program, Box::new(SystemBindings::default()))
+            .map_err(hosts_fault)?;
         self.membrane().reserve_memory(new.memory_len()).map_err(hosts_fault)?;
         if !self.membrane().state.started {
             // Its start has failed, so there is no data, and the new version will be given the start.
@@ -64,8 +65,7 @@ impl Wasm {
         let bytes = self.memory_len();
         self.membrane().borrow_memory(bytes).map_err(hosts_fault)?;
         let image = self.image().map_err(hosts_fault)?;
-        let mut old =
-            Self::restore(&self.program, image, Box::new(SystemBindings::default())).map_err(hosts_fault)?;
+        let mut old = self.twin(image, Box::new(SystemBindings::default())).map_err(hosts_fault)?;
         trade_bindings_and_tape(self, &mut old);
         old.membrane().tickets = self.membrane().tickets.clone();
         let turn = old
