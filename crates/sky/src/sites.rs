@@ -86,7 +86,7 @@ fn other_position<'a>(header: &Row, row: &'a Row, columns: [usize; 2]) -> Option
         let cells = columns.map(|column| column.checked_add_signed(shift).map_or("", |it| row.cell(it)));
         let is_within = |cell: &str, most| cell.parse::<f64>().is_ok_and(|degrees| degrees.abs() <= most);
         let count = cells.iter().filter_map(|it| it.split_once('.')).map(|(_, it)| it.len()).sum::<usize>();
-        (is_within(cells[0], 90.0) && is_within(cells[1], 180.0)).then_some((count, cells))
+        (is_within(cells[0], 90.0) && is_within(cells[1], 360.0)).then_some((count, cells))
     };
     let (own, _) = decimals(0)?;
     let before = columns[0].min(columns[1]) as isize;
