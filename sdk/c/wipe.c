@@ -6,8 +6,10 @@
 
 #include "statite.h"
 
-size_t __real_statite_payload(void *into, size_t capacity);
-void __real_free(void *block);
+size_t real_payload(void *into, size_t capacity) __asm__("__real_statite_payload");
+size_t wrapped_payload(void *into, size_t capacity) __asm__("__wrap_statite_payload");
+void real_free(void *block) __asm__("__real_free");
+void wrapped_free(void *block) __asm__("__wrap_free");
 /* An app with an allocator of its own may lack this. */
 __attribute__((weak)) size_t malloc_usable_size(void *block);
 
@@ -15,18 +17,18 @@ static bool is_importing;
 /* The app may keep this for longer. */
 static void *imported;
 
-size_t __wrap_statite_payload(void *into, size_t capacity) {
-    size_t len = __real_statite_payload(into, capacity);
+size_t wrapped_payload(void *into, size_t capacity) {
+    size_t len = real_payload(into, capacity);
     is_importing = len > STATITE_MAX_PAYLOAD;
     if (is_importing) imported = into;
     return len;
 }
 
-void __wrap_free(void *block) {
+void wrapped_free(void *block) {
     if (block && (is_importing || block == imported) && malloc_usable_size) {
         size_t size = malloc_usable_size(block);
         if (size > STATITE_MAX_PAYLOAD) __builtin_memset(block, 0, size);
         if (block == imported) imported = NULL;
     }
-    __real_free(block);
+    real_free(block);
 }

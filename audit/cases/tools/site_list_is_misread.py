@@ -8,7 +8,10 @@ import tomllib
 
 from harness import case, demand, machine
 
-SKY = '[sky]\nsite_list = "sites.csv"\nshells = [{ planes = 1, sats = 20, altitude_km = 550, inclination = 53, min_elevation = 25 }]\n'
+SKY = """[sky]
+site_list = "sites.csv"
+shells = [{ planes = 1, sats = 20, altitude_km = 550, inclination = 53, min_elevation = 25 }]
+"""
 RIGHT = [(53.885, 1.791), (41.03, -70.62)]
 
 
