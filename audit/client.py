@@ -19,6 +19,8 @@ class Client:
         self.window = self.carried = self.cost = self.last_confirm = 0
         self.congested, self.abandoned, self.failed, self.refusal = False, [], set(), None
         self.undone, self.pending = set(), set()
+        # What `open` says beside the token and the position.
+        self.options = {}
 
     def offer(self, payload, due):
         self.offered += 1
@@ -49,7 +51,7 @@ class Client:
         # Going back to the last confirmed output makes the session repeat some, which can then be compared.
         self.latest = outputs, digest = self.confirmed
         resume = {"acknowledged": self.acknowledged, "outputs": outputs, "digest": digest}
-        self.say(type="open", token=self.token, resume=resume if self.served else None)
+        self.say(type="open", token=self.token, resume=resume if self.served else None, **self.options)
         self.record.add("open", self.number, outputs)
         self.window, self.carried, self.cost = 0, self.acknowledged, 0
         self.heard_at = self.output_at = time.time()

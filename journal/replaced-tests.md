@@ -160,3 +160,7 @@ Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a
 
 ## Warnings beside JSON (O1609)
 `Fleet::json` in the operator's tests parsed both streams joined. It now parses standard output, and demands that standard error is empty. Only `session restore` may print warnings there; a second reader found that allowing them for every command was looser.
+
+## A proxy that answers the Close frame (O937)
+`and_the_proxy_answers_the_close_frame` was expected to fail, and demanded that the command wait. Its headset promises nothing, so it now demands that the outputs outlast the command, which must name the client.
+The former demand is made of a headset that has promised to confirm.

@@ -2,7 +2,8 @@
 //!
 //! A confirmation proves it, but a headset need not confirm. A pong shows that the outputs before its ping have reached
 //! whoever answered, which may be a proxy. So pongs count only once the headset has stopped confirming, and then only let it be
-//! told of the close. That still waits for the WebSocket's closing handshake.
+//! told of the close. That still waits for the WebSocket's closing handshake, and the closed session then
+//! [keeps](crate::kept_outputs) what is unconfirmed.
 
 use std::time::{Duration, Instant};
 
@@ -14,8 +15,18 @@ const TAG: &[u8] = b"statite";
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// A headset repeats its confirmation while a large output is arriving. The largest takes this long at 16 kbit/s.
 const LONGEST_OUTPUT: Duration = Duration::from_secs(33);
+/// A proxy that answers pings gets the time to pass on the unconfirmed outputs at 16 kbit/s, up to a limit.
+const PROXY_TIME_PER_BYTE: Duration = Duration::from_micros(500);
+const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
+
+/// For how long a proxy may still be passing on so many bytes.
+pub(crate) fn time_to_drain(bytes: usize) -> Duration {
+    PROXY_TIME_PER_BYTE.mul_f64(bytes as f64).min(PROXY_DRAINS_WITHIN)
+}
 
 pub(crate) struct Arrivals {
+    /// The headset has promised to confirm, so it has not stopped while its outputs may still be on their way.
+    pub confirms: bool,
     /// The last output that has been written to the socket.
     written: Seq,
     /// The last output before a ping that has been answered.
@@ -28,8 +39,15 @@ pub(crate) struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn after(output: Seq, now: Instant) -> Self {
-        Self { written: output, answered: output, confirmed: output, awaited_since: now, confirmed_at: now }
+    pub fn after(output: Seq, confirms: bool, now: Instant) -> Self {
+        Self {
+            confirms,
+            written: output,
+            answered: output,
+            confirmed: output,
+            awaited_since: now,
+            confirmed_at: now,
+        }
     }
 
     pub fn on_written(&mut self, output: Seq, now: Instant) {
@@ -58,9 +76,10 @@ impl Arrivals {
         Some(rest)
     }
 
-    pub fn through(&self, now: Instant) -> Seq {
+    pub fn through(&self, now: Instant, unconfirmed_bytes: usize) -> Seq {
+        let on_the_way = if self.confirms { time_to_drain(unconfirmed_bytes) } else { Duration::ZERO };
         let reading_at = self.confirmed_at.clamp(self.awaited_since, self.awaited_since + LONGEST_OUTPUT);
-        let has_stopped = now >= reading_at + STOPPED_AFTER;
+        let has_stopped = now >= reading_at + STOPPED_AFTER + on_the_way;
         if has_stopped { self.answered.max(self.confirmed) } else { self.confirmed }
     }
 }
@@ -69,8 +88,11 @@ impl Arrivals {
 mod tests {
     use super::*;
 
+    /// They take 100 s to drain.
+    const BYTES: usize = 200_000;
+
     fn with_ten_written(now: Instant) -> Arrivals {
-        let mut arrivals = Arrivals::after(Seq(0), now);
+        let mut arrivals = Arrivals::after(Seq(0), false, now);
         (1..=10).for_each(|output| arrivals.on_written(Seq(output), now));
         arrivals
     }
@@ -82,7 +104,7 @@ mod tests {
         for payload in [&b"heartbeat"[..], &7u64.to_be_bytes(), b""] {
             assert_eq!(arrivals.on_pong(payload), None);
         }
-        assert_eq!(arrivals.through(now + STOPPED_AFTER), Seq(0));
+        assert_eq!(arrivals.through(now + STOPPED_AFTER, BYTES), Seq(0));
     }
 
     #[test]
@@ -93,7 +115,7 @@ mod tests {
         let through = [0, 20, 40].map(|seconds| {
             let now = now + Duration::from_secs(seconds);
             arrivals.on_confirmed(Seq(3), now);
-            arrivals.through(now)
+            arrivals.through(now, BYTES)
         });
         assert_eq!(through, [3, 3, 10].map(Seq));
     }
@@ -103,9 +125,19 @@ mod tests {
         let now = Instant::now();
         let mut arrivals = with_ten_written(now);
         assert_eq!(arrivals.on_pong(&arrivals.ping(b"rest")), Some(&b"rest"[..]));
-        assert_eq!(arrivals.through(now), Seq(0));
+        assert_eq!(arrivals.through(now, BYTES), Seq(0));
         arrivals.on_confirmed(Seq(3), now + STOPPED_AFTER / 2);
-        assert_eq!(arrivals.through(now + STOPPED_AFTER), Seq(3));
-        assert_eq!(arrivals.through(now + STOPPED_AFTER * 2), Seq(10));
+        assert_eq!(arrivals.through(now + STOPPED_AFTER, BYTES), Seq(3));
+        assert_eq!(arrivals.through(now + STOPPED_AFTER * 2, BYTES), Seq(10));
+    }
+
+    #[test]
+    fn a_headset_that_promised_to_confirm_is_awaited_while_its_outputs_may_be_on_their_way() {
+        let now = Instant::now();
+        let mut arrivals = Arrivals { confirms: true, ..with_ten_written(now) };
+        arrivals.on_pong(&arrivals.ping(b""));
+        let through =
+            [10, 104, 106].map(|seconds| arrivals.through(now + Duration::from_secs(seconds), BYTES));
+        assert_eq!(through, [0, 0, 10].map(Seq));
     }
 }

@@ -13,7 +13,8 @@ use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
 use tungstenite::Message;
 
 use crate::Shared;
-use crate::arrivals::Arrivals;
+use crate::arrivals::{Arrivals, time_to_drain};
+use crate::kept_outputs::KeptOutputs;
 use crate::messages::{self, Code, Fault, FromHeadset, Resume, SealText, ToHeadset};
 use crate::opening::{Headset, Opening, check_token};
 use crate::registry::Registration;
@@ -35,9 +36,6 @@ const _: () = assert!(ALIVE_INTERVAL.as_micros() < AWAY_AFTER.as_micros());
 const PING_AFTER_BYTES: usize = 32 << 10;
 /// The payload of the ping between a final refusal and the Close frame.
 const LAST_PING: &[u8] = b"the last";
-/// A proxy that has answered that ping gets the time to pass on the unconfirmed outputs at 16 kbit/s, up to a limit.
-const PROXY_TIME_PER_BYTE: Duration = Duration::from_micros(500);
-const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
 /// A headset with a backlog must not keep the others of its loop waiting.
 const MESSAGES_PER_TICK: usize = 256;
 /// How often to look whether a renewed token has been checked.
@@ -69,7 +67,7 @@ pub(crate) struct Bridge {
 impl Bridge {
     /// Turns the headset away if it fails.
     pub fn open(mut headset: Headset, opening: Opening, hub: &mut Hub, shared: Arc<Shared>) -> Option<Self> {
-        let Opening { token, grant, resume, output_parts, registration } = opening;
+        let Opening { token, grant, resume, output_parts, confirms, registration } = opening;
         let (start, acknowledged, digest) = match resume {
             Some(Resume { acknowledged, outputs, digest, .. }) => {
                 (Start::At { acknowledged, outputs, digest: Some(digest) }, acknowledged, digest)
@@ -114,7 +112,7 @@ impl Bridge {
             registration,
             renewal: None,
             next_input: acknowledged.next(),
-            arrivals: Arrivals::after(last_output, now),
+            arrivals: Arrivals::after(last_output, confirms, now),
             bytes_since_ping: 0,
             digest,
             output_parts,
@@ -123,6 +121,18 @@ impl Bridge {
             alive_at: now,
             closes_by: None,
         })
+    }
+
+    /// Ends the connection. Returns the client, if the headset may yet come back for the outputs of a closed session.
+    pub fn close(self, end: End) -> Option<KeptOutputs> {
+        let until = self.drained_by(Instant::now());
+        self.headset.close(end);
+        self.driver.holds_up_close().then(|| KeptOutputs::new(self.driver, until))
+    }
+
+    /// When a proxy that holds every unconfirmed output will have passed them on.
+    fn drained_by(&self, now: Instant) -> Instant {
+        now + AWAY_AFTER + time_to_drain(self.driver.unconfirmed_bytes())
     }
 
     /// When [`send_to_hosts`](Self::send_to_hosts) is next due.
@@ -156,7 +166,7 @@ impl Bridge {
             self.driver.flush();
             return if now < closes_by { Ok(()) } else { Err(End::Over) };
         }
-        self.driver.set_seems_forwarded(self.arrivals.through(now));
+        self.driver.set_seems_forwarded(self.arrivals.through(now, self.driver.unconfirmed_bytes()));
         self.driver.set_recipient_silent(now > self.heard_at + AWAY_AFTER);
         self.driver.flush();
         self.keep_alive(now)
@@ -218,9 +228,9 @@ impl Bridge {
 
     fn on_pong(&mut self, echo: &[u8], now: Instant) {
         match self.arrivals.on_pong(echo) {
-            Some(LAST_PING) => {
-                let needed = AWAY_AFTER + PROXY_TIME_PER_BYTE.mul_f64(self.driver.unconfirmed_bytes() as f64);
-                self.closes_by = self.closes_by.and(Some(now + needed.min(PROXY_DRAINS_WITHIN)));
+            // One that promised to confirm has had this time already.
+            Some(LAST_PING) if !self.arrivals.confirms => {
+                self.closes_by = self.closes_by.and(Some(self.drained_by(now)));
             }
             Some(answer) if *answer == self.ping_payload() => self.driver.displace(),
             _ => {}

@@ -21,6 +21,7 @@ use statite_sys::{Slices, prefer};
 
 use crate::Shared;
 use crate::bridge::Bridge;
+use crate::kept_outputs::KeptOutputs;
 use crate::messages::Code;
 use crate::opening::{Headset, Opening};
 use crate::socket::End;
@@ -48,6 +49,7 @@ struct EventLoop {
     poll: Poll,
     hub: Hub,
     bridges: Slab<Bridge>,
+    kept: Vec<KeptOutputs>,
 }
 
 impl Loops {
@@ -77,8 +79,15 @@ impl EventLoop {
             (Poll::new()?, mpsc::channel(), Arc::<AtomicUsize>::default());
         let waker = Waker::new(poll.registry(), NEW_HEADSET)?;
         let hub = Hub::new(shared.cluster.clone(), ClientSettings::default().batch_interval);
-        let event_loop =
-            Self { shared, arrivals, headsets: headsets.clone(), poll, hub, bridges: Slab::new() };
+        let event_loop = Self {
+            shared,
+            arrivals,
+            headsets: headsets.clone(),
+            poll,
+            hub,
+            bridges: Slab::new(),
+            kept: Vec::new(),
+        };
         let thread = thread::Builder::new().name("headsets".into()).spawn(|| event_loop.run())?;
         Ok(Handle { arrivals: sender, waker, headsets, thread })
     }
@@ -95,6 +104,7 @@ impl EventLoop {
             if now >= self.hub.next_tick() {
                 self.look_at_sockets(&mut events);
                 self.for_each(|bridge| bridge.send_to_hosts(now));
+                self.kept.retain_mut(|kept| kept.send_to_hosts(now));
                 self.hub.flush();
             }
             self.for_each(Bridge::send_to_headset);
@@ -106,7 +116,8 @@ impl EventLoop {
         if now < tick {
             self.hub.wait(Some(tick), None);
         } else {
-            let until = self.bridges.iter().map(|(_, bridge)| bridge.deadline(now)).min();
+            let bridges = self.bridges.iter().map(|(_, bridge)| bridge.deadline(now));
+            let until = bridges.chain(self.kept.iter().map(KeptOutputs::deadline)).min();
             self.hub.wait(until, Some(self.poll.registry().as_fd()));
         }
     }
@@ -136,9 +147,9 @@ impl EventLoop {
     }
 
     fn close(&mut self, key: usize, end: End) {
-        let headset = self.bridges.remove(key).headset;
-        let _ = self.poll.registry().deregister(&mut SourceFd(&headset.socket.get_ref().as_raw_fd()));
+        let bridge = self.bridges.remove(key);
+        let _ = self.poll.registry().deregister(&mut SourceFd(&bridge.headset.socket.get_ref().as_raw_fd()));
         self.headsets.fetch_sub(1, Relaxed);
-        headset.close(end);
+        self.kept.extend(bridge.close(end));
     }
 }

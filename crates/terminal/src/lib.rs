@@ -10,6 +10,7 @@ mod bridge;
 mod event_loop;
 mod forwarder;
 mod http;
+mod kept_outputs;
 mod messages;
 mod metered;
 mod opening;

@@ -17,6 +17,8 @@ pub(crate) enum FromHeadset {
         resume: Option<Resume>,
         #[serde(default)]
         output_parts: bool,
+        #[serde(default)]
+        confirms: bool,
     },
     Confirm {
         through: Seq,

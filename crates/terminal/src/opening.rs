@@ -26,6 +26,8 @@ pub(crate) struct Opening {
     pub grant: Grant,
     pub resume: Option<Resume>,
     pub output_parts: bool,
+    /// The headset promises to confirm each output soon after it has arrived.
+    pub confirms: bool,
     pub registration: Registration,
 }
 
@@ -52,9 +54,11 @@ pub(crate) fn admit(mut socket: Socket, slot: Slot, shared: &Arc<Shared>) {
 
 fn read_opening(socket: &mut Socket, shared: &Shared) -> Result<Opening, End> {
     let deadline = Instant::now() + OPEN_WITHIN;
-    let (token, resume, output_parts) = loop {
+    let (token, resume, output_parts, confirms) = loop {
         match FromHeadset::parse(read_by(socket, deadline)?)? {
-            Some(FromHeadset::Open { token, resume, output_parts }) => break (token, resume, output_parts),
+            Some(FromHeadset::Open { token, resume, output_parts, confirms }) => {
+                break (token, resume, output_parts, confirms);
+            }
             Some(_) => return Err(Code::BadMessage.because("the first message must be `open`").into()),
             None => {}
         }
@@ -71,7 +75,7 @@ fn read_opening(socket: &mut Socket, shared: &Shared) -> Result<Opening, End> {
     let registration =
         shared.registry.take(&token).ok_or_else(|| Code::Unavailable.because("the terminal is full"))?;
     tracing::info!(session = SessionId(grant.session).to_string(), client = grant.client, "opened");
-    Ok(Opening { token, grant, resume, output_parts, registration })
+    Ok(Opening { token, grant, resume, output_parts, confirms, registration })
 }
 
 /// Hosts check it too, but while none can be reached a forged token would occupy one of the terminal's limited

@@ -97,6 +97,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
             let json = json!({
                 "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null, "silent_stations": silent,
+                "unconfirmed_clients": [],
             });
             out.print(
                 json,
@@ -184,10 +185,17 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
             false => "\nIt has not been saved; run this command again".into(),
         };
     }
+    let unconfirmed = Vec::from_iter(session.status().unconfirmed_clients.iter().map(|client| client.0));
+    for client in &unconfirmed {
+        text += &format!(
+            "\nClient {client} left outputs unconfirmed, and may lack them. They are kept for up to 10 minutes, in case it returns"
+        );
+    }
     let state = if is_closed { "closed" } else { session.state_name() };
     let waiting = waits_for(&session).filter(|_| !is_closed);
     let json = json!({
         "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved, "silent_stations": silent,
+        "unconfirmed_clients": unconfirmed,
     });
     out.print(json, &text);
     Ok(exit::verdict(is_closed && silent.is_empty()))

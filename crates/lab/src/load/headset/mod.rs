@@ -182,8 +182,11 @@ impl Headset {
                 let digest = format!("{:016x}", self.digest);
                 json!({ "acknowledged": self.acknowledged, "outputs": self.outputs, "digest": digest, "seal": self.seal })
             });
-            messages
-                .push(json!({ "type": "open", "token": self.token, "resume": resume }).to_string().into());
+            messages.push(
+                json!({ "type": "open", "token": self.token, "resume": resume, "confirms": true })
+                    .to_string()
+                    .into(),
+            );
         }
         if link.window > 0 && self.outputs > link.confirmed.0 && link.confirmed.1.elapsed() >= CONFIRM_EVERY {
             link.confirmed = (self.outputs, Instant::now());
