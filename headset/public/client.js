@@ -4,6 +4,8 @@ const LONGEST_SILENCE_MS = 120_000;
 const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
+const ABSENT_MS = 1100;
+const OPEN_WITHIN_MS = 5000;
 const CONFIRM_MS = 50;
 const PART_CONFIRM_MS = 500;
 const MAX_PAYLOAD = 65536;
@@ -71,6 +73,8 @@ export class Session {
     isRefused = false;
     isCongested = false;
     confirming = false;
+    watchedAt = performance.now();
+    mayExcuse = true;
     watchdog;
     constructor(url, token, handlers, position) {
         this.token = token;
@@ -83,6 +87,7 @@ export class Session {
                 throw new TypeError(`${each} is not a WebSocket's address`);
         }
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+        this.position.unacknowledged = checkedInputs(this.position);
         if (this.position.check !== undefined && this.position.check !== checksum(this.position))
             delete this.position.seal;
         delete this.position.check;
@@ -122,6 +127,7 @@ export class Session {
     }
     close() {
         this.closed = true;
+        this.excuseAbsence(performance.now());
         clearInterval(this.watchdog);
         this.hangUp();
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
@@ -131,6 +137,7 @@ export class Session {
     }
     watch() {
         const now = performance.now();
+        this.excuseAbsence(now);
         this.pump();
         if (this.socket && now - this.heardAt >= REFUSE_MS)
             this.onSilence(now);
@@ -140,6 +147,23 @@ export class Session {
             [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
+        }
+    }
+    excuseAbsence(now) {
+        const absence = now - this.watchedAt;
+        this.watchedAt = now;
+        if (absence < ABSENT_MS || !this.mayExcuse)
+            return;
+        this.mayExcuse = false;
+        const later = (time) => Math.min(time + absence, now);
+        [this.heardAt, this.waitingSince] = [later(this.heardAt), later(this.waitingSince)];
+        if (this.cutOffSince !== undefined)
+            this.cutOffSince = later(this.cutOffSince);
+        if (this.unservedSince !== undefined)
+            this.unservedSince = later(this.unservedSince);
+        if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) {
+            this.hangUp();
+            this.connect();
         }
     }
     isStationSilent(now) {
@@ -210,7 +234,7 @@ export class Session {
         this.silentAt = performance.now();
     }
     onHeard() {
-        [this.heardAt, this.allowedOpening] = [performance.now(), REFUSE_MS];
+        [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
         if (this.heardAt - this.silentAt >= STEADY_MS)
             this.allowedSilence = REFUSE_MS;
         if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
@@ -237,7 +261,8 @@ export class Session {
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
         const resume = served ? { acknowledged, outputs, digest, seal } : null;
-        this.control({ type: "open", token: this.token, resume, output_parts: true });
+        this.mayExcuse = true;
+        this.control({ type: "open", token: this.token, resume, output_parts: true, confirms: true });
     }
     adopt(socket, dialledAt) {
         [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
@@ -408,7 +433,8 @@ export class Session {
 function discard(socket) {
     if (!socket)
         return;
-    socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
+    socket.onopen = socket.onmessage = socket.onclose = null;
+    socket.onerror = () => { };
     socket.close();
 }
 function joined(parts, last) {
@@ -421,6 +447,29 @@ function joined(parts, last) {
         at += part.length;
     }
     return whole;
+}
+function checkedInputs({ served, acknowledged, outputs, digest, unsettled, unacknowledged }) {
+    const isCount = (count) => Number.isSafeInteger(count) && count >= 0;
+    const hasCounts = [acknowledged, outputs].every(isCount) && Array.isArray(unsettled ?? []);
+    if (typeof served !== "boolean" || !hasCounts || !/^[0-9a-f]{16}$/i.test(digest) || !Array.isArray(unacknowledged)) {
+        throw new TypeError("a position must be what `close` returned, or a copy of that");
+    }
+    return Array.from(unacknowledged, (stored, place) => {
+        const input = storedBytes(stored);
+        if (input && input.length <= MAX_PAYLOAD)
+            return input;
+        throw new TypeError(`input ${acknowledged + place + 1} of the position is not a list of at most ${MAX_PAYLOAD} bytes`);
+    });
+}
+function storedBytes(stored) {
+    if (stored instanceof Uint8Array)
+        return stored;
+    if (!/^\[object (Object|Array|Uint8Array)\]$/.test(Object.prototype.toString.call(stored)))
+        return undefined;
+    const { type, data } = stored;
+    const entries = Object.entries(type === "Buffer" && data ? data : stored);
+    const bytes = Uint8Array.from(entries, ([, byte]) => byte);
+    return entries.every(([key, byte], place) => key === String(place) && byte === bytes[place]) ? bytes : undefined;
 }
 function checksum({ acknowledged, outputs, digest }) {
     const mix = (hash, letter) => Math.imul(hash ^ letter.charCodeAt(0), 0x01000193);

@@ -11,6 +11,10 @@ const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 /** The allowed silence is as at first again once messages have come without a long silence for this long. */
 const STEADY_MS = 10_000;
 const WATCH_MS = 50;
+/** Timers that have not run for this long were held up by the program itself. A hidden page's run once a second. */
+const ABSENT_MS = 1100;
+/** A terminal hangs up on a connection that takes this long over its request or its `open`. */
+const OPEN_WITHIN_MS = 5000;
 const CONFIRM_MS = 50;
 /** A close does not wait for a client that has been silent for 2 s. */
 const PART_CONFIRM_MS = 500;
@@ -79,7 +83,7 @@ export interface Handlers {
   failed?(code: string, message: string): void;
 }
 
-/** All that another `Session` needs to carry on where a closed one stopped. */
+/** All that another `Session` needs to carry on where a closed one stopped. It can be stored as JSON. */
 export interface Position {
   served: boolean;
   acknowledged: number;
@@ -174,6 +178,9 @@ export class Session {
   private isRefused = false;
   private isCongested = false;
   private confirming = false;
+  private watchedAt = performance.now();
+  /** Only one absence is excused until the terminal is heard again, so that a program that is always busy still learns of an outage. */
+  private mayExcuse = true;
   private readonly watchdog: ReturnType<typeof setInterval>;
 
   /** `url` is a terminal's address, or those of a site's stations. The first is tried first. */
@@ -190,6 +197,7 @@ export class Session {
       if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
     }
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
+    this.position.unacknowledged = checkedInputs(this.position);
     // With its seal, a damaged count would pass for proof that the session has lost something, and stop it for everyone.
     if (this.position.check !== undefined && this.position.check !== checksum(this.position)) delete this.position.seal;
     delete this.position.check;
@@ -233,6 +241,7 @@ export class Session {
 
   close(): Position {
     this.closed = true;
+    this.excuseAbsence(performance.now());
     clearInterval(this.watchdog);
     this.hangUp();
     const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
@@ -243,6 +252,7 @@ export class Session {
 
   private watch(): void {
     const now = performance.now();
+    this.excuseAbsence(now);
     this.pump();
     if (this.socket && now - this.heardAt >= REFUSE_MS) this.onSilence(now);
     if (this.socket && this.urls.length > 1) this.watchStation(now);
@@ -250,6 +260,23 @@ export class Session {
       [this.isRefused, this.awaited] = [true, 0];
       const message = "the terminal was lost, and the session has not served this client since";
       this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
+    }
+  }
+
+  /** While the program was busy or suspended it read nothing and dialled nothing, so that time says nothing of the session. */
+  private excuseAbsence(now: number): void {
+    const absence = now - this.watchedAt;
+    this.watchedAt = now;
+    if (absence < ABSENT_MS || !this.mayExcuse) return;
+    this.mayExcuse = false;
+    const later = (time: number) => Math.min(time + absence, now);
+    [this.heardAt, this.waitingSince] = [later(this.heardAt), later(this.waitingSince)];
+    if (this.cutOffSince !== undefined) this.cutOffSince = later(this.cutOffSince);
+    if (this.unservedSince !== undefined) this.unservedSince = later(this.unservedSince);
+    // Node.js does not always report that hang-up.
+    if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) {
+      this.hangUp();
+      this.connect();
     }
   }
 
@@ -326,7 +353,7 @@ export class Session {
   }
 
   private onHeard(): void {
-    [this.heardAt, this.allowedOpening] = [performance.now(), REFUSE_MS];
+    [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
     if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedSilence = REFUSE_MS;
     if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
       this.unservedSince = undefined;
@@ -355,8 +382,9 @@ export class Session {
   private open(): void {
     const { served, acknowledged, outputs, digest, seal } = this.position;
     const resume = served ? { acknowledged, outputs, digest, seal } : null;
+    this.mayExcuse = true;
     // Nothing of a message is seen until it is whole, so a large one on a slow link would pass for a silent terminal.
-    this.control({ type: "open", token: this.token, resume, output_parts: true });
+    this.control({ type: "open", token: this.token, resume, output_parts: true, confirms: true });
   }
 
   private adopt(socket: WebSocket, dialledAt: number): void {
@@ -531,7 +559,9 @@ export class Session {
 
 function discard(socket: WebSocket | undefined): void {
   if (!socket) return;
-  socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  // A dial that is given up ends in an error. The `ws` package ends the process for one that nobody listens to.
+  socket.onerror = () => {};
   socket.close();
 }
 
@@ -544,6 +574,30 @@ function joined(parts: Uint8Array[], last: Uint8Array): Uint8Array {
     at += part.length;
   }
   return whole;
+}
+
+/** Checks a position that may have been in storage, and returns its inputs. */
+function checkedInputs({ served, acknowledged, outputs, digest, unsettled, unacknowledged }: Position): Uint8Array[] {
+  const isCount = (count: number) => Number.isSafeInteger(count) && count >= 0;
+  const hasCounts = [acknowledged, outputs].every(isCount) && Array.isArray(unsettled ?? []);
+  if (typeof served !== "boolean" || !hasCounts || !/^[0-9a-f]{16}$/i.test(digest) || !Array.isArray(unacknowledged)) {
+    throw new TypeError("a position must be what `close` returned, or a copy of that");
+  }
+  return Array.from(unacknowledged, (stored, place) => {
+    const input = storedBytes(stored);
+    if (input && input.length <= MAX_PAYLOAD) return input;
+    throw new TypeError(`input ${acknowledged + place + 1} of the position is not a list of at most ${MAX_PAYLOAD} bytes`);
+  });
+}
+
+/** JSON makes `{"0": 7, "1": 9}` of a Uint8Array, and `{"type": "Buffer", "data": [7, 9]}` of a Buffer. */
+function storedBytes(stored: unknown): Uint8Array | undefined {
+  if (stored instanceof Uint8Array) return stored;
+  if (!/^\[object (Object|Array|Uint8Array)\]$/.test(Object.prototype.toString.call(stored))) return undefined;
+  const { type, data } = stored as { type?: string; data?: object };
+  const entries = Object.entries(type === "Buffer" && data ? data : (stored as object));
+  const bytes = Uint8Array.from(entries, ([, byte]) => byte);
+  return entries.every(([key, byte], place) => key === String(place) && byte === bytes[place]) ? bytes : undefined;
 }
 
 /** FNV-1a. */

@@ -242,6 +242,72 @@ test("the seal is presented by a session that carries on from a stored position"
   assert.equal(JSON.parse(world.sent.at(-1)).resume.seal, "the seal");
 });
 
+/** The inputs that a session sends first, when it carries on from `position`. */
+function inputsAfter(world, position) {
+  const next = new Session("ws://terminal", "token", {}, position);
+  world.sent.length = 0;
+  world.open();
+  next.close();
+  return world.sent.filter((frame) => frame instanceof Uint8Array).map((frame) => [...frame.subarray(7)]);
+}
+
+test("the waiting inputs of a position are sent, however it was stored", (t) => {
+  const world = served(t);
+  const inputs = [[0, 255, 7], [], Array.from({ length: 300 }, (_, place) => place % 256)];
+  inputs.forEach((input) => world.session.send(Uint8Array.from(input)));
+  const position = world.session.close();
+  const asJson = (store) => JSON.parse(JSON.stringify({ ...position, unacknowledged: position.unacknowledged.map(store) }));
+  for (const stored of [structuredClone(position), asJson((it) => it), asJson((it) => [...it]), asJson((it) => Buffer.from(it))]) {
+    assert.deepEqual(inputsAfter(world, stored), inputs.map((input, place) => [2 + place, ...input]));
+  }
+});
+
+test("what is not a position is refused at once", (t) => {
+  const position = served(t).session.close();
+  const inputs = ["text", null, 7, { 1: 7 }, [256], [1.5], ["7"], new ArrayBuffer(4), new Uint16Array(2), new Uint8Array(65_537)];
+  const changes = [{ acknowledged: "1" }, { outputs: -1 }, { digest: 0 }, { served: undefined }, { unacknowledged: {} }, { unsettled: 3 }];
+  changes.push(...inputs.map((input) => ({ unacknowledged: [input] })));
+  for (const wrong of [JSON.stringify(position), {}, ...changes.map((change) => ({ ...position, ...change }))]) {
+    assert.throws(() => new Session("ws://terminal", "token", {}, wrong).close(), { name: "TypeError", message: /position/ });
+  }
+});
+
+/** The clocks go on while no timer or handler runs. */
+function busy(t, ms) {
+  const before = performance.now;
+  performance.now = () => before.call(performance) + ms;
+  t.after(() => (performance.now = before));
+}
+
+test("a program that is busy for seconds keeps its connection, and is not refused", (t) => {
+  const world = served(t);
+  const { socket } = world;
+  for (const ms of [3000, 1500, 8000]) {
+    world.session.send(new Uint8Array(1));
+    busy(t, ms);
+    t.mock.timers.tick(50);
+    world.run(200, world.serve);
+  }
+  assert.deepEqual([world.socket === socket, world.refusals], [true, []]);
+});
+
+test("nor if the terminal has hung up on it meanwhile", (t) => {
+  const world = served(t);
+  busy(t, 12_000);
+  world.socket.onclose();
+  world.run(300);
+  world.open();
+  world.say({ type: "moved", host: 0, term: 1 });
+  world.run(3000, world.serve);
+  assert.deepEqual(world.refusals, []);
+});
+
+test("a program that is always busy still learns of an outage", (t) => {
+  const world = served(t);
+  for (let count = 0; count < 2; count++) busy(t, 2000), t.mock.timers.tick(50);
+  assert.deepEqual(world.refusals.map(({ reason }) => reason), ["unreachable"]);
+});
+
 const STATIONS = ["ws://first", "ws://second"];
 
 test("a station that falls silent for a moment is kept while the other does not answer", (t) => {

@@ -1,7 +1,7 @@
 //! One client's use of a [`Transport`], which others may share.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use statite_net::{Certificate, Credential, Rejection, SendError, Slot};
@@ -10,6 +10,9 @@ use statite_protocol::{Client, HostId, Time};
 
 use crate::Cluster;
 use crate::transport::{Arrival, News, OpenError, Options, SkyView, Transport, locate};
+
+/// A client that has not been flushed for this long was held up by its own program.
+const ABSENT_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Attachment {
     /// Only one thread uses it at a time. The lock lets a client move between threads.
@@ -22,6 +25,9 @@ pub(crate) struct Attachment {
     /// The token that it rejected, and whether it said that it is revoked.
     rejected: Option<(Certificate, bool)>,
     origin: Instant,
+    flushed_at: Time,
+    /// Only one absence is excused until a source is heard again, so that a program that is always late still learns of an outage.
+    may_excuse: bool,
     /// The latest hello to each host that is being dialled. It leaves as soon as the host answers.
     pending_hellos: Vec<(HostId, ClientMessage)>,
     news: Vec<News>,
@@ -44,8 +50,19 @@ impl Attachment {
     ) -> (Self, Client) {
         let (slot, origin) = (transport.lock().add_client(token), Instant::now());
         let (rejection, rejected, pending_hellos, news, outgoing) = Default::default();
-        let mut attachment =
-            Self { transport, slot, is_in_hub, rejection, rejected, origin, pending_hellos, news, outgoing };
+        let mut attachment = Self {
+            transport,
+            slot,
+            is_in_hub,
+            rejection,
+            rejected,
+            origin,
+            flushed_at: Time::ZERO,
+            may_excuse: true,
+            pending_hellos,
+            news,
+            outgoing,
+        };
         let mut client = Client::new(options.start, options.settings, rand::random(), Time::ZERO);
         attachment.take_news(&mut client, |_, _| ());
         (attachment, client)
@@ -74,6 +91,7 @@ impl Attachment {
             match news {
                 News::Message(arrival, message) => {
                     (self.rejection, self.rejected) = (None, None);
+                    self.may_excuse |= matches!(message, HostMessage::Emit(_));
                     tap(arrival, &message);
                     client.handle(Time::at(arrival.read_at - self.origin), arrival.host, message);
                 }
@@ -114,6 +132,8 @@ impl Attachment {
         if !self.is_in_hub {
             self.transport.lock().follow_time(Instant::now());
             self.take_news(client, |_, _| ());
+            // A hub's clients stand for headsets, which have really gone without service meanwhile.
+            self.excuse_absence(client);
         }
         client.poll(self.now(), &mut self.outgoing);
         let mut transport = self.transport.lock();
@@ -128,6 +148,14 @@ impl Attachment {
         }
         if !self.is_in_hub {
             transport.endpoint.flush();
+        }
+    }
+
+    fn excuse_absence(&mut self, client: &mut Client) {
+        let now = self.now();
+        let absence = now.since(std::mem::replace(&mut self.flushed_at, now));
+        if absence >= ABSENT_AFTER && std::mem::take(&mut self.may_excuse) {
+            client.excuse_absence(now);
         }
     }
 

@@ -1,0 +1,50 @@
+"""A client whose own program is busy for some seconds reports no refusal, since nothing has failed.
+
+After 10 s the terminal hangs up on a Node.js program, which has answered no ping.
+"""
+
+import json
+import subprocess
+
+from harness import Cluster, apps, case, demand, machine, need
+
+SCRIPT = """
+const [library, url, token, busyMs] = process.argv.slice(1), { Session } = await import(library);
+const told = { acknowledged: 0, refusals: [] }, pause = (ms) => new Promise((done) => setTimeout(done, ms));
+const session = new Session(url, token, {
+  acknowledged: (through) => (told.acknowledged = through),
+  refused: ({ reason }) => told.refusals.push(reason),
+});
+// It is busy while it dials, and then while it is served.
+for (const input of [1, 2]) {
+  session.send(Uint8Array.of(input));
+  await new Promise(setImmediate);
+  for (const end = performance.now() + Number(busyMs); performance.now() < end; );
+  while (told.acknowledged < input) await pause(10);
+}
+await pause(200);
+console.log(JSON.stringify(told));
+process.exit(0);
+"""
+
+
+def be_busy(seconds):
+    cluster = Cluster()
+    session = cluster.create("job", apps.probe())
+    cluster.wait_until_whole(session)
+    url, library = "ws://%s:%d/v1/session" % cluster.address("t0"), machine.PROJECT / "headset/public/client.js"
+    node = ["node", "--no-warnings", "--experimental-websocket", "--input-type=module", "-e", SCRIPT]
+    words = [library, url, cluster.token(session), str(1000 * seconds)]
+    done = subprocess.run([*node, *words], capture_output=True, text=True, timeout=90)
+    told = json.loads(need(done.stdout, done.stderr))
+    demand(not told["refusals"], f"the client was refused with no fault: {told}")
+
+
+@case("T1810", cores=1.5)
+def for_three_seconds():
+    be_busy(3)
+
+
+@case("T1810", seconds=35, cores=1.5)
+def until_the_terminal_hangs_up():
+    be_busy(12)
