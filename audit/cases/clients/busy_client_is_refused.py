@@ -3,10 +3,8 @@
 After 10 s the terminal hangs up on a Node.js program, which has answered no ping.
 """
 
-import json
-import subprocess
-
-from harness import Cluster, apps, case, demand, machine, need
+from harness import case, demand
+from position_through_json import run_client
 
 SCRIPT = """
 const [library, url, token, busyMs] = process.argv.slice(1), { Session } = await import(library);
@@ -29,22 +27,15 @@ process.exit(0);
 
 
 def be_busy(seconds):
-    cluster = Cluster()
-    session = cluster.create("job", apps.probe())
-    cluster.wait_until_whole(session)
-    url, library = "ws://%s:%d/v1/session" % cluster.address("t0"), machine.PROJECT / "headset/public/client.js"
-    node = ["node", "--no-warnings", "--experimental-websocket", "--input-type=module", "-e", SCRIPT]
-    words = [library, url, cluster.token(session), str(1000 * seconds)]
-    done = subprocess.run([*node, *words], capture_output=True, text=True, timeout=90)
-    told = json.loads(need(done.stdout, done.stderr))
+    told = run_client(SCRIPT, str(1000 * seconds))
     demand(not told["refusals"], f"the client was refused with no fault: {told}")
 
 
-@case("T1810", cores=1.5)
+@case("T1810", cores=1)
 def for_three_seconds():
     be_busy(3)
 
 
-@case("T1810", seconds=35, cores=1.5)
+@case("T1810", seconds=35, cores=1)
 def until_the_terminal_hangs_up():
     be_busy(12)

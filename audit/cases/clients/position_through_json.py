@@ -20,7 +20,8 @@ while (!told.acknowledged) await pause(10);
 const position = first.close();
 position.unacknowledged.push(Uint8Array.of(2));
 try {
-  const second = new Session(url, token, handlers, copying === "json" ? JSON.parse(JSON.stringify(position)) : structuredClone(position));
+  const copy = copying === "json" ? JSON.parse(JSON.stringify(position)) : structuredClone(position);
+  const second = new Session(url, token, handlers, copy);
   await pause(1000);
   second.send(Uint8Array.of(3));
   for (let tries = 0; tries < 500 && told.acknowledged < 3 && !told.failed; tries++) await pause(10);
@@ -32,13 +33,20 @@ process.exit(0);
 """
 
 
-def carry_on(copying):
+def run_client(script, argument):
+    """Runs a script with the library, a new session's address and token, and `argument`. Returns the JSON that it prints."""
     cluster = Cluster()
     session = cluster.create("job", apps.probe())
-    url, library = "ws://%s:%d/v1/session" % cluster.address("t0"), machine.PROJECT / "headset/public/client.js"
-    node = ["node", "--no-warnings", "--experimental-websocket", "--input-type=module", "-e", SCRIPT]
-    done = subprocess.run([*node, library, url, cluster.token(session), copying], capture_output=True, text=True, timeout=90)
-    told = json.loads(need(done.stdout, done.stderr))
+    cluster.wait_until_whole(session)
+    url, library = "ws://{}:{}/v1/session".format(*cluster.address("t0")), machine.PROJECT / "headset/public/client.js"
+    node = ["node", "--no-warnings", "--experimental-websocket", "--input-type=module", "-e", script]
+    words = [*node, library, url, cluster.token(session), argument]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=90, check=False)
+    return json.loads(need(done.stdout, done.stderr))
+
+
+def carry_on(copying):
+    told = run_client(SCRIPT, copying)
     demand(told["acknowledged"] == 3, f"the position was taken, and its input never sent: {told}")
 
 
