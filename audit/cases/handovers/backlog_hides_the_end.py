@@ -29,7 +29,7 @@ def a_minute_behind():
 @case("K7", seconds=300, cores=2, memory_gib=8)
 @advisory("how far the hosts fall behind depends on the machine")
 def dense_on_two_cores():
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
     report = scenarios.real_run(
         scenarios.SCENARIOS / "dense.toml", "duration=30s", "faults=[]", "sessions[0].count=9", "sessions[1].count=3",
         "load.state_mib=8", "load.ring_mib=1", "load.hot_mib=1", "load.compute_us=40", "lab.poll=false",

@@ -20,8 +20,8 @@ def time_to_repair(cluster, sessions, host):
 def overload():
     """Four sessions take turns of 0.5 s, on four hosts of one core each."""
     cluster, cores = Cluster(4, keys="file_pool_mib = 64", start=False), sorted(os.sched_getaffinity(0))
-    # Not the last four, which the other case of R4 overloads.
-    cluster.wrappers = {host: ["taskset", "-c", cores[(-5 - host) % len(cores)]] for host in cluster.hosts}
+    # The last ones are the case's own.
+    cluster.wrappers = {host: ["taskset", "-c", cores[(-1 - host) % len(cores)]] for host in cluster.hosts}
     cluster.start(*cluster.hosts, "t0")
     app = apps.noisy_spinner(256)
     clients = dict(cluster.serve(f"spin-{number}", app) for number in range(4))

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import struct
 import subprocess
 import time
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import editions
 
-from . import machine
+from . import builds, machine
 from .machine import FILES, PROJECT
 
 IMPORTS = """(import "statite_v1" "payload" (func $payload (param i32 i32) (result i32)))
@@ -68,6 +69,11 @@ def command(source):
     return app
 
 
+def example(name):
+    """A built copy of one of apps/. The case must be `online`."""
+    return shutil.copytree(builds.example(name), machine.new_directory("example") / name)
+
+
 def javascript(timers=True, service=None):
     """What `statite new` makes, with QuickJS built. Its code is in src/main.js. The case must be `online`."""
     app = machine.new_directory("app") / "notes"
@@ -75,7 +81,7 @@ def javascript(timers=True, service=None):
     grants = "timers = true\n" * timers + f'service = "{service}"\n' * bool(service)
     (app / "statite.toml").write_text((app / "statite.toml").read_text().replace("timers = true\n", grants))
     # The script keeps what it compiles under a hash of the sources, so all cases can share that.
-    shared, own = PROJECT / "target/cache/statite/js", Path(os.environ["XDG_CACHE_HOME"], "statite/js")
+    shared, own = builds.CACHE / "statite/js", Path(os.environ["XDG_CACHE_HOME"], "statite/js")
     if not own.exists():
         shared.mkdir(parents=True, exist_ok=True)
         own.parent.mkdir(parents=True, exist_ok=True)

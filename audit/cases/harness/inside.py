@@ -3,6 +3,7 @@
 It writes `outcome.json` and the programs' logs to RESULTS.
 """
 
+import contextlib
 import importlib
 import json
 import multiprocessing
@@ -44,13 +45,26 @@ def keep_logs(directory, results):
         shutil.copy(log, results / f"{log.parent.name}-{log.name}")
 
 
+def processor_seconds():
+    """Of all the case's processes, with the children that they have waited for. The runner could not count those
+    that are killed at the end."""
+    ticks = 0
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            fields = (path / "stat").read_text().rpartition(")")[2].split()
+            if machine.has_namespace("mount") or int(fields[3]) == os.getsid(0):
+                ticks += sum(map(int, fields[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def main(file, name, directory, results):
     machine.enter(Path(directory))
     kind, text = outcome_of(getattr(importlib.import_module(file), name))
+    used = processor_seconds()
     for program in [*machine.programs, *multiprocessing.active_children()]:
         program.kill()
     keep_logs(Path(directory), Path(results))
-    Path(results, "outcome.json").write_text(json.dumps([kind, one_line(text, 600)]))
+    Path(results, "outcome.json").write_text(json.dumps([kind, one_line(text, 600), used]))
     sys.stdout.flush()
     # The clients' and the service's threads are still running.
     os._exit(0)

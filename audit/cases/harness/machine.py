@@ -4,6 +4,7 @@ import fcntl
 import functools
 import os
 import resource
+import shutil
 import socket
 import struct
 import subprocess
@@ -11,10 +12,10 @@ import tempfile
 from collections import namedtuple
 from pathlib import Path
 
+from . import builds
+from .builds import FILES, PROJECT
 from .outcomes import NotSetUp, need, one_line
 
-PROJECT = Path(__file__).resolve().parents[3]
-FILES = Path(__file__).resolve().parents[1] / "files"
 COMMAND_LIMIT_S = 300
 PANICKED = 101
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
@@ -110,10 +111,8 @@ def run(*words):
 
 @functools.cache
 def library(name):
-    """Builds files/NAME.c, to be preloaded."""
-    built = new_directory(name) / f"{name}.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", built, FILES / f"{name}.c", "-ldl"], check=True)
-    return str(built)
+    """files/NAME.c, to be preloaded. It is copied, since LD_PRELOAD cannot hold a path with a space."""
+    return str(shutil.copy(builds.library(name), new_directory(name)))
 
 
 def is_listening(address):

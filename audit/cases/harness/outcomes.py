@@ -16,11 +16,12 @@ class NotSetUp(Exception):
 
 
 def case(bug, *, seconds=15, cores=None, memory_gib=1, online=False):
-    """Declares a case. `seconds` only orders a run, `cores` and `memory_gib` say how many fit at once, and a case
-    that is `online` can reach a package registry."""
+    """Declares a case. `seconds` only orders a run, until the case has been measured. A case that declares whole `cores`
+    has them to itself, and one that is `online` can reach a package registry."""
+    owns_cores = cores is not None and cores >= 1
     # Those are the JavaScript cases, in which every host compiles QuickJS.
     cores = cores or (2 if online else 0.5)
-    return noting(bug=bug, seconds=seconds, cores=cores, memory_gib=memory_gib, online=online)
+    return noting(bug=bug, seconds=seconds, cores=cores, owns_cores=owns_cores, memory_gib=memory_gib, online=online)
 
 
 def expected_to_fail(reason):

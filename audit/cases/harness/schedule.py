@@ -1,65 +1,78 @@
-"""When another case may start.
+"""Which case starts next, and on which cores. Nothing here reads a clock or starts a process.
 
-Most cases wait far more than they compute, so many run at once. But to a session a host that gets no core is a fault,
-so the machine must never be full.
+Most cases wait far more than they compute, so many share a pool of cores. But to a session a host that gets no core
+is a fault. So the pool must never be full, and a case that declares whole cores has them to itself.
 """
 
-import os
-import time
-from collections import deque
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from pathlib import Path
-from typing import Protocol
 
-# While the cores are busier than this, each case counts as CORES_WHEN_BUSY at least.
+# While the pool is busier than this, each case in it counts as CORES_WHEN_BUSY at least.
 BUSY_SHARE = 0.75
 CORES_WHEN_BUSY = 2
-# A hypervisor that withholds time from busy cores has none for the idle ones either. So each tick that it has withheld
-# cancels this many idle ones.
-IDLE_TICKS_PER_STOLEN = 3
-READING_EVERY_S, READINGS_AVERAGED = 0.2, 5
+# A case may also use the pool, for bursts and for programs that size themselves by the cores that they see.
+# One that owns this many has no need to. The lab wants as many before its threads poll.
+ENOUGH_CORES = 16
 
 
-class Needs(Protocol):
+@dataclass(frozen=True)
+class Needs:
+    name: str
+    seconds: float
     cores: float
     memory_gib: float
+    owns_cores: bool
 
 
-@dataclass
-class Room:
-    # None is all that this process may use.
-    cores: int | None
-    memory_gib: int
+class Schedule:
+    """The lower half of the cores is the pool. The others are given to one case at a time, and join the pool once no
+    case is waiting for them. The pool only grows, so no running case can reach a core that another is given later."""
 
-    def holds(self, cases: Sequence[Needs], busy_share: float) -> bool:
-        """Whether these may run together. Any case may run alone."""
-        if busy_share > BUSY_SHARE:
-            cores = sum(max(each.cores, CORES_WHEN_BUSY) for each in cases)
-        else:
-            cores = sum(each.cores for each in cases)
-        usable = self.cores or len(os.sched_getaffinity(0))
-        return len(cases) == 1 or (cores <= usable and sum(each.memory_gib for each in cases) <= self.memory_gib)
+    def __init__(self, cases: Iterable[Needs], cores: Sequence[int], memory_gib: float) -> None:
+        self.most_owned = len(cores) // 2
+        self.pool, self.free = sorted(cores)[: len(cores) - self.most_owned], sorted(cores)[len(cores) - self.most_owned :]
+        self.memory_gib = memory_gib
+        self.running: dict[Needs, list[int]] = {}
+        longest_first = sorted(cases, key=lambda case: -case.seconds)
+        self.sharers = [case for case in longest_first if not self.cores_to_own(case)]
+        # Narrow cases fill the gaps between wide ones, which would seldom find a gap of their own.
+        self.owners = sorted(filter(self.cores_to_own, longest_first), key=lambda case: -case.seconds * case.cores)
 
+    def is_over(self) -> bool:
+        return not (self.owners or self.sharers or self.running)
 
-def free_memory_gib() -> int:
-    lines = Path("/proc/meminfo").read_text().splitlines()
-    return next(int(line.split()[1]) >> 20 for line in lines if line.startswith("MemAvailable"))
+    def start(self, busy_share: float) -> tuple[Needs, list[int]] | None:
+        """A case that may start now, and the cores that it may use, with its own last. `busy_share` is the pool's."""
+        if not self.owners:
+            self.pool, self.free = sorted(self.pool + self.free), []
+        # Those that share go strictly in order, since small ones that overtook a large one would keep it waiting.
+        case = next((case for case in [*self.owners, *self.sharers[:1]] if self.fits(case, busy_share)), None)
+        if case is None:
+            return None
+        count = self.cores_to_own(case)
+        (self.owners if count else self.sharers).remove(case)
+        own, self.free = self.free[:count], self.free[count:]
+        self.running[case] = own
+        return case, own if count >= max(ENOUGH_CORES, case.cores) else self.pool + own
 
+    def end(self, case: Needs) -> None:
+        self.free = sorted(self.free + self.running.pop(case))
 
-def busy_shares() -> Iterator[float]:
-    """Yields, five times a second, how busy the cores that this process may use were in the last second."""
-    readings = deque([read_ticks()], maxlen=READINGS_AVERAGED + 1)
-    while True:
-        time.sleep(READING_EVERY_S)
-        readings.append(read_ticks())
-        (idle_before, all_before), (idle, all_ticks) = readings[0], readings[-1]
-        yield 1 - (idle - idle_before) / max(1, all_ticks - all_before)
+    def cores_to_own(self, case: Needs) -> int:
+        return min(math.ceil(case.cores), self.most_owned) if case.owns_cores else 0
 
+    def cores_of_the_pool(self, case: Needs, busy_share: float) -> float:
+        """On a small machine, a case counts on the pool for the cores that it cannot own."""
+        share = max(0, case.cores - self.cores_to_own(case))
+        return max(share, CORES_WHEN_BUSY) if share and busy_share > BUSY_SHARE else share
 
-def read_ticks() -> tuple[int, int]:
-    """Those that were spare, as idle or spent waiting for a disk, and all of them."""
-    ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-    ticks = [[int(word) for word in row[1:9]] for row in rows if row[0] in ours]
-    return sum(each[3] + each[4] - IDLE_TICKS_PER_STOLEN * each[7] for each in ticks), sum(map(sum, ticks))
+    def fits(self, case: Needs, busy_share: float) -> bool:
+        """A case that is too large for the pool, or for memory, has it alone."""
+        wanted = self.cores_of_the_pool(case, busy_share)
+        taken = sum(self.cores_of_the_pool(each, busy_share) for each in self.running)
+        return (
+            self.cores_to_own(case) <= len(self.free)
+            and (not wanted or not taken or taken + wanted <= len(self.pool))
+            and (not self.running or sum(each.memory_gib for each in [case, *self.running]) <= self.memory_gib)
+        )
