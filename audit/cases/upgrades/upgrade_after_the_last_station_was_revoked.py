@@ -2,7 +2,7 @@
 
 files/revoked-third-station.tar.xz has what that build left. From the project's root, it is written by:
 
-    STATITE=<the earlier binary> PYTHONPATH=$(printf %s: audit audit/cases{,/*/}) python3 -m upgrade_after_the_last_station_was_revoked
+    STATITE=<its binary> PYTHONPATH=$(printf %s: audit audit/cases{,/*/}) python3 -m upgrade_after_the_last_station_was_revoked
 """
 
 import shutil
