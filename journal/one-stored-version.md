@@ -58,6 +58,24 @@ and then met records that it cannot decode. A review found that before any relea
 
 The costs: running code reads two versions, all processes are upgraded together, and going back needs a backup. Stations' records have not changed, and keep their version.
 
+## Version 6
+
+Version 5 had grown by tricks again. A last field that failed to decode was taken for an absent one, a key's form hid in `Term(u64::MAX)`, a flag in a spare bit of `closed`, and three lists of former clients in one map.
+Jobs and live data were about to add fields in the middle of the ledger, where no trick reaches.
+
+| Option | |
+|---|---|
+| Write every log and base again at the start, as for version 3 | It needs a second, frozen reader of today's segments, with their stamps, gaps and refused blocks, and room for a copy on each disk. A cluster that is upgraded one host at a time also meets old records from its peers, which no conversion at the start can cover |
+| Decode by a version that a thread-local variable holds | Little code, but every old shape stays in the running types for ever |
+| **Convert a record each time that it is read** | Chosen. There are three places: a session's record in the store, and the two headers of a base when a copy is built from it. No file changes but the two marks, so there is no new step to crash in |
+
+Entries are not converted. They are read in many places and passed between hosts, and a new last variant has served for every change so far. That is now a rule, and a test encodes each release's entries again to check it.
+
+The cost is a pass through MessagePack for each old record that is read, until the session's next base and metadata replace it. That was not timed. It is one record for each session, and one for each copy.
+
+The mismatches that "by name" leaves to a test had no test that reached every variant. The noise that fingerprints the stored types now also goes through each conversion, and found [R1890](bugs/r1890-old-tombstone-stops-the-host.md) at once.
+It also showed that `serde_ignored` fails on a map whose keys are positions, which would have stopped any host that had recorded a divergence. So the search for dropped fields is now made only in that test.
+
 ## Left alone
 
 - Version 1 did not record rejections, or answers that came during a close. They count as successes, as they did there. Its `cell-N` files are ignored.

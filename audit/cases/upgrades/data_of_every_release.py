@@ -148,3 +148,13 @@ def hosts_of_version_4() -> None:
 @case("R240", seconds=30)
 def saves_of_version_4() -> None:
     check_saves(4)
+
+
+@case("R240", seconds=30, cores=2)
+def hosts_of_version_5() -> None:
+    check_hosts(5)
+
+
+@case("R240", seconds=30, cores=2)
+def saves_of_version_5() -> None:
+    check_saves(5)

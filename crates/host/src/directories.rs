@@ -17,7 +17,7 @@ use crate::{HostConfig, HostError};
 const USES: [&str; 2] = ["log", "bases"];
 
 /// Of all the formats in a directory together.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The name of an empty file, which says whose a directory is. Unlike contents, a name cannot be half written.

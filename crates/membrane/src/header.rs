@@ -3,13 +3,9 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    ImageError, Program, limits,
-    process::Process,
-    state::{CANNOT_CLOSE, State},
-};
+use crate::{ImageError, Program, limits, process::Process, state::State};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 6;
 
 /// An image's header. It holds nothing about the host, the engine or the time at which it was cut.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +36,7 @@ impl Header {
             unfinished,
             files,
             closed,
+            cannot_close: _,
             process,
         } = state;
         let start = (bundle, memory_len, globals, started, clock, timers, effects_emitted, effects_answered);
@@ -56,7 +53,7 @@ impl Header {
                 bytes = append(&stdin.parts, bytes);
             }
         }
-        bytes.extend(Some(closed & !CANNOT_CLOSE).filter(|&it| it != 0));
+        bytes.extend(Some(*closed).filter(|&it| it != 0));
         xxh3_64(&bytes)
     }
 

@@ -12,10 +12,6 @@ use crate::{
     unfinished::Unfinished,
 };
 
-/// This bit of `State::closed` says that the app began under stored version 3 or earlier. It could not close the
-/// descriptors that are open from the start, and may rely on that. It is in no digest, and only recording depends on it.
-pub const CANNOT_CLOSE: u8 = 1 << 7;
-
 /// The capability table's changing part. Its grants are in the bundle, and its bindings stay on the host.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -32,13 +28,16 @@ pub(crate) struct State {
     pub files: BTreeMap<u32, OpenFile>,
     /// A bit for each descriptor that was open from the start, and has been closed.
     pub closed: u8,
+    /// The app began under stored version 3 or earlier. It could not close those descriptors, and may rely on that. This is
+    /// in no digest, and only recording depends on it.
+    pub cannot_close: bool,
     /// The state of a WASI command, if the app is one.
     pub process: Option<Process>,
 }
 
 impl State {
     pub fn has_closed(&self, fd: u32) -> bool {
-        (self.closed & !CANNOT_CLOSE).checked_shr(fd).is_some_and(|bits| bits & 1 == 1)
+        self.closed.checked_shr(fd).is_some_and(|bits| bits & 1 == 1)
     }
 
     pub fn holds_all_inputs(&self) -> bool {

@@ -54,7 +54,7 @@ pub(crate) enum Revision {
     WithdrawnTimers = 24,
     /// The state says whether the steps that are left are an import's.
     UnfinishedImport = 25,
-    /// A migration ends the start's tape with this if [a close must fail](crate::state::CANNOT_CLOSE) in new turns too.
+    /// A migration ends the start's tape with this if [a close must fail](crate::state::State::cannot_close) in new turns too.
     CannotClose = 26,
     /// It has replaced `KeptEvent`. The event is kept if its failure suspends the session, however often it has failed.
     KeptIfSuspended = 27,

@@ -42,7 +42,7 @@ pub fn header(old: &[u8]) -> io::Result<Bytes> {
         [2, body @ ..] => v3::Header::decode(body)?,
         _ => return Err(invalid("the membrane's header is of an unknown version")),
     };
-    header.state.closed = statite_membrane::CANNOT_CLOSE;
+    header.state.cannot_close = true;
     Ok(by_name::<statite_membrane::Header>(header)?.encode().into())
 }
 
@@ -67,16 +67,12 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<T> {
     Ok(value)
 }
 
-/// Matches fields and variants by their names, so today's types may keep theirs private, and in any order. A field that
-/// today's type has no place for is an error.
+/// Matches fields and variants by their names, so today's types may keep theirs private, and in any order. The tests in
+/// `stored_types` show that each has a place.
 pub fn by_name<New: DeserializeOwned>(old: impl Serialize) -> io::Result<New> {
-    let (named, mut dropped) = (rmp_serde::to_vec_named(&old).map_err(invalid)?, None);
-    let reader = &mut rmp_serde::Deserializer::from_read_ref(&named);
-    let new =
-        serde_ignored::deserialize(reader, |field| dropped = Some(field.to_string())).map_err(invalid)?;
-    dropped.map_or(Ok(new), |field| Err(invalid(format!("the current format has no place for `{field}`"))))
+    rmp_serde::from_slice(&rmp_serde::to_vec_named(&old).map_err(invalid)?).map_err(invalid)
 }
 
-fn encode<New: DeserializeOwned + Serialize>(old: impl Serialize) -> io::Result<Bytes> {
+pub fn encode<New: DeserializeOwned + Serialize>(old: impl Serialize) -> io::Result<Bytes> {
     by_name::<New>(old).map(|new| wire::encode(&new))
 }

@@ -53,7 +53,8 @@ fn making_room(
 pub fn current_mark_name(name: &str) -> Option<String> {
     let (start, end) = name.strip_suffix(".owner")?.rsplit_once('-')?;
     let is_mark = matches!(Vec::from_iter(start.split('-'))[..], ["log" | "bases", _, _, _, _]);
-    (is_mark && (end == "v4" || end.parse::<u64>().is_ok())).then(|| format!("{start}-v5.owner"))
+    (is_mark && (matches!(end, "v4" | "v5") || end.parse::<u64>().is_ok()))
+        .then(|| format!("{start}-v6.owner"))
 }
 
 /// A base that is damaged or cannot be read stays as it is. The host then finds it unusable, as it would have before.
@@ -78,7 +79,7 @@ fn migrate_base(disk: &dyn Disk, path: &Path) -> Result<(), MigrationError> {
     }
 }
 
-/// The marks are all that changes in directories of version 4, and either one makes that release refuse both. The store
+/// The marks are all that changes in directories of versions 4 and 5, and either one makes those releases refuse both. The store
 /// syncs the directories as it opens them, so the names are durable before any new record is.
 fn migrate_names(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
     for path in disk.list(directory)? {

@@ -76,7 +76,11 @@ impl Stored {
     #[cfg(feature = "host")]
     pub fn check(&self, host: crate::HostId) -> Result<(), String> {
         let unreadable = |problem: wire::Malformed| format!("that this build cannot read ({problem})");
+        let (Self::Retired { tombstone: record, .. } | Self::Member { metadata: record, .. }) = self;
         match self {
+            _ if record.first().is_some_and(|&version| version < wire::VERSION) => {
+                Err("that this build cannot convert from its earlier version".into())
+            }
             Self::Retired { tombstone, .. } => {
                 wire::decode::<Tombstone>(tombstone).map(drop).map_err(unreadable)
             }

@@ -67,14 +67,19 @@ impl Store {
         settings: Settings,
         report: impl Fn(LogEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<Stored>), StoreError> {
-        Self::read(disk, log_directory)?.open(base_directory, settings, report)
+        Self::read(disk, log_directory, |current| current)?.open(base_directory, settings, report)
     }
 
-    /// The first half of [`open`](Self::open), for a caller that may refuse what it finds.
-    pub fn read(disk: Arc<dyn Disk>, log_directory: &Path) -> Result<Unopened, StoreError> {
+    /// The first half of [`open`](Self::open), for a caller that may refuse what it finds. Every session's metadata
+    /// or tombstone passes through `convert` before it is compared or returned, since an earlier release may have written it.
+    pub fn read(
+        disk: Arc<dyn Disk>,
+        log_directory: &Path,
+        convert: fn(Stored) -> Stored,
+    ) -> Result<Unopened, StoreError> {
         let log = with_retries(|| {
             disk.create_directory(log_directory).at(log_directory)?;
-            Recovered::read(&*disk, log_directory)
+            Recovered::read(&*disk, log_directory, convert)
         })?;
         Ok(Unopened { disk, log_directory: log_directory.to_owned(), stored: log.stored(), log })
     }

@@ -141,8 +141,8 @@ impl Archive {
             return Ok(spec.bundle);
         }
         let reader = BaseReader::begin(self.open(BASE)?).map_err(|problem| self.damaged(BASE, problem))?;
-        let base_metadata =
-            wire::decode(&reader.preamble().ledger).map_err(|problem| self.damaged(BASE, problem))?;
+        let base_metadata = statite_migrate::read_base_metadata(&reader.preamble().ledger)
+            .map_err(|problem| self.damaged(BASE, problem))?;
         Ok(bundle_of(&base_metadata, spec.bundle))
     }
 

@@ -8,7 +8,7 @@ use statite_protocol::wire;
 use super::{Archive, ArchiveError, SUMMARY, Saved};
 
 const MAGIC: &[u8; 8] = b"STATSAVE";
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// Earlier saves are converted first.
 const OLDEST_READ: u32 = 4;
 

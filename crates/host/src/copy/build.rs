@@ -117,12 +117,14 @@ pub(crate) fn bundle_of(base_metadata: &BaseMetadata, first: BundleHash) -> Bund
 }
 
 pub(crate) fn restore(
-    base: Base,
+    mut base: Base,
     first_bundle: BundleHash,
     find: impl FnOnce(BundleHash) -> Result<Arc<Program>, String>,
     bindings: Box<dyn Bindings>,
 ) -> Result<Machine<Wasm>, String> {
-    let base_metadata: BaseMetadata = wire::decode(&base.ledger).map_err(|error| error.to_string())?;
+    let base_metadata =
+        statite_migrate::read_base_metadata(&base.ledger).map_err(|error| error.to_string())?;
+    statite_migrate::convert_header(&mut base.image).map_err(|error| error.to_string())?;
     if base_metadata.position != base.position {
         return Err(format!("the base at {} holds the ledger of {}", base.position, base_metadata.position));
     }

@@ -122,7 +122,7 @@ impl Wasm {
             ));
         }
         state.files.clear();
-        state.closed = 0;
+        (state.closed, state.cannot_close) = (0, false);
         let has_timers = new.membrane().grants(Capability::Timers);
         (state.holds_inputs, state.unfinished) = (false, state.unfinished.for_next_version(has_timers));
         if state.unfinished.is_retrying()

@@ -43,6 +43,8 @@ pub struct State {
     #[serde(skip_deserializing)]
     pub closed: u8,
     #[serde(skip_deserializing)]
+    pub cannot_close: bool,
+    #[serde(skip_deserializing)]
     pub process: Option<Process>,
 }
 

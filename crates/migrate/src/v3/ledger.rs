@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use statite_protocol as now;
 
 use super::{ClientId, Digest, Failure, Hash, HostId, Index, Owner, Position, Seq, SessionId, Term};
+use crate::v5;
 
 /// Stands for the service's status of an effect that was never sent.
 const UNSENT: u16 = u16::MAX;
@@ -65,10 +66,18 @@ pub struct Ledger {
 #[derive(Serialize, Deserialize)]
 pub struct Clients {
     pub accounts: BTreeMap<ClientId, Account>,
+    #[serde(rename = "former", serialize_with = "as_former_clients")]
     pub departed: BTreeMap<ClientId, Departed>,
     pub broadcasts: Backlog,
     pub own_weight: u64,
     pub away: u64,
+}
+
+fn as_former_clients<S: Serializer>(
+    departed: &BTreeMap<ClientId, Departed>,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    v5::FormerClients { departed: departed.clone(), ..<_>::default() }.serialize(to)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,14 +140,14 @@ pub struct Backlog {
     pub items: Vec<Bytes>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Departed {
     pub inputs: Seq,
     pub why: Removal,
     pub sender: Option<[u8; 4]>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Removal {
     Expired,
     FellBehind,

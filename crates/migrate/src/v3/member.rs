@@ -151,6 +151,7 @@ pub struct Owed {
     pub client: ClientId,
     #[serde(serialize_with = "unless_all_ones")]
     pub last_output: Seq,
+    #[serde(rename = "last_input")]
     pub last_failed_input: Seq,
 }
 

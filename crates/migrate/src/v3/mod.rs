@@ -5,7 +5,7 @@
 //!
 //! | The field is | Here |
 //! |---|---|
-//! | new | Add it with `#[serde(skip_deserializing)]`. An `Option` that is to be `None` needs nothing |
+//! | new | Nothing, if today's field has `#[serde(default)]` and that is right. Otherwise add it with `#[serde(skip_deserializing)]` |
 //! | gone | `#[serde(skip_serializing)]` |
 //! | renamed | `#[serde(rename = "...")]` |
 //! | of another type | `#[serde(serialize_with = "...")]`, or `#[serde(into = "...")]` on its type |
@@ -32,7 +32,7 @@ pub type ClientId = u32;
 pub type SessionId = [u8; 16];
 pub type Hash = [u8; 32];
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub term: Term,
     pub index: Index,

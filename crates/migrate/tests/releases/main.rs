@@ -1,5 +1,5 @@
-//! Hosts' directories that `171906a` (version 1), `0a8102bb` (2), `bf8c219` (3) and a build with the stored types of
-//! `193c9407` (4) wrote, as audit/cases/harness/releases.py had them do. audit/cases/upgrades/data_of_every_release.py runs hosts on
+//! Hosts' directories that `171906a` (version 1), `0a8102bb` (2), `bf8c219` (3), a build with the stored types of
+//! `193c9407` (4) and `3b93b6a9` (5) wrote, as audit/cases/harness/releases.py had them do. audit/cases/upgrades/data_of_every_release.py runs hosts on
 //! them, and restores the saves.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,8 @@ use statite_store::{Disk, FileReader, MemoryDisk, Settings, Store};
 
 /// Those whose files are written again.
 const VERSIONS: [u32; 3] = [1, 2, 3];
+/// Those whose records are converted as they are read.
+const LATER_VERSIONS: [u32; 2] = [4, 5];
 /// It joined last, so all its sessions have bases.
 const HOST: u32 = 3;
 
@@ -89,7 +91,8 @@ fn settings() -> Settings {
 fn start(disk: MemoryDisk, host: u32) -> Found {
     migrate(&disk, host).unwrap();
     let disk = Arc::new(disk.after_power_loss(0));
-    let (store, stored) = Store::open(disk, Path::new("log"), Path::new("bases"), settings(), drop).unwrap();
+    let unopened = Store::read(disk, Path::new("log"), statite_migrate::current_record).unwrap();
+    let (store, stored) = unopened.open(Path::new("bases"), settings(), drop).unwrap();
     let mut found = Found { stored, unexplained: store.unexplained, ..Found::default() };
     for stored in &found.stored {
         stored.check(HostId(host)).unwrap();
@@ -111,7 +114,7 @@ fn is_incomplete(stored: &Stored) -> bool {
 
 #[test]
 fn members_that_each_convert_their_own_disk_have_the_same_entries() {
-    for version in VERSIONS.into_iter().chain([4]) {
+    for version in VERSIONS.into_iter().chain(LATER_VERSIONS) {
         let [one, other] = [2, HOST].map(|host| start(disk_with(&files(version, host)), host));
         for found in [&one, &other] {
             assert!(found.unexplained.is_empty() && !found.stored.iter().any(is_incomplete));
@@ -156,15 +159,19 @@ fn a_power_cut_or_a_kill_at_any_step_loses_nothing_and_nor_does_a_second() {
 }
 
 #[test]
-fn entries_of_version_4_are_read_as_they_are() {
-    let entries = start(disk_with(&files(4, HOST)), HOST).entries;
+fn entries_of_versions_4_and_5_are_read_as_they_are() {
+    LATER_VERSIONS.into_iter().for_each(check_entries);
+}
+
+fn check_entries(version: u32) {
+    let entries = start(disk_with(&files(version, HOST)), HOST).entries;
     for Entry { kind, data, .. } in entries.values().filter(|it| !it.data.is_empty()) {
-        assert_eq!(data[0], 4);
+        assert_eq!(u32::from(data[0]), version);
         let again = match kind {
             EntryKind::Turns => wire::encode(&wire::decode::<Recording>(data).unwrap()),
             EntryKind::Crew => wire::encode(&wire::decode::<Crew>(data).unwrap()),
         };
-        assert_eq!((again[0], &again[1..]), (5, &data[1..]));
+        assert_eq!((again[0], &again[1..]), (6, &data[1..]));
     }
 }
 
@@ -178,9 +185,13 @@ fn an_entry_of_version_4_still_names_the_bundle_that_it_upgrades_to() {
 }
 
 #[test]
-fn version_4_gets_durable_new_marks_and_no_other_change_despite_a_power_cut_or_a_kill() {
-    let old = files(4, HOST);
-    let renamed = |path: &Path| PathBuf::from(path.to_str().unwrap().replace("-v4.owner", "-v5.owner"));
+fn versions_4_and_5_get_durable_new_marks_and_no_other_change_despite_a_power_cut_or_a_kill() {
+    LATER_VERSIONS.into_iter().for_each(check_marks);
+}
+
+fn check_marks(version: u32) {
+    let (old, ending) = (files(version, HOST), format!("-v{version}.owner"));
+    let renamed = |path: &Path| PathBuf::from(path.to_str().unwrap().replace(&ending, "-v6.owner"));
     let new: Files = old.iter().map(|(path, bytes)| (renamed(path), bytes.clone())).collect();
     let marks = |files: &Files| Vec::from_iter(files.keys().filter(|it| has_extension(it, "owner")).cloned());
     assert_ne!(marks(&old), marks(&new));
@@ -276,11 +287,12 @@ fn a_log_that_the_disk_refuses_in_part_is_kept() {
 
 #[test]
 fn a_kept_log_that_reads_again_is_converted_and_taken_back() {
-    let files = files(3, HOST);
     let kept =
         |path: &Path| path.strip_prefix("log").map_or(path.into(), |it| Path::new("log/refused-0").join(it));
-    let aside = files.iter().map(|(path, bytes)| (kept(path), bytes.clone())).collect();
-    assert!(start(disk_with(&aside), HOST).entries == start(disk_with(&files), HOST).entries);
+    for files in [3, 4, 5].map(|version| files(version, HOST)) {
+        let aside = files.iter().map(|(path, bytes)| (kept(path), bytes.clone())).collect();
+        assert!(start(disk_with(&aside), HOST).entries == start(disk_with(&files), HOST).entries);
+    }
 }
 
 #[test]

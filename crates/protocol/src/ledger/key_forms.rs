@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::{Digest, Effect, Seq, Term};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "Term", into = "Term")]
 pub(crate) enum KeyForm {
     /// Nothing follows.
     Plain,
@@ -30,27 +29,6 @@ impl KeyForm {
                 (Digest::default().chain(effect.path.as_bytes()).chain(&effect.body).0 >> 1).max(1)
             }
         })
-    }
-}
-
-/// Version 5 stored a generation in place of the form.
-impl From<Term> for KeyForm {
-    fn from(stored: Term) -> Self {
-        match stored {
-            Term(0) => Self::Plain,
-            Term(u64::MAX) => Self::Digest,
-            generation => Self::Generation(generation),
-        }
-    }
-}
-
-impl From<KeyForm> for Term {
-    fn from(form: KeyForm) -> Self {
-        match form {
-            KeyForm::Plain => Self(0),
-            KeyForm::Digest => Self(u64::MAX),
-            KeyForm::Generation(generation) => generation,
-        }
     }
 }
 

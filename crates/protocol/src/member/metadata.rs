@@ -22,10 +22,10 @@ pub struct ReplicaMetadata {
     pub(crate) versions: Versions,
     pub(crate) bounds: LogBounds,
     pub(crate) former_logs: FormerLogs,
-    #[serde(default, deserialize_with = "crate::wire::appended::deserialize")]
+    #[serde(default)]
     pub(crate) divergences: Divergences,
     /// The session was restored, and had not been made the owner of its state by this committed entry.
-    #[serde(default, deserialize_with = "crate::wire::appended::deserialize")]
+    #[serde(default)]
     pub(crate) unowned_through: Position,
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{io, iter, thread};
 
 use crossbeam_channel::bounded;
-use statite_protocol::Stored;
+use statite_protocol::{SessionId, Stored};
 
 use super::bounds::Bounds;
 use super::catalog::Catalog;
@@ -25,8 +25,8 @@ use crate::error::At;
 const READERS: usize = 4;
 
 /// What a log's directory holds. Reading it changes nothing.
-#[derive(Default)]
 pub(crate) struct Recovered {
+    pub(super) convert: fn(Stored) -> Stored,
     pub(super) catalog: Catalog,
     pub(super) bounds: Bounds,
     /// Whether anything was corrupt or missing, beyond what an ordinary crash leaves.
@@ -58,14 +58,29 @@ struct Contents {
 }
 
 impl Recovered {
-    pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
+    pub fn read(
+        disk: &dyn Disk,
+        directory: &Path,
+        convert: fn(Stored) -> Stored,
+    ) -> Result<Self, StoreError> {
         let found = Bounds::read(disk, directory).at(directory)?;
         let bounds = found.unwrap_or_default();
         let mut files = Files::list(disk, directory, bounds)?;
         let segments = std::mem::take(&mut files.segments);
         let is_blank =
             found.is_none() && segments.is_empty() && !Bounds::is_unused(disk, directory).at(directory)?;
-        let mut log = Self { bounds, files, is_blank, has_lost_records: is_blank, ..Self::default() };
+        let mut log = Self {
+            convert,
+            catalog: Catalog::default(),
+            bounds,
+            damaged: false,
+            has_lost_records: is_blank,
+            is_blank,
+            lacks_end: false,
+            has_refused_block: false,
+            files,
+            corrections: Vec::new(),
+        };
 
         if segments.first().is_some_and(|first| (1..first.header.number).contains(&log.bounds.oldest)) {
             log.lose(directory, "its oldest segment is missing");
@@ -104,7 +119,11 @@ impl Recovered {
 
     /// The sessions that it holds, with no bases filled in.
     pub fn stored(&self) -> Vec<Stored> {
-        self.catalog.sessions.iter().filter_map(|(&session, state)| state.stored(session)).collect()
+        self.catalog.sessions.keys().filter_map(|&session| self.stored_of(session)).collect()
+    }
+
+    pub(super) fn stored_of(&self, session: SessionId) -> Option<Stored> {
+        self.catalog.sessions.get(&session)?.stored(session).map(self.convert)
     }
 
     /// Whether the disk refused a read, and frames are missing that a later read may find.

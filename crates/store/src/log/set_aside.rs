@@ -104,12 +104,13 @@ pub(crate) fn take_back(
     file_pool: &FilePool,
 ) -> Result<Recovered, StoreError> {
     crate::with_retries(|| stop_sharing(&**disk, directory, &present))?;
-    let Ok(kept) = Recovered::read(&**disk, place) else { return Ok(present) };
+    let convert = present.convert;
+    let Ok(kept) = Recovered::read(&**disk, place, convert) else { return Ok(present) };
     let mut wanted = kept.stored();
     wanted.retain(|it| !holds_all_of(&present, it) && may_replace(&present, &kept, it));
     if !wanted.is_empty() && has_room_for(&**disk, directory, &kept) {
         let with_present = |it: Stored| {
-            let replaced = stored_in(&present, it.session());
+            let replaced = present.stored_of(it.session());
             (it, replaced)
         };
         let wanted: Vec<_> = wanted.into_iter().map(with_present).collect();
@@ -133,7 +134,7 @@ pub(crate) fn take_back(
             copy_session(&**disk, &kept, records, |writes| write(session, writes)).at(directory)?;
         }
         drop(log);
-        present = crate::with_retries(|| Recovered::read(&**disk, directory))?;
+        present = crate::with_retries(|| Recovered::read(&**disk, directory, convert))?;
     }
     let is_all_known = !kept.was_refused() && kept.unexplained().is_empty();
     let is_needless = |it: &Stored| holds_all_of(&present, it) && !awaits_base(&present, bases, it);
@@ -147,24 +148,20 @@ fn state_in(log: &Recovered, session: SessionId) -> Option<&SessionState> {
     log.catalog.sessions.get(&session)
 }
 
-fn stored_in(log: &Recovered, session: SessionId) -> Option<Stored> {
-    state_in(log, session)?.stored(session)
-}
-
 fn is_damaged_in(log: &Recovered, session: SessionId) -> bool {
     state_in(log, session).is_some_and(SessionState::is_damaged)
 }
 
 fn holds_all_of(present: &Recovered, kept: &Stored) -> bool {
     let needs_entries = matches!(kept, Stored::Member { .. });
-    stored_in(present, kept.session()).is_some_and(|it| it.holds_all_of(kept))
+    present.stored_of(kept.session()).is_some_and(|it| it.holds_all_of(kept))
         && !(needs_entries && is_damaged_in(present, kept.session()))
 }
 
 /// A log that has begun anew stands for the entries before its start only once its base has come.
 fn awaits_base(present: &Recovered, bases: &[(SessionId, Position)], kept: &Stored) -> bool {
     let (Stored::Member { session, log: kept, .. }, Some(Stored::Member { log, .. })) =
-        (kept, stored_in(present, kept.session()))
+        (kept, present.stored_of(kept.session()))
     else {
         return false;
     };
@@ -182,7 +179,7 @@ fn may_replace(present: &Recovered, kept: &Recovered, found: &Stored) -> bool {
         }
     };
     !is_damaged_in(kept, session)
-        && match stored_in(present, session) {
+        && match present.stored_of(session) {
             Some(present) => found.may_replace(&present),
             None => state_in(present, session).is_none_or(may_replace_orphans),
         }

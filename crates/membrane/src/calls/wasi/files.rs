@@ -11,7 +11,7 @@ use crate::{
     access::{Caller, reading, write_part},
     limits,
     membrane::Membrane,
-    state::{CANNOT_CLOSE, OpenFile},
+    state::OpenFile,
     tape::Revision,
 };
 
@@ -226,7 +226,7 @@ fn path_open(
 
 fn fd_close(mut caller: Caller, fd: u32) -> Result<i32> {
     let membrane = caller.data_mut();
-    let may_close = membrane.tape.is_replaying() || membrane.state.closed & CANNOT_CLOSE == 0;
+    let may_close = membrane.tape.is_replaying() || !membrane.state.cannot_close;
     if fd <= ROOT
         && may_close
         && Node::open_as(membrane, fd).is_some()
