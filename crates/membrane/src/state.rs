@@ -34,6 +34,7 @@ pub(crate) struct State {
     pub cannot_close: bool,
     /// The state of a WASI command, if the app is one.
     pub process: Option<Process>,
+    #[serde(default)]
     pub jobs: Submitted,
 }
 
