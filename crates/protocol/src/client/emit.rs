@@ -38,11 +38,12 @@ impl Client {
         let brings_next = emit.first <= next && next.beyond(emit.first) < emit.outputs.len() as u64;
         let outputs_flow = brings_next || emit.produced < next;
         let is_held_by_app = outputs_flow && emit.failed.last().is_some_and(|it| it.number == HELD_BY_APP);
+        let leaves_more = brings_next && emit.first + emit.outputs.len() as u64 <= emit.produced;
         // Silence is no outage if the source has halted, or is waiting for the app, or for this client to receive or
         // confirm outputs.
         let expects_no_service = self.halted
             || is_held_by_app
-            || (emit.congested && (brings_next || self.may_hold_up_source(emit.confirmed)));
+            || (emit.congested && (leaves_more || self.may_hold_up_source(emit.confirmed)));
         let progress = self.outage.take_progress(now, saved > 0, outputs_flow);
         let waits_for_nothing = (outputs_flow && !self.waiting) || expects_no_service;
         self.outage.inputs.on_echo(emit.echo.min(now));

@@ -201,6 +201,16 @@ fn a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outa
     assert!(held(false) && !held(true));
 }
 
+/// T1951. A closing session says that it is congested, so that the client stops repeating its inputs.
+#[test]
+fn congestion_excuses_no_silence_with_the_last_output() {
+    let is_refused_with = |produced| {
+        let late = Emit { congested: true, outputs: vec![Bytes::new()], ..emit(1, 0, produced) };
+        is_refused([(1500, late)].into_iter())
+    };
+    assert!(is_refused_with(1) && !is_refused_with(2));
+}
+
 #[test]
 fn steady_progress_through_a_backlog_is_service() {
     assert!(!is_refused(trickle((200..=1800).step_by(200))));

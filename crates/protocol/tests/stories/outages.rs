@@ -34,25 +34,6 @@ fn behind_a_backlog_the_loss_of_any_member_is_answered_with_a_refusal_that_ends(
     }
 }
 
-/// T1951. A closing session says that it is congested, so that the client stops repeating its inputs.
-#[test]
-fn a_few_outputs_from_a_closing_session_do_not_put_off_the_refusal() {
-    let mut stage = Stage::without_clients();
-    let [first, other] = [1, 2].map(|client| stage.join(client));
-    stage.quit(first);
-    stage.sink_away = true;
-    ["broadcast", "effect"].into_iter().for_each(|it| stage.send(other, it));
-    stage.settle(other);
-    stage.close(false);
-    let pid = stage.reopen(first, 0, 0);
-    stage.processes[pid].cut_off = true;
-    stage.send(pid, "too late");
-    stage.run(1000);
-    stage.processes[pid].cut_off = false;
-    stage.run(1000);
-    assert_eq!((stage.processes[pid].outputs.len(), stage.processes[pid].refusals.len()), (1, 1));
-}
-
 /// Known issue T1950.
 #[test]
 #[should_panic(expected = "neither served nor refused")]
