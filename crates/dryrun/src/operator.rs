@@ -92,6 +92,7 @@ impl World<'_> {
             let report = |host| SpeedReport {
                 speed: setup.trial(host, now),
                 corrections: Vec::new(),
+                job_room: statite_protocol::JobRoom::UNLIMITED,
                 room: <_>::default(),
             };
             let measured = busy.by_host.len();

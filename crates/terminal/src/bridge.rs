@@ -246,6 +246,10 @@ impl Bridge {
     fn tell(&mut self, event: ClientEvent) -> Result<(), End> {
         let is_last = matches!(&event, ClientEvent::Refused(refusal) if !refusal.can_reopen());
         let message = match event {
+            ClientEvent::Position { .. }
+            | ClientEvent::LiveSent { .. }
+            | ClientEvent::LiveDropped { .. }
+            | ClientEvent::Transient(_) => return Ok(()),
             ClientEvent::Output { number, payload } => {
                 self.digest = self.digest.chain(&payload);
                 for (place, frame) in

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 
 use miette::{IntoDiagnostic, Result, WrapErr, miette};
-use statite_admin::NewSession;
+use statite_admin::{AssetSource, NewSession};
 use statite_client::{ClientEvent, Grant, Options, Session};
 use statite_lab::feed::{Event, Stamped};
 use statite_lab::scenario::Source;
@@ -71,6 +71,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let events = lab.subscribe();
     let new = NewSession { args: args.args.into(), ..NewSession::new(name, site, bundle.bytes().clone()) };
     let mut operator = local_cluster.operator()?;
+    operator.assets = AssetSource::Memory(bundle.loaded_parts());
     let id = operator.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
     let site = lab.sky.stable_name(site).expect("every sky has a site");
     let token = local_cluster.key.token(Grant { session: id.0, client: 0, site, cell: operator.cell() });
@@ -153,7 +154,13 @@ fn show_clients_side(session: &Session, is_command: bool) {
             ClientEvent::Reopened if std::mem::take(&mut is_refused) => {
                 say("reopened", "the session answers again")
             }
-            ClientEvent::Reopened | ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
+            ClientEvent::Reopened
+            | ClientEvent::Acknowledged(_)
+            | ClientEvent::Congested(_)
+            | ClientEvent::Position { .. }
+            | ClientEvent::LiveSent { .. }
+            | ClientEvent::LiveDropped { .. }
+            | ClientEvent::Transient(_) => {}
         }
     }
 }

@@ -101,7 +101,7 @@ impl Moving {
             Emission::Handling(Handling::Ended { ticket, failure: Some(_), .. }) => {
                 Some(format!("{ticket} failed"))
             }
-            Emission::Handling(_) => None,
+            Emission::Handling(_) | Emission::Transient(_) | Emission::Job(_) => None,
         };
         Ok(emitted.into_iter().filter_map(text).collect::<Vec<_>>().join(", "))
     }

@@ -121,6 +121,7 @@ impl Session {
                         self.settle(input, Fate::Failed)
                     }
                 }
+                Emission::Transient(_) | Emission::Job(_) => panic!("the app emits no such thing"),
                 Emission::Effect(_) => {
                     self.effects += 1;
                     self.unanswered.push_back(Seq(self.effects));
