@@ -17,16 +17,18 @@ const numbered = (sessions) => sessions.map((session, number) => ({ ...session, 
 const sessionsInScene = ({ sessions, live }) => numbered(sessions).filter(({ site }) => site === live.scene.site);
 
 function showSessions(view) {
-  const cells = ({ name, cell, number, source, successor, crew, refused, halt }) => [
+  const sessions = sessionsInScene(view);
+  const hasJobs = sessions.some(({ jobs }) => jobs);
+  const cells = ({ name, cell, number, source, successor, crew, refused, halt, jobs, are_jobs_starved }) => [
     html("td", { class: "wraps" }, html("i", { class: "dot", style: `background: ${sessionInk(number)}` }), name),
     ...(view.cells > 1 ? [String(cell)] : []),
     html("td", { class: "source", title: halt && `Waits for ${halt[1]}`, "data-tone": halt || refused || view.live.down.includes(source) ? "bad" : null },
       halt ? halt[0] : refused ? "refused" : hostName(source)),
     hostName(successor),
     html("td", { class: "quiet wraps" }, crew.length > 0 ? [...new Set(crew)].map(hostName).join(" ") : "–"),
+    ...(hasJobs ? [html("td", { class: "wraps", "data-tone": are_jobs_starved ? "bad" : null }, jobs ?? "–")] : []),
   ];
-  const columns = ["Session", ...(view.cells > 1 ? ["Cell"] : []), "Runs on", "Next", "Crew"];
-  const sessions = sessionsInScene(view);
+  const columns = ["Session", ...(view.cells > 1 ? ["Cell"] : []), "Runs on", "Next", "Crew", ...(hasJobs ? ["Jobs"] : [])];
   const none = html("tr", {}, html("td", { class: "quiet", colspan: columns.length }, "No session is over this site."));
   replace("sessions", rows(columns, sessions.map(cells)), sessions.length === 0 && none);
 }

@@ -67,6 +67,9 @@ pub struct SessionView {
     pub refused: bool,
     /// Its state and what it waits for, if hosts say that it is not serving.
     pub halt: Option<(&'static str, String)>,
+    /// The load of its jobs, if it has any.
+    pub jobs: Option<String>,
+    pub are_jobs_starved: bool,
 }
 
 #[derive(Clone, Serialize)]

@@ -13,6 +13,7 @@ use statite_sky::{ProcessId, Sky};
 use super::cost;
 use super::view::{Fault, Heading, Moment, Pause, SessionView, Story, View};
 use crate::commands::session::condition::waits_for;
+use crate::commands::session::describe::job_load;
 use crate::story;
 
 /// Enough for the last few handovers of a session.
@@ -125,6 +126,8 @@ impl ViewBuilder {
             // Hosts that are asked at slightly different instants may show no source in mid-move.
             let waiting = waits_for(seen).filter(|_| seen.state().is_some());
             session.view.halt = waiting.map(|what| (seen.state_name(), what));
+            session.view.jobs = job_load(seen.status());
+            session.view.are_jobs_starved = seen.status().are_jobs_starved;
         }
     }
 

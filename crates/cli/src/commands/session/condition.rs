@@ -9,7 +9,7 @@ use crate::output::{count, list, printable, span};
 /// `None` if it waits for nothing.
 pub fn waits_for(session: &SessionSurvey) -> Option<String> {
     Some(match session.state() {
-        Some(State::Serving) => return stuck_call(session),
+        Some(State::Serving) => return stuck_call(session).or_else(|| starved_jobs(session)),
         Some(State::Closed) => return None,
         Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
         Some(State::Overloaded) => format!("processor time on a host in range of {}", session.status().site),
@@ -111,6 +111,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         None if session.source().is_some() => "its source to load its state".into(),
         None => "a majority of its crew to elect a source".into(),
     })
+}
+
+fn starved_jobs(session: &SessionSurvey) -> Option<String> {
+    let source = session.source().filter(|_| session.status().are_jobs_starved)?;
+    Some(format!("an idle core on {source}, where its jobs are starved"))
 }
 
 /// What its effects wait for, if that has taken long.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use statite_admin::{SessionSurvey, Unheld};
 use statite_protocol::wire::{Duty, Role, SessionStatus};
-use statite_protocol::{HostId, SiteName};
+use statite_protocol::{HostId, JobNeeds, SiteName};
 use statite_sky::Sky;
 
 use super::condition::{advice, waits_for};
@@ -51,7 +51,7 @@ pub fn unheld_json(sky: &Sky, session: &Unheld) -> Value {
         "id": session.id.to_string(), "name": session.name, "site": session.site,
         "site_known": sky.site_named(&session.site).is_some(), "cell": session.cell,
         "state": session.state_name(), "waits_for": session.waits_for(), "holders": [],
-        "unanswered_jobs": null,
+        "unanswered_jobs": null, "job_cores": null, "worker_bytes": null, "jobs_starved": null,
         "app": null, "restored_from": null, "unanswered_effects": null, "term": null, "source": null, "successor": null,
         "standby": null, "moves_in_ms": null, "clients": null, "state_bytes": null, "cores": null,
     })
@@ -73,8 +73,8 @@ pub fn details(sky: &Sky, session: &SessionSurvey) -> String {
     if let Some(advice) = advice(session) {
         text += &format!("To go on\t{advice}\n");
     }
-    if status.unanswered_jobs > 0 {
-        text += &format!("Jobs\t{} unanswered\n", status.unanswered_jobs);
+    if let Some(load) = job_load(status) {
+        text += &format!("Jobs\t{load}\n");
     }
     if status.unanswered_effects > 0 {
         text += &format!("Effects\t{} unanswered\n", status.unanswered_effects);
@@ -104,6 +104,14 @@ pub fn details(sky: &Sky, session: &SessionSurvey) -> String {
     text
 }
 
+/// `None` if it has no jobs and no workers.
+pub fn job_load(status: &SessionStatus) -> Option<String> {
+    let (JobNeeds { cores, memory_bytes, .. }, unanswered) = (status.needs.jobs, status.unanswered_jobs);
+    let starved = if status.are_jobs_starved { ", starved" } else { "" };
+    (unanswered > 0 || memory_bytes > 0)
+        .then(|| format!("{cores:.2} cores, {}, {unanswered} unanswered{starved}", mib(memory_bytes)))
+}
+
 pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
     let (status, (successor, standby, fence)) = (session.status(), plan(session.status()));
     let holder = |(host, held): &(HostId, SessionStatus)| {
@@ -123,6 +131,9 @@ pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
         "state": session.state_name(),
         "waits_for": waits_for(session),
         "unanswered_jobs": status.unanswered_jobs,
+        "job_cores": status.needs.jobs.cores,
+        "worker_bytes": status.needs.jobs.memory_bytes,
+        "jobs_starved": status.are_jobs_starved,
         "unanswered_effects": status.unanswered_effects,
         "stuck_call": status.stuck_call.map(|it| json!({
             "effect": it.effect, "for_ms": millis(it.age), "status": it.status, "retry_in_ms": millis(it.retry_in),
