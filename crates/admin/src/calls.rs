@@ -19,9 +19,9 @@ pub const LANE: Lane = Lane(0);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
     Node(Request),
-    /// Does the host hold the bundle with this BLAKE3 hash?
+    /// Does the host hold the bundle with this BLAKE3 hash, and all of its assets?
     HasBundle([u8; 32]),
-    /// Answered with `Done` once the host has checked the bundle and has it on disk.
+    /// Answered with `Done` once the host has checked the bundle and has it on disk, or with `LacksParts`.
     PutBundle(Bytes),
     /// The records that follow a cursor, of one session or of all. Answered with `Feed`.
     Feed {
@@ -29,7 +29,7 @@ pub enum Call {
         session: Option<SessionId>,
         after: Option<Cursor>,
     },
-    /// Answered with `Bytes`.
+    /// A bundle, or a part of a large asset. Answered with `Bytes`.
     GetBundle([u8; 32]),
     /// Part of a base's file. Answered with `Bytes`, which are empty at its end.
     ReadBase {
@@ -88,6 +88,10 @@ pub enum Call {
         offer: Vec<Signed>,
         removal: Removal,
     },
+    /// Answered with `Done` once it is on disk.
+    PutAssetPart(Bytes),
+    /// Has the host compile a bundle that it holds. Answered at once, with `IsPrepared`.
+    PrepareBundle([u8; 32]),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +118,9 @@ pub enum Reply {
     NotStored(String),
     ConnectedStations(Vec<StationId>),
     Station(StationReply),
+    /// The host takes the bundle once it has the parts of large assets that have these hashes.
+    LacksParts(Vec<[u8; 32]>),
+    IsPrepared(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use statite_protocol::{
 };
 use statite_sky::{BusyShares, CellId};
 
-use super::{Call, Callee, Operator, OperatorError, Reply, done};
+use super::{Call, Operator, OperatorError, Reply, done};
 
 /// Long enough for a busy crew to elect a source and sync one entry.
 const STARTING_TIME: Duration = Duration::from_secs(30);
@@ -65,21 +65,6 @@ impl NewSession {
 }
 
 impl Operator {
-    /// Gives a bundle to those of `hosts` that lack it. The results are in the order of `hosts`.
-    pub fn upload(&mut self, hosts: &[impl Callee], bundle: &Bytes) -> Vec<Result<(), OperatorError>> {
-        let held = self.call_each(hosts, &Call::HasBundle(blake3::hash(bundle).into()));
-        let lacks = |held: &Result<_, _>| matches!(held, Ok(Reply::HasBundle(false)));
-        let lacking: Vec<_> =
-            hosts.iter().zip(&held).filter(|(_, held)| lacks(held)).map(|(h, _)| *h).collect();
-        let mut stored = self.call_each(&lacking, &Call::PutBundle(bundle.clone())).into_iter();
-        let result = |(host, held): (HostId, Result<_, _>)| match held? {
-            Reply::HasBundle(true) => Ok(()),
-            Reply::HasBundle(false) => done(host, stored.next().expect("one answer for each host")),
-            _ => Err(OperatorError::Garbled(host)),
-        };
-        hosts.iter().map(|&host| self.process(host).host).zip(held).map(result).collect()
-    }
-
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
     /// Its cell becomes the current one. It is on two disks when this succeeds.
     pub fn create(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {

@@ -1,5 +1,6 @@
 //! The operator's client. It keeps no state about the cluster: every answer comes from asking hosts.
 
+mod bundles;
 mod calls;
 mod cells;
 mod configuration;
@@ -34,6 +35,7 @@ use statite_net::{
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
 
+pub use self::bundles::AssetSource;
 pub use self::calls::*;
 pub use self::cells::Callee;
 pub use self::create::NewSession;
@@ -105,6 +107,8 @@ pub enum OperatorError {
     NoCrew(String),
     #[error("session {session} was not seen to reach two hosts' disks, and may yet start")]
     Unstarted { session: SessionId, founders: [ProcessId; 3] },
+    #[error("no host that answers has all of the app's assets; run `statite deploy`")]
+    NoAssets,
     #[error("cannot make a base of the saved state: {0}")]
     UnwritableBase(std::io::Error),
     #[error(transparent)]
@@ -120,6 +124,8 @@ pub struct Operator {
     relays: BTreeMap<StationId, ProcessId>,
     /// How long a host that is connected may take over one call, while that makes no progress.
     pub timeout: Duration,
+    /// Where the large assets are of the apps that it gives to hosts.
+    pub assets: AssetSource,
     /// How long a host may take to give its status, if that is less.
     patience: Duration,
     /// When the present wait ends.
@@ -155,6 +161,7 @@ impl Operator {
             cell: CellId::FIRST,
             relays: BTreeMap::new(),
             timeout: Duration::from_secs(30),
+            assets: AssetSource::None,
             patience: Duration::MAX,
             give_up: None,
             is_ahead: None,

@@ -1,17 +1,28 @@
-//! A bundle is an app as hosts know it: module, manifest and assets in one blob, named by its hash.
+//! A bundle is an app as hosts know it: module, manifest and assets in one blob, named by its hash. Large assets
+//! travel apart, in [packs](crate::packs), and the blob holds their hashes.
 //!
 //! The grants are under the hash along with the code, so they change only together, in an upgrade, and
 //! no two hosts can disagree about what it may do.
 
-use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::packs::{LARGE, Pack, PartHash, ReadPart};
 use crate::{AsyncifyError, Manifest, ManifestError};
 
 /// The last byte is the version of the format.
 const MAGIC: &[u8; 8] = b"statapp\x01";
+/// In this version, the list of packs follows.
+const MAGIC_WITH_PACKS: &[u8; 8] = b"statapp\x02";
+/// A module of this size takes about a quarter of a second of processor time to compile.
+const LARGE_MODULE: usize = 128 << 10;
 
 /// An app's read-only files, by their `/`-separated path below the assets directory.
 pub type Assets = BTreeMap<String, Bytes>;
@@ -25,7 +36,14 @@ struct Decoded {
     hash: [u8; 32],
     manifest: Manifest,
     module: Bytes,
+    packs: Vec<Pack>,
+    loaded: OnceLock<Loaded>,
+}
+
+struct Loaded {
     assets: Assets,
+    /// The bytes of each pack.
+    packs: Vec<Bytes>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,8 +64,10 @@ pub enum BundleError {
     NotAFile(PathBuf),
     #[error("the manifest is wrong: {0}")]
     Manifest(#[from] ManifestError),
-    #[error("the bundle takes at least {0} bytes, over the limit of {limit}; trim its assets", limit = Bundle::MAX_BYTES)]
+    #[error("the bundle takes at least {0} bytes, over the limit of {limit}; trim its module", limit = Bundle::MAX_BYTES)]
     TooLarge(usize),
+    #[error("the assets take at least {0} bytes, over the limit of 2 GiB; trim them")]
+    AssetsTooLarge(u64),
     #[error("the path {0:?} is not UTF-8; rename it")]
     Path(PathBuf),
     #[error("these bytes are not a bundle that this version can read; deploy the app again")]
@@ -58,32 +78,41 @@ pub enum BundleError {
 
 impl Bundle {
     pub const MAX_BYTES: usize = 64 << 20;
+    pub const MAX_ASSET_BYTES: usize = 2 << 30;
 
     pub fn new(manifest: &Manifest, module: &[u8], assets: &Assets) -> Result<Self, BundleError> {
         // How and where the module was built is not part of what the app is.
         let manifest = Manifest { build: None, module: "module.wasm".into(), ..manifest.clone() };
         let text = toml::to_string(&manifest)
             .map_err(|_| BundleError::Path(manifest.capabilities.assets.clone().unwrap_or_default()))?;
-        let assets = assets.iter().map(|(name, bytes)| (name.as_str(), &bytes[..])).collect();
-        let encoded = Encoded { manifest: &text, module, assets };
-        let bytes = postcard::to_extend(&encoded, MAGIC.to_vec()).expect("a Vec accepts any bytes");
-        Self::decode(bytes.into())
+        let mut encoded = Encoded { manifest: &text, module, assets: BTreeMap::new() };
+        match assets.values().map(Bytes::len).sum() {
+            ..=LARGE => {
+                encoded.assets.extend(assets.iter().map(|(name, bytes)| (name.as_str(), &bytes[..])));
+                Self::decode(encode(MAGIC, &encoded))
+            }
+            total if total > Self::MAX_ASSET_BYTES => Err(BundleError::AssetsTooLarge(total as u64)),
+            _ => {
+                let (packs, contents): (Vec<_>, _) = Pack::all_of(assets).into_iter().unzip();
+                Self::decode(encode(MAGIC_WITH_PACKS, &(encoded, packs))).inspect(|it| it.set_packs(contents))
+            }
+        }
     }
 
+    /// A bundle that has large assets cannot be run until they have been [loaded](Self::load_assets).
     pub fn decode(bytes: Bytes) -> Result<Self, BundleError> {
         if bytes.len() > Self::MAX_BYTES {
             return Err(BundleError::TooLarge(bytes.len()));
         }
-        let body = bytes.strip_prefix(MAGIC).ok_or(BundleError::Malformed)?;
-        let Ok((encoded, [])) = postcard::take_from_bytes::<Encoded>(body) else {
-            return Err(BundleError::Malformed);
-        };
+        let (encoded, packs) = parse(&bytes).ok_or(BundleError::Malformed)?;
         let assets = encoded.assets.iter().map(|(name, data)| (name.to_string(), bytes.slice_ref(data)));
+        let inside = Loaded { assets: assets.collect(), packs: Vec::new() };
         Ok(Self(Arc::new(Decoded {
             hash: blake3::hash(&bytes).into(),
             manifest: Manifest::parse_stored(encoded.manifest)?,
             module: bytes.slice_ref(encoded.module),
-            assets: assets.collect(),
+            loaded: if packs.is_empty() { inside.into() } else { OnceLock::new() },
+            packs,
             bytes: bytes.clone(),
         })))
     }
@@ -106,9 +135,72 @@ impl Bundle {
         &self.0.module
     }
 
+    /// They must be loaded, as those of every [`Program`](crate::Program) are.
     pub fn assets(&self) -> &Assets {
-        &self.0.assets
+        &self.loaded().assets
     }
+
+    /// The parts of its large assets.
+    pub fn parts(&self) -> impl Iterator<Item = PartHash> {
+        self.0.packs.iter().flat_map(|pack| &pack.parts).copied()
+    }
+
+    /// The same with their bytes. The assets must be loaded.
+    pub fn loaded_parts(&self) -> BTreeMap<PartHash, Bytes> {
+        let packs = self.0.packs.iter().zip(&self.loaded().packs);
+        packs.flat_map(|(pack, bytes)| pack.parts_in(bytes.clone())).collect()
+    }
+
+    pub fn has_assets_loaded(&self) -> bool {
+        self.0.loaded.get().is_some()
+    }
+
+    /// How much more memory this process would take if it loaded the assets.
+    pub fn asset_bytes_to_load(&self) -> u64 {
+        self.0.packs.iter().filter(|pack| !pack.is_in_memory()).map(|pack| pack.len() as u64).sum()
+    }
+
+    /// Reads those of its large assets that no other bundle in this process has loaded.
+    pub fn load_assets(&self, read: &ReadPart) -> Result<(), String> {
+        if !self.has_assets_loaded() {
+            self.set_packs(self.0.packs.iter().map(|pack| pack.load(read)).collect::<Result<_, _>>()?);
+        }
+        Ok(())
+    }
+
+    /// Whether fetching or compiling it takes long enough to be worth doing ahead of time.
+    pub fn is_slow_to_load(&self) -> bool {
+        self.is_slow_to_compile() || !self.0.packs.is_empty()
+    }
+
+    pub(crate) fn is_slow_to_compile(&self) -> bool {
+        self.module().len() >= LARGE_MODULE
+    }
+
+    fn loaded(&self) -> &Loaded {
+        self.0.loaded.get().expect("the assets have been loaded")
+    }
+
+    fn set_packs(&self, packs: Vec<Bytes>) {
+        let files = self.0.packs.iter().zip(&packs).flat_map(|(pack, bytes)| pack.files_in(bytes.clone()));
+        // Another thread may have loaded the same bytes.
+        let _ = self.0.loaded.set(Loaded { assets: files.collect(), packs });
+    }
+}
+
+fn encode(magic: &[u8], body: &impl Serialize) -> Bytes {
+    postcard::to_extend(body, magic.to_vec()).expect("a Vec accepts any bytes").into()
+}
+
+fn parse(bytes: &[u8]) -> Option<(Encoded<'_>, Vec<Pack>)> {
+    let (magic, body) = bytes.split_first_chunk()?;
+    let (encoded, rest) = postcard::take_from_bytes::<Encoded>(body).ok()?;
+    let (packs, rest) = match magic {
+        MAGIC => (Vec::new(), rest),
+        MAGIC_WITH_PACKS if encoded.assets.is_empty() => postcard::take_from_bytes(rest).ok()?,
+        _ => return None,
+    };
+    (rest.is_empty() && Pack::are_possible(&packs)).then_some((encoded, packs))
 }
 
 impl std::fmt::Debug for Bundle {

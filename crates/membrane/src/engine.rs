@@ -69,6 +69,8 @@ impl Engine {
             .async_stack_size(REAL_STACK)
             // A function's real frame must hold only what that function is counted for.
             .compiler_inlining(Inlining::No)
+            // Its pool of threads would stay for the life of a host.
+            .parallel_compilation(crate::load::is_compiler())
             .with_host_memory(Arc::new(Lender))
             .memory_init_cow(false)
             .memory_may_move(false)

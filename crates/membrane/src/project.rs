@@ -15,7 +15,7 @@ impl Bundle {
     /// Bundles a project, given its directory or its manifest. The module must have been built.
     pub fn read_project(path: &Path) -> Result<Self, BundleError> {
         let (directory, manifest) = Self::read_manifest(path)?;
-        let mut project = Directory::open(&directory)?;
+        let project = Directory::open(&directory)?;
         let module = project.read(&directory.join(&manifest.module))?;
         let assets = match &manifest.capabilities.assets {
             Some(assets) => project.read_assets(&directory.join(assets))?,
@@ -49,54 +49,80 @@ fn reading(path: &Path) -> impl Fn(io::Error) -> BundleError {
     move |cause| BundleError::Read { path: path.to_owned(), cause }
 }
 
+/// An ordinary file inside a [`Directory`].
+struct Found {
+    path: PathBuf,
+    len: u64,
+}
+
+impl Found {
+    fn read(&self) -> Result<Vec<u8>, BundleError> {
+        let mut bytes = Vec::with_capacity(self.len as usize);
+        let read =
+            fs::File::open(&self.path).and_then(|file| file.take(self.len + 1).read_to_end(&mut bytes));
+        match read.map_err(reading(&self.path))? as u64 == self.len {
+            true => Ok(bytes),
+            false => Err(reading(&self.path)(io::Error::other("its length changed while it was being read"))),
+        }
+    }
+}
+
 /// A directory that nothing may lead out of.
 pub(super) struct Directory {
     /// With every link resolved.
     root: PathBuf,
-    bytes_read: usize,
 }
 
 impl Directory {
     pub fn open(path: &Path) -> Result<Self, BundleError> {
-        Ok(Self { root: path.canonicalize().map_err(reading(path))?, bytes_read: 0 })
+        Ok(Self { root: path.canonicalize().map_err(reading(path))? })
     }
 
-    pub fn read(&mut self, path: &Path) -> Result<Vec<u8>, BundleError> {
-        let resolved = self.resolve(path)?;
-        // Opening a pipe would wait for ever, and a device may have no end.
-        if !resolved.is_file() {
-            return Err(BundleError::NotAFile(path.to_owned()));
-        }
-        let mut bytes = Vec::new();
-        let file = fs::File::open(resolved).map_err(reading(path))?;
-        file.take(Bundle::MAX_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(reading(path))?;
-        self.bytes_read += bytes.len();
-        if self.bytes_read > Bundle::MAX_BYTES {
-            Err(BundleError::TooLarge(self.bytes_read))
-        } else {
-            Ok(bytes)
+    /// For the manifest and the module.
+    pub fn read(&self, path: &Path) -> Result<Vec<u8>, BundleError> {
+        match self.find(path)? {
+            file if file.len > Bundle::MAX_BYTES as u64 => Err(BundleError::TooLarge(file.len as usize)),
+            file => file.read(),
         }
     }
 
     /// The manifest grants only this directory, so its links may not lead to the rest of the project either.
     pub fn read_assets(&self, path: &Path) -> Result<Assets, BundleError> {
-        let mut assets = Assets::new();
-        Self { root: self.resolve(path)?, ..*self }.read_below(path, "", &mut assets)?;
-        Ok(assets)
+        let mut files = Vec::new();
+        Self { root: self.resolve(path)? }.find_below(path, "", &mut files)?;
+        let total = files.iter().fold(0, |total, (_, file)| file.len.saturating_add(total));
+        if total > Bundle::MAX_ASSET_BYTES as u64 {
+            return Err(BundleError::AssetsTooLarge(total));
+        }
+        files.into_iter().map(|(name, file)| Ok((name, file.read()?.into()))).collect()
     }
 
-    fn read_below(&mut self, directory: &Path, prefix: &str, assets: &mut Assets) -> Result<(), BundleError> {
+    fn find_below(
+        &self,
+        directory: &Path,
+        prefix: &str,
+        files: &mut Vec<(String, Found)>,
+    ) -> Result<(), BundleError> {
         for entry in fs::read_dir(directory).map_err(reading(directory))? {
             let entry = entry.map_err(reading(directory))?;
             let path = entry.path();
             let name = entry.file_name().into_string().map_err(|_| BundleError::Path(path.clone()))?;
             if entry.file_type().map_err(reading(&path))?.is_dir() {
-                self.read_below(&path, &format!("{prefix}{name}/"), assets)?;
+                self.find_below(&path, &format!("{prefix}{name}/"), files)?;
             } else {
-                assets.insert(format!("{prefix}{name}"), self.read(&path)?.into());
+                files.push((format!("{prefix}{name}"), self.find(&path)?));
             }
         }
         Ok(())
+    }
+
+    fn find(&self, path: &Path) -> Result<Found, BundleError> {
+        let resolved = self.resolve(path)?;
+        // Opening a pipe would wait for ever, and a device may have no end.
+        match resolved.metadata().map_err(reading(path))? {
+            file if file.is_file() => Ok(Found { path: resolved, len: file.len() }),
+            _ => Err(BundleError::NotAFile(path.to_owned())),
+        }
     }
 
     fn resolve(&self, path: &Path) -> Result<PathBuf, BundleError> {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use common::*;
-use statite_membrane::{Budget, Bundle, Engine, Program, Reason, Refusals, Rejection, admit, check};
+use statite_membrane::{Budget, Bundle, Engine, Program, Reason, Rejection, Verdicts, admit, check};
 
 fn module(fields: &str, on_input: &str) -> Bundle {
     bundle(
@@ -75,7 +75,8 @@ fn a_module_that_takes_too_much_memory_to_validate_is_refused() {
 fn a_host_remembers_a_refusal_across_restarts_and_waits_longer_each_time() {
     let (directory, app) = (tempfile::tempdir().unwrap(), panics());
     let is_tried = || {
-        let rejection = Refusals::kept_in(directory.path()).load(&app, Engine::Cranelift).err().unwrap();
+        let rejection =
+            Verdicts::kept_in(directory.path(), [0; 32]).load(&app, Engine::Cranelift).err().unwrap();
         assert!(rejection.to_string().contains("cannot compile it"), "{rejection}");
         !matches!(rejection.0[..], [Reason::FailedLately(_)])
     };
@@ -88,4 +89,36 @@ fn a_host_remembers_a_refusal_across_restarts_and_waits_longer_each_time() {
     assert!(is_tried());
     wait_minutes(11);
     assert!(!is_tried());
+}
+
+#[test]
+fn only_a_hosts_own_whole_code_is_taken_from_its_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let large = |fill: &str| module(&format!(r#"(data "{}")"#, fill.repeat(128 << 10)), "");
+    let (app, other_app) = (large("a"), large("b"));
+    let path = |app: &Bundle| directory.path().join(format!("{}.code", blake3::Hash::from(app.hash())));
+    // Returns whether the file was written.
+    let compile = |app: &Bundle, engine, secret| {
+        let _ = File::open(path(app)).and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH));
+        Verdicts::kept_in(directory.path(), [secret; 32]).compile_ahead(app, engine).unwrap();
+        fs::metadata(path(app)).unwrap().modified().unwrap() != SystemTime::UNIX_EPOCH
+    };
+    assert!(compile(&app, Engine::Winch, 1) && !compile(&app, Engine::Winch, 1));
+    let own = fs::read(path(&app)).unwrap();
+
+    let foreign = [(&app, Engine::Winch, 2), (&app, Engine::Pulley, 1), (&other_app, Engine::Winch, 1)];
+    let foreign = foreign.map(|(app, engine, secret)| {
+        assert!(compile(app, engine, secret));
+        fs::read(path(app)).unwrap()
+    });
+    let mut rotten = own.clone();
+    rotten[own.len() / 2] ^= 1;
+    for bytes in foreign.into_iter().chain([rotten, own[..own.len() - 1].to_vec(), Vec::new()]) {
+        fs::write(path(&app), bytes).unwrap();
+        assert!(compile(&app, Engine::Winch, 1));
+    }
+
+    assert!(!compile(&app, Engine::Winch, 1));
+    Verdicts::kept_in(directory.path(), [1; 32]).load(&app, Engine::Winch).unwrap();
+    assert_eq!(fs::metadata(path(&app)).unwrap().modified().unwrap(), SystemTime::UNIX_EPOCH);
 }

@@ -5,10 +5,7 @@ mod common;
 use std::{cell::Cell, thread, time::Duration};
 
 use common::*;
-use statite_membrane::{
-    Bindings, Engine, Image, LogLevel, Program, Reading, SystemBindings, Wasm, Worker, limits,
-};
-use statite_protocol::{Event, JobResult, JobRun, JobStatus, PreviousJob, Seq};
+use statite_membrane::{Bindings, Engine, Image, LogLevel, Program, Reading, Wasm, limits};
 
 #[test]
 fn each_way_to_fail_has_its_reason() {
@@ -238,60 +235,4 @@ fn replay_ends_at_the_limit_that_its_host_chooses() {
     let mut wasm = Wasm::new(&Program::load(&app, Engine::Winch).unwrap(), Box::new(Limiting)).unwrap();
     replay(&mut wasm, &start(), &[]).unwrap();
     assert!(replay(&mut wasm, &input(0), &[]).unwrap_err().why.contains("ran for over 220ms"));
-}
-
-/// An input's number is the length of a job's arguments, and the app says what each submission and result was. A job
-/// returns what the calls that a worker may not make have returned.
-fn with_jobs(workers: &str) -> statite_membrane::Bundle {
-    let fields = r#"
-        (import "statite_v1" "job_submit" (func $submit (param i32 i32 i32 i32 i32) (result i64)))
-        (import "statite_v1" "job_return" (func $return (param i32 i32) (result i32)))
-        (memory 32) (data (i32.const 100) "w/")
-        (func $job (param i32) (result i64)
-          (call $submit (i32.const 100) (i32.const 1) (i32.const 0) (local.get 0) (i32.const 0)))
-        (func (export "statite_job_done") (param i64 i32 i32) (call $say (local.get 0)))
-        (func (export "statite_job_run") (param i32 i32)
-          (i64.store8 (i32.const 200) (call $job (i32.const 0)))
-          (i32.store8 (i32.const 201) (call $broadcast (i32.const 0) (i32.const 1)))
-          (i32.store8 (i32.const 202) (call $timer_set (i64.const 1) (i64.const 1)))
-          (i64.store8 (i32.const 203) (call $effect (i32.const 101) (i32.const 1) (i32.const 0) (i32.const 0)))
-          (drop (call $return (i32.const 200) (i32.const 4))))"#;
-    app(workers, fields, "(call $say (call $job (i32.wrap_i64 (call $argument))))")
-}
-
-#[test]
-fn jobs_are_declined_beyond_their_limits_on_any_copy_and_each_is_answered_once() {
-    let bundle = with_jobs("[workers.w]\nunanswered_jobs = 17");
-    // The turn needs eight bytes to say the number.
-    let (mut wasm, most) = (started(&bundle, Engine::Cranelift), (1 << 20) - 8);
-    assert_eq!(said(&mut wasm, most + 9), [-1]);
-    (1..=16).for_each(|job| assert_eq!(said(&mut wasm, most), [job]));
-    let mut wasm = restored(&bundle, Engine::Winch, &wasm.image().unwrap());
-    assert_eq!([16 * 8 + 1, 0, 0].map(|len| said(&mut wasm, len)), [[-2], [17], [-2]]);
-
-    let done = Event::JobDone(JobResult { job: Seq(1), status: JobStatus::Done, body: "".into() });
-    assert_eq!([(); 2].map(|()| record(&mut wasm, &done).unwrap().said()), [vec![1], vec![]]);
-    assert_eq!(said(&mut wasm, most), [18]);
-    assert_eq!(said(&mut started(&with_jobs("[workers.other]"), Engine::Cranelift), 0), [-4]);
-}
-
-#[test]
-fn a_worker_can_cause_nothing() {
-    for engine in Engine::ALL {
-        let program = Program::load(&with_jobs("[workers.w]"), engine).unwrap();
-        let mut worker = Worker::new(&program, 0, Box::new(SystemBindings::default())).unwrap();
-        worker.start().unwrap();
-        let job =
-            JobRun { job: Seq(1), args: "".into(), previous: PreviousJob::NotNeeded, is_warm_up: false };
-        assert_eq!(worker.run(&job).unwrap()[..], [-3_i8 as u8; 4]);
-    }
-}
-
-#[test]
-fn a_module_whose_jobs_could_never_run_is_rejected() {
-    for (workers, advice) in [("", "[workers.NAME]"), ("[workers.w]\nmemory_mib = 1", "workers.w.memory_mib")]
-    {
-        let rejection = statite_membrane::check(&with_jobs(workers)).unwrap_err().to_string();
-        assert!(rejection.contains(advice), "{rejection}");
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::symlink, os::unix::net::UnixListener, path::Path};
 
-use statite_membrane::{Bundle, BundleError};
+use statite_membrane::{Assets, Bundle, BundleError, Engine, Manifest, Program, Reason};
 
 /// Bundles a project that lies beside the operator's `keys`, after `change` has been given its directory.
 fn bundled(module: &str, assets: &str, change: impl FnOnce(&Path)) -> Result<Bundle, BundleError> {
@@ -63,4 +63,25 @@ fn only_ordinary_files_get_into_a_bundle() {
 fn a_link_that_stays_among_the_assets_is_followed() {
     let bundle = bundled("files/../app.wasm", "files", link("files/index.txt", "page.txt")).unwrap();
     assert_eq!(bundle.assets()["index.txt"], "app/files/page.txt");
+}
+
+#[test]
+fn large_assets_come_back_from_their_parts_and_are_read_once() {
+    let lengths =
+        [("empty", 0), ("maps/a", 5 << 20), ("maps/b", 77), ("model", (8 << 20) + 1), ("z", 3 << 20)];
+    let file =
+        |(name, len): (&str, usize)| (name.into(), (0..len).map(|at| (at % 251 + len) as u8).collect());
+    let assets: Assets = lengths.into_iter().map(file).collect();
+    let whole = Bundle::new(&Manifest::parse("name = 'a'\nmodule = 'a'").unwrap(), b"", &assets).unwrap();
+    assert!(whole.bytes().len() < 1024);
+    let (parts, decoded) = (whole.loaded_parts(), || Bundle::decode(whole.bytes().clone()).unwrap());
+
+    let (first, second) = (decoded(), decoded());
+    assert!(first.load_assets(&|hash| Ok(parts[hash].slice(1..))).is_err());
+    assert_eq!(Program::load(&first, Engine::Winch).err().unwrap().0, [Reason::AssetsNotLoaded]);
+    first.load_assets(&|hash| Ok(parts[hash].clone())).unwrap();
+    second.load_assets(&|_| Err("it was read again".into())).unwrap();
+    assert!(*first.assets() == assets && *second.assets() == assets);
+    drop((first, second));
+    assert_eq!(decoded().asset_bytes_to_load(), (16 << 20) + 78, "nothing keeps them in memory");
 }

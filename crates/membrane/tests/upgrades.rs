@@ -3,8 +3,8 @@
 mod common;
 
 use common::*;
-use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, Wasm};
-use statite_protocol::{App, BundleHash, Emission, Event};
+use statite_membrane::{Bundle, Engine, Wasm};
+use statite_protocol::{App, Emission, Event};
 
 /// Gives the total that is kept at 64, and spoils it.
 const EXPORT: &str = r#"(func (export "statite_export")
@@ -29,25 +29,6 @@ fn version(limits: &str, handlers: &str) -> Bundle {
 
 fn importing(body: &str) -> String {
     format!(r#"(func (export "statite_import") (param i32) {body})"#)
-}
-
-struct Offering(Bundle);
-
-impl Bindings for Offering {
-    fn probe(&mut self) -> u64 {
-        0
-    }
-
-    fn log(&mut self, _: LogLevel, _: &str) {}
-
-    fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
-        (hash == self.0.hash()).then(|| self.0.clone()).ok_or("it is not here".into())
-    }
-}
-
-fn unstarted(old: &Bundle, new: &Bundle, engine: Engine) -> (Wasm, Event) {
-    let wasm = Wasm::new(&Program::load(old, engine).unwrap(), Box::new(Offering(new.clone()))).unwrap();
-    (wasm, Event::Upgrade { bundle: new.hash() })
 }
 
 /// The old version with a total of 40, and the event that would upgrade it.

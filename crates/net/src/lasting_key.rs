@@ -13,9 +13,16 @@ pub struct LastingKey(Ed25519KeyPair);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastingPublicKey([u8; 32]);
 
+impl Credential {
+    /// A secret for one `purpose`, which is the same after a restart or a renewal.
+    pub fn lasting_secret(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, self.seed.lasting_half())
+    }
+}
+
 impl LastingKey {
     pub fn of(credential: &Credential) -> Self {
-        let seed = blake3::derive_key("statite lasting key", credential.seed.lasting_half());
+        let seed = credential.lasting_secret("statite lasting key");
         Self(Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are an Ed25519 key"))
     }
 

@@ -1,4 +1,5 @@
-//! App bundles, each under the BLAKE3 hash of its bytes. Every call waits for the disk.
+//! App bundles, each under the BLAKE3 hash of its bytes. The parts of large assets are kept as bundles too. Every call
+//! waits for the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read, Write};
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::disk::{Disk, Draft, FileReader, Urgency, WritePacer};
+use crate::disk::{Disk, Draft, FileReader, Urgency, WritePacer, wanted_room};
 
 pub const MAX_BUNDLE_BYTES: usize = 256 << 20;
 
@@ -22,6 +23,8 @@ pub struct Bundles {
     unused_since: Arc<Mutex<BTreeMap<[u8; 32], Instant>>>,
     /// Bundles that a session which the log does not know of may need. No sweep deletes them.
     unexplained: Arc<BTreeSet<[u8; 32]>>,
+    /// Those that could not be read whole, and have not been stored since.
+    damaged: Arc<Mutex<BTreeSet<[u8; 32]>>>,
 }
 
 impl Bundles {
@@ -32,6 +35,7 @@ impl Bundles {
             pacer,
             unused_since: Arc::default(),
             unexplained: Arc::default(),
+            damaged: Arc::default(),
         }
     }
 
@@ -54,12 +58,47 @@ impl Bundles {
             .and_then(|()| draft.write_all(bundle))
             .and_then(|()| draft.publish(&*self.disk, &self.path(&hash)))
             .inspect_err(|_| drop(self.disk.remove(&draft.path)))?;
+        self.damaged.lock().remove(&hash);
         Ok(hash)
     }
 
     /// `None` if the bundle is missing or damaged. Either way, the remedy is to fetch it.
     pub fn get(&self, hash: &[u8; 32]) -> io::Result<Option<Bytes>> {
         self.unused_since.lock().remove(hash);
+        let read = self.read(hash);
+        match read {
+            Ok(Some(_)) => self.damaged.lock().remove(hash),
+            _ => self.damaged.lock().insert(*hash),
+        };
+        read
+    }
+
+    /// Those of `wanted` that are missing, or have been found damaged, each once. The others count as just read.
+    pub fn lacking(&self, wanted: impl IntoIterator<Item = [u8; 32]>) -> io::Result<Vec<[u8; 32]>> {
+        let mut wanted = Vec::from_iter(wanted);
+        if wanted.is_empty() {
+            return Ok(wanted);
+        }
+        wanted.iter().for_each(|hash| _ = self.unused_since.lock().remove(hash));
+        let mut seen = BTreeSet::from_iter(self.list()?);
+        // A read may have failed just before the file was stored, or for a passing reason.
+        let mut doubtful = self.damaged.lock().clone();
+        doubtful.retain(|hash| {
+            seen.contains(hash) && wanted.contains(hash) && !matches!(self.get(hash), Ok(Some(_)))
+        });
+        self.damaged.lock().retain(|hash| seen.contains(hash));
+        seen.retain(|hash| !doubtful.contains(hash));
+        wanted.retain(|&hash| seen.insert(hash));
+        Ok(wanted)
+    }
+
+    /// Whether so many bytes would leave the disk as much room again, and keep it far from its warning.
+    pub fn can_spare(&self, bytes: u64) -> bool {
+        let wanted = 2 * bytes + wanted_room(&*self.disk, &self.directory, true);
+        self.disk.room(&self.directory).is_none_or(|room| room >= wanted)
+    }
+
+    fn read(&self, hash: &[u8; 32]) -> io::Result<Option<Bytes>> {
         let file = match self.disk.open(&self.path(hash)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,

@@ -109,6 +109,10 @@ fn print_summary(path: &Path, bundle: &Bundle, summary: &Summary) {
     let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
     println!("{} can be moved, between any of {}.", path.display(), names(&Engine::ALL).join(", "));
     println!("  bundle      {bundle:?}, {} KiB", bundle.bytes().len().div_ceil(1024));
+    if bundle.parts().next().is_some() {
+        let bytes = bundle.assets().values().map(|asset| asset.len() as u64).sum();
+        println!("  assets      {:.1} MiB more, held once by each host", mib(bytes));
+    }
     println!(
         "  memory      {:.1} MiB at first, {:.0} MiB at most",
         mib(summary.initial_memory),

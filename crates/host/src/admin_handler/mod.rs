@@ -19,6 +19,7 @@ use statite_sys::Worker;
 
 use self::download::Downloads;
 use self::upload::Uploads;
+use crate::bundles::Preparer;
 use crate::configuration::Configurator;
 use crate::mail::{Mail, Mailbox};
 use crate::telemetry::Telemetry;
@@ -40,6 +41,7 @@ struct AdminWorker {
     log: Arc<Log>,
     downloads: Downloads,
     bundles: Bundles,
+    preparer: Arc<Preparer>,
     uploads: Uploads,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
@@ -51,13 +53,22 @@ impl AdminHandler {
         log: Arc<Log>,
         bases: Bases,
         bundles: Bundles,
+        preparer: Arc<Preparer>,
         telemetry: Arc<Telemetry>,
         mailbox: Mailbox,
     ) -> Self {
         let uploads = Uploads::new(bases.clone());
         let downloads = Downloads::new(bases);
-        let admin_worker =
-            Arc::new(AdminWorker { configurator, log, downloads, bundles, uploads, telemetry, mailbox });
+        let admin_worker = Arc::new(AdminWorker {
+            configurator,
+            log,
+            downloads,
+            bundles,
+            preparer,
+            uploads,
+            telemetry,
+            mailbox,
+        });
         Self { admin_worker, worker: Worker::new("admin-worker") }
     }
 
@@ -145,6 +156,20 @@ impl AdminWorker {
         Ok(reply)
     }
 
+    fn put_bundle(&self, bytes: Bytes) -> Result<Reply, String> {
+        let bundle = Bundle::decode(bytes).map_err(|error| error.to_string())?;
+        let lacking = bundles::lacking_parts(&self.bundles, &bundle)?;
+        if !lacking.is_empty() {
+            return Ok(Reply::LacksParts(lacking));
+        }
+        statite_membrane::check(&bundle).map_err(|rejection| rejection.to_string())?;
+        self.bundles.put(bundle.bytes()).map_err(|error| format!("cannot store the bundle: {error}"))?;
+        if bundle.is_slow_to_load() {
+            self.preparer.prepare(bundle.hash(), Vec::new());
+        }
+        Ok(Reply::Done)
+    }
+
     fn execute(&self, call: Call) -> Result<Reply, String> {
         let Self { log, bundles, .. } = self;
         Ok(match call {
@@ -185,15 +210,17 @@ impl AdminWorker {
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))
             }
-            Call::HasBundle(hash) => Reply::HasBundle(bundles::read(bundles, &hash).is_some()),
-            Call::GetBundle(hash) => Reply::Bytes(
-                bundles::read(bundles, &hash).ok_or("it does not hold that bundle")?.bytes().clone(),
-            ),
-            Call::PutBundle(bytes) => {
-                let bundle = Bundle::decode(bytes).map_err(|error| error.to_string())?;
-                statite_membrane::check(&bundle).map_err(|rejection| rejection.to_string())?;
-                bundles.put(bundle.bytes()).map_err(|error| format!("cannot store the bundle: {error}"))?;
+            Call::HasBundle(hash) => Reply::HasBundle(bundles::read_whole(bundles, &hash)?.is_some()),
+            Call::GetBundle(hash) => {
+                Reply::Bytes(bundles::read_file(bundles, &hash).ok_or("it does not hold that bundle")?)
+            }
+            Call::PutBundle(bytes) => self.put_bundle(bytes)?,
+            Call::PutAssetPart(bytes) => {
+                bundles.put(&bytes).map_err(|error| format!("cannot store the app's assets: {error}"))?;
                 Reply::Done
+            }
+            Call::PrepareBundle(hash) => {
+                Reply::IsPrepared(self.preparer.prepare(hash, Vec::new()).transpose()?.is_some())
             }
             Call::ReadBase { session, base, offset } => {
                 let part = self.downloads.read(session, base, offset, PART_BYTES);

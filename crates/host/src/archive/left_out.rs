@@ -1,5 +1,6 @@
 //! Saves that a host makes on its own disk, of what a recovery has left out. Only an operator deletes them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -9,7 +10,7 @@ use statite_protocol::{Index, Input, LeftOut, Position, SessionSpec};
 use statite_store::{Bases, Log};
 use statite_sys::Worker;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, upgrade_file};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, part_files, upgrade_file};
 use crate::dependencies::Dependencies;
 
 /// Within the base directory.
@@ -84,16 +85,16 @@ impl Archive {
         let first = self.base_bundle(&it.spec, it.start).ok();
         let upgrades = it.bundles.iter().filter(|&&hash| it.bundles.len() > 1 || Some(hash) != first);
         let bundles = upgrades.map(|&hash| (upgrade_file(hash), hash));
+        let mut copy = |name: String, hash| match host.bundles.get(&hash) {
+            Ok(Some(bytes)) => self.write(&name, &bytes).inspect(|()| files.push(name)).map(|()| Some(bytes)),
+            Ok(None) => Ok(None),
+            Err(_) => self.link(&linked_file(hash), |to| host.bundles.link(&hash, to)).map(|()| None),
+        };
+        let mut parts = BTreeMap::new();
         for (name, hash) in bundles.chain(first.map(|hash| (BUNDLE.into(), hash))) {
-            match host.bundles.get(&hash) {
-                Ok(Some(bundle)) => {
-                    self.write(&name, &bundle)?;
-                    files.push(name);
-                }
-                Ok(None) => {}
-                Err(_) => self.link(&linked_file(hash), |to| host.bundles.link(&hash, to))?,
-            }
+            parts.extend(copy(name, hash)?.into_iter().flat_map(part_files));
         }
+        parts.into_iter().try_for_each(|(name, hash)| copy(name, hash).map(drop))?;
         let saved = Saved {
             spec: SessionSpec::clone(&it.spec),
             host: host.host,

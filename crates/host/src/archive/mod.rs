@@ -18,8 +18,10 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_admin::OperatorError;
+use statite_membrane::{Bundle, PartHash};
 use statite_protocol::{BundleHash, Divergence, HostId, Index, Position, SessionSpec, Term};
 
 pub use self::disagreement::Disagreement;
@@ -43,7 +45,16 @@ fn upgrade_file(bundle: BundleHash) -> String {
     format!("{}.bundle", blake3::Hash::from(bundle))
 }
 
-/// A second name for a host's own file of a bundle, which it could not read when it made the save.
+fn part_file(part: PartHash) -> String {
+    format!("{}.asset", blake3::Hash::from(part))
+}
+
+/// The files that hold a bundle's large assets, with their hashes.
+fn part_files(bundle: Bytes) -> Vec<(String, PartHash)> {
+    Bundle::decode(bundle).iter().flat_map(Bundle::parts).map(|part| (part_file(part), part)).collect()
+}
+
+/// A second name for a host's own file of a bundle or of a part, which it could not read when it made the save.
 fn linked_file(bundle: BundleHash) -> String {
     format!("{}.linked.bundle", blake3::Hash::from(bundle))
 }

@@ -3,7 +3,8 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 
-use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program, SystemBindings, Wasm};
+use bytes::Bytes;
+use statite_membrane::{Bindings, Bundle, Engine, LogLevel, PartHash, Program, SystemBindings, Wasm};
 use statite_protocol::{
     BaseMetadata, BundleHash, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position, Seq,
     SessionSpec, Suspension, Trusting, wire,
@@ -11,7 +12,7 @@ use statite_protocol::{
 use statite_store::{BaseReader, Bundles};
 use statite_transfer::Base;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, upgrade_file};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, part_file, upgrade_file};
 use crate::copy::{bundle_of, restore};
 
 const UPGRADED: &str =
@@ -148,18 +149,31 @@ impl Archive {
 
     fn bundle(&self, name: &str, hash: BundleHash) -> Result<Bundle, ArchiveError> {
         // A host that could not read its base did not know which bundle was that base's.
-        let bytes = match self.read(name).or_else(|error| self.read(&upgrade_file(hash)).map_err(|_| error)) {
-            Ok(bytes) => bytes.into(),
-            Err(error) => {
-                let linked = self.read(&linked_file(hash)).ok();
-                linked.and_then(|it| Bundles::unpack(&it.into(), &hash)).ok_or(error)?
-            }
-        };
-        let bundle = Bundle::decode(bytes).map_err(|problem| self.damaged(name, problem))?;
-        match bundle.hash() == hash {
-            true => Ok(bundle),
-            false => Err(self.damaged(name, "it is not the app that the session ran")),
+        let read = self.read(name).or_else(|error| self.read(&upgrade_file(hash)).map_err(|_| error));
+        let bundle =
+            Bundle::decode(self.or_linked(read, hash)?).map_err(|problem| self.damaged(name, problem))?;
+        if bundle.hash() != hash {
+            return Err(self.damaged(name, "it is not the app that the session ran"));
         }
+        bundle.load_assets(&|&part| self.part(part).map_err(|error| error.to_string())).map_err(app_error)?;
+        Ok(bundle)
+    }
+
+    fn part(&self, hash: PartHash) -> Result<Bytes, ArchiveError> {
+        let name = part_file(hash);
+        let bytes = self.or_linked(self.read(&name), hash)?;
+        if blake3::hash(&bytes) == hash {
+            Ok(bytes)
+        } else {
+            Err(self.damaged(&name, "it does not match its hash"))
+        }
+    }
+
+    fn or_linked(&self, read: Result<Vec<u8>, ArchiveError>, hash: [u8; 32]) -> Result<Bytes, ArchiveError> {
+        read.map(Bytes::from).or_else(|error| {
+            let linked = self.read(&linked_file(hash)).ok();
+            linked.and_then(|it| Bundles::unpack(&it.into(), &hash)).ok_or(error)
+        })
     }
 
     fn next_part(&self, log: &mut BufReader<File>) -> Result<Option<Vec<Entry>>, ArchiveError> {

@@ -1,8 +1,7 @@
 //! Restores a save as a new session. The log is replayed here, so hosts get nothing but a base.
 
-use bytes::Bytes;
-use statite_admin::{NewSession, Operator, OperatorError};
-use statite_membrane::Engine;
+use statite_admin::{AssetSource, NewSession, Operator, OperatorError};
+use statite_membrane::{Bundle, Engine};
 use statite_protocol::{
     Ancestor, BaseMetadata, Divergence, Ledger, Needs, Seq, SessionSpec, SiteId, Term, Trusting, wire,
 };
@@ -26,7 +25,7 @@ pub struct SavedState {
     pub diverged_effects: u64,
     /// The entry that even a trusted replay could not run. The state ends before it.
     pub stopped_by: Option<Divergence>,
-    bundle: Bytes,
+    bundle: Bundle,
     base_metadata: BaseMetadata,
     first_base: Base,
 }
@@ -77,7 +76,7 @@ impl Archive {
         let may_differ = |effect: &Seq| agreed_effects.is_some_and(|agreed| *effect > agreed);
         let diverged_effects = base_metadata.ledger.effects_to_call().filter(may_differ).count() as u64;
         statite_membrane::admit(machine.app.program().bundle()).map_err(app_error)?;
-        let bundle = machine.app.program().bundle().bytes().clone();
+        let bundle = machine.app.program().bundle().clone();
         let image = machine.app.into_image().map_err(app_error)?;
         let first_base =
             Base { position: base_metadata.position, ledger: wire::encode(&base_metadata), image };
@@ -122,8 +121,9 @@ impl SavedState {
             args: original.args.clone(),
             needs: Needs { state_bytes: self.first_base.image.memory().len() as u64, ..Needs::default() },
             claims_name: true,
-            ..NewSession::new(name, site, self.bundle.clone())
+            ..NewSession::new(name, site, self.bundle.bytes().clone())
         };
+        operator.assets = AssetSource::Memory(self.bundle.loaded_parts());
         operator.restore(&new, &ancestors, &|session, output| self.first_base.write(session, output))
     }
 }

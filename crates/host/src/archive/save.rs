@@ -1,6 +1,6 @@
 //! Copies a session from its hosts' disks. This works even if no host has a live copy or a vote.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -17,7 +17,7 @@ use super::plan::{COMMIT_TIME, End, Plan, Stretch, newest_end, plans, plans_for_
 use super::salvage::readable_plans;
 use super::{
     Archive, ArchiveError, BASE, BUNDLE, DISAGREEMENT, Disagreement, LOG, SUMMARY, Saved, UNFINISHED,
-    upgrade_file,
+    part_files, upgrade_file,
 };
 
 /// Bases are replaced and crews move while a save is made, and each attempt asks the hosts again.
@@ -203,7 +203,9 @@ impl Archive {
 
     pub(super) fn remove_files(&self) {
         let _ = fs::remove_file(self.directory.join(SUMMARY));
-        let is_ours = |name: &str| [BASE, LOG, DISAGREEMENT].contains(&name) || name.ends_with(".bundle");
+        let is_ours = |name: &str| {
+            [BASE, LOG, DISAGREEMENT].contains(&name) || name.ends_with(".bundle") || name.ends_with(".asset")
+        };
         for file in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
             if file.file_name().to_str().is_some_and(is_ours) {
                 let _ = fs::remove_file(file.path());
@@ -226,9 +228,9 @@ impl Archive {
         // The log comes first. A host keeps a base for as long as that is being read, but not the entries after it.
         let upgrades = self.copy_log(operator, plan)?.into_iter().map(|hash| (upgrade_file(hash), hash));
         self.copy_base(operator, plan)?;
-        let bundles: Vec<_> = upgrades.chain([(BUNDLE.into(), self.base_bundle(&spec, base)?)]).collect();
-        bundles.iter().try_for_each(|(name, hash)| self.copy_bundle(operator, &holders, name, *hash))?;
-        let mut files: Vec<_> = bundles.iter().map(|(name, _)| name.as_str()).chain([BASE, LOG]).collect();
+        let bundles = upgrades.chain([(BUNDLE.into(), self.base_bundle(&spec, base)?)]);
+        let bundles = self.copy_bundles(operator, holders, bundles)?;
+        let mut files: Vec<_> = bundles.iter().map(String::as_str).chain([BASE, LOG]).collect();
 
         let End { through, confirmed, is_last, committed } = plan.end;
         // Asked last, since a member may object while the rest is copied.
@@ -282,19 +284,24 @@ impl Archive {
         Ok(())
     }
 
-    /// A member that has never built a copy, or not yet replayed an upgrade, may lack a bundle.
-    fn copy_bundle(
+    /// Copies them with their assets, and returns the names of the files. A member that has never built a copy, or not yet
+    /// replayed an upgrade, may lack a bundle.
+    fn copy_bundles(
         &self,
         operator: &mut Operator,
-        holders: &[HostId],
-        name: &str,
-        hash: BundleHash,
-    ) -> Result<(), ArchiveError> {
-        let mut fetched = Err(ArchiveError::NoHolder);
-        for &host in holders {
-            fetched = fetched.or_else(|_| Ok(fetch_bytes(operator, host, &Call::GetBundle(hash))?));
+        mut holders: Vec<HostId>,
+        bundles: impl Iterator<Item = (String, BundleHash)>,
+    ) -> Result<Vec<String>, ArchiveError> {
+        let (mut names, mut parts) = (Vec::new(), BTreeMap::new());
+        let mut copy = |name: String, hash| {
+            let bytes = operator.download(&mut holders, hash)?;
+            self.write(&name, &bytes).inspect(|()| names.push(name)).map(|()| bytes)
+        };
+        for (name, hash) in bundles {
+            parts.extend(part_files(copy(name, hash)?));
         }
-        self.write(name, &fetched?)
+        parts.into_iter().try_for_each(|(name, hash)| copy(name, hash).map(drop))?;
+        Ok(names)
     }
 
     /// An empty file stands for a fresh instance.

@@ -127,8 +127,9 @@ fn asset_read(
     let Some(asset) = name.and_then(|name| membrane.bundle.assets().get(name)).cloned() else {
         return Ok(Declined::NotFound as i32);
     };
+    let Ok(len) = i32::try_from(asset.len()) else { return Ok(Declined::TooLarge as i32) };
     write_part(&mut caller, at, capacity, &asset, offset.into())?;
-    Ok(asset.len() as i32)
+    Ok(len)
 }
 
 fn effect(mut caller: Caller, path: u32, path_len: u32, body: u32, body_len: u32) -> Result<i64> {

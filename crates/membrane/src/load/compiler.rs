@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 mod child;
+mod code;
 
 use std::{
     env,
@@ -17,13 +18,14 @@ use std::{
         process::{CommandExt, ExitStatusExt},
     },
     process::{Command, Output, Stdio},
+    thread,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
-use wasmtime::Module;
 
-use super::rejection::{Reason, interrupted};
+pub(super) use self::code::Code;
+use super::rejection::Reason;
 use crate::{Assets, Bundle, Engine};
 
 /// In its environment, this makes a program a compiler before its `main` has begun.
@@ -35,6 +37,14 @@ const COMMAND_LINE: &str = "/proc/thread-self/cmdline";
 /// The child's exit statuses when it has reached a limit.
 const OVER_MEMORY: i32 = 71;
 const OVER_TIME: i32 = 72;
+
+/// A large module is compiled on half of the machine's cores, within these bounds.
+const FEWEST_THREADS: usize = 2;
+const MOST_THREADS: usize = 16;
+
+pub(crate) fn is_compiler() -> bool {
+    env::var_os(IS_CHILD).is_some()
+}
 
 /// What a compiler may use. Time is processor time, so a busy or frozen machine does not count against a module.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -77,25 +87,28 @@ pub(super) fn try_inspecting(bundle: &Bundle) -> Result<(), Reason> {
 }
 
 /// The module's two variants. It must have passed inspection.
-pub(super) fn compile(bundle: &Bundle, engine: Engine, budget: Budget) -> Result<[Module; 2], Reason> {
-    let refused = |cause: String| Reason::Engine { engine, cause };
-    let output = run(bundle, Some(engine), budget)?;
-    let answer: Answer =
-        postcard::from_bytes(&output).map_err(|error| Reason::Interrupted(error.to_string()))?;
-    let [plain, marking] = answer.map_err(|cause| refused(cause.into()))?.map(|code| {
-        // SAFETY: this same program has just made these bytes with `precompile_module`, and sent them through a pipe
-        // that nobody else holds. Wasmtime checks that the engine's settings match.
-        let module = engine.wasmtime().and_then(|wasmtime| unsafe { Module::deserialize(&wasmtime, code) });
-        module.map_err(interrupted)
-    });
-    Ok([plain?, marking?])
+pub(super) fn compile(bundle: &Bundle, engine: Engine, budget: Budget) -> Result<Code, Reason> {
+    let code = Code(run(bundle, Some(engine), budget)?);
+    code.variants(engine)?;
+    Ok(code)
 }
 
 fn run(bundle: &Bundle, engine: Option<Engine>, budget: Budget) -> Result<Vec<u8>, Reason> {
     let bare = Bundle::new(bundle.manifest(), bundle.module(), &Assets::new());
     let job = Job { bundle: bare.as_ref().unwrap_or(bundle).bytes(), engine, budget };
-    let output = start_and_wait(&postcard::to_stdvec(&job).expect("a Vec accepts any bytes"))
-        .map_err(|error| Reason::Interrupted(format!("cannot run a process for it: {error}")))?;
+    let job = postcard::to_stdvec(&job).expect("a Vec accepts any bytes");
+    let run_on = |threads| {
+        start_and_wait(&job, threads)
+            .map_err(|error| Reason::Interrupted(format!("cannot run a process for it: {error}")))
+    };
+    let cores =
+        thread::available_parallelism().ok().filter(|_| engine.is_some() && bundle.is_slow_to_compile());
+    let threads = cores.map_or(0, |cores| cores.get() / 2).clamp(FEWEST_THREADS, MOST_THREADS);
+    let mut output = run_on(threads)?;
+    // Each thread takes memory, and the verdict must not depend on the number of cores.
+    if threads > FEWEST_THREADS && output.status.code() == Some(OVER_MEMORY) {
+        output = run_on(FEWEST_THREADS)?;
+    }
     if output.status.success() {
         return Ok(output.stdout);
     }
@@ -106,7 +119,7 @@ fn run(bundle: &Bundle, engine: Option<Engine>, budget: Budget) -> Result<Vec<u8
     })
 }
 
-fn start_and_wait(job: &[u8]) -> io::Result<Output> {
+fn start_and_wait(job: &[u8], threads: usize) -> io::Result<Output> {
     // What precedes this program's own arguments is its name, or an emulator's command.
     let line = fs::read(COMMAND_LINE)?;
     let words: Vec<_> = line.split(|&byte| byte == 0).map(OsStr::from_bytes).collect();
@@ -115,6 +128,7 @@ fn start_and_wait(job: &[u8]) -> io::Result<Output> {
         .arg0(words[0])
         .args(words.iter().take(leading).skip(1))
         .env(IS_CHILD, std::process::id().to_string())
+        .env("RAYON_NUM_THREADS", threads.to_string())
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())

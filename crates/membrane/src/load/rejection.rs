@@ -69,6 +69,8 @@ pub enum Reason {
     Interrupted(String),
     #[error("this host has tried it lately, and {0}")]
     FailedLately(String),
+    #[error("its large assets have not been loaded")]
+    AssetsNotLoaded,
 }
 
 impl From<wasmparser::BinaryReaderError> for Reason {

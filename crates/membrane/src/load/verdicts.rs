@@ -4,16 +4,19 @@
 //! starts afresh.
 
 use std::{
-    fs,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use super::{Budget, Program, Reason, Rejection, Summary, check, compiler};
+use super::compiler::{self, Code};
+use super::{Budget, CACHE, Program, Reason, Rejection, Summary, check, inspect};
 use crate::{Bundle, Engine, asyncify::cache_directory};
+
+const THIS_PROGRAM: &str = "/proc/self/exe";
 
 /// How long a host waits before it compiles a module again. The wait doubles with each failure.
 const AFTER_INTERRUPTION: Duration = Duration::from_secs(1);
@@ -39,38 +42,107 @@ pub fn admit(bundle: &Bundle) -> Result<Summary, Rejection> {
     Ok(summary)
 }
 
-/// A host's record of the bundles that it could not compile. None is refused for good, since the fault may have been
-/// the machine's.
-pub struct Refusals {
+/// A host's record of the code of large modules, and of the bundles that it could not compile. None is refused for good,
+/// since the fault may have been the machine's.
+pub struct Verdicts {
     directory: PathBuf,
+    secret: [u8; 32],
 }
 
-impl Refusals {
-    pub fn kept_in(directory: &Path) -> Self {
-        Self { directory: directory.to_owned() }
+impl Verdicts {
+    /// Code in the directory is run only if it was written with the same `secret`.
+    pub fn kept_in(directory: &Path, secret: [u8; 32]) -> Self {
+        Self { directory: directory.to_owned(), secret }
     }
 
-    /// [`Program::load`], unless that has failed lately.
+    /// [`Program::load`], unless that has failed lately. Code that is on the disk is not compiled again.
     pub fn load(&self, bundle: &Bundle, engine: Engine) -> Result<Arc<Program>, Rejection> {
         Program::cached_or(bundle, engine, || {
-            let path = self.directory.join(format!("{}.{engine}.refusal", name(&bundle.hash())));
-            let (last_wait, why) = read(&path).unwrap_or_default();
-            // A wall clock that has gone back only ends the wait early.
-            let age =
-                fs::metadata(&path).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-            if age.is_some_and(|age| age < last_wait) {
-                return Err(Reason::FailedLately(why).into());
+            // A module that has been compiled is safe to inspect.
+            let link = |code: &Code| Program::link(bundle, engine, inspect(bundle)?, code.modules(engine)?);
+            // Code that was made for another processor is compiled again.
+            if let Some(program) = self.kept_code(bundle, engine).and_then(|code| link(&code).ok()) {
+                return Ok(program);
             }
-            let outcome = Program::compile(bundle, engine, Budget::to_run(bundle));
-            let _ = match &outcome {
-                Ok(_) => fs::remove_file(&path),
-                Err(rejection) => {
-                    let wait = next_wait(last_wait, rejection);
-                    fs::write(&path, format!("{}\n{}", wait.as_secs(), rejection.0[0]))
-                }
-            };
-            outcome
+            self.compile(bundle, engine, |code| {
+                let _ = self.keep_code(bundle, engine, code);
+                link(code)
+            })
         })
+    }
+
+    /// Puts a large module's code on the disk, for a later [`load`](Self::load). The bundle's assets need not be loaded.
+    pub fn compile_ahead(&self, bundle: &Bundle, engine: Engine) -> Result<(), String> {
+        let slot = CACHE.lock().slot((bundle.hash(), engine));
+        let program = slot.lock();
+        if !bundle.is_slow_to_compile()
+            || program.strong_count() > 0
+            || self.kept_code(bundle, engine).is_some()
+        {
+            return Ok(());
+        }
+        let kept = self.compile(bundle, engine, |code| Ok(self.keep_code(bundle, engine, code)));
+        kept.map_err(|rejection| rejection.to_string())?
+            .map_err(|error| format!("cannot store the app's code: {error}"))
+    }
+
+    /// Deletes the code of a bundle that is no longer wanted.
+    pub fn forget(&self, bundle: [u8; 32]) {
+        let _ = fs::remove_file(self.code_path(bundle));
+    }
+
+    fn compile<T>(
+        &self,
+        bundle: &Bundle,
+        engine: Engine,
+        finish: impl FnOnce(&Code) -> Result<T, Rejection>,
+    ) -> Result<T, Rejection> {
+        let path = self.directory.join(format!("{}.{engine}.refusal", name(&bundle.hash())));
+        let (last_wait, why) = read(&path).unwrap_or_default();
+        // A wall clock that has gone back only ends the wait early.
+        let age = fs::metadata(&path).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+        if age.is_some_and(|age| age < last_wait) {
+            return Err(Reason::FailedLately(why).into());
+        }
+        let began = Instant::now();
+        let outcome = check(bundle).and_then(|_| {
+            let code = compiler::compile(bundle, engine, Budget::to_run(bundle))?;
+            if bundle.is_slow_to_compile() {
+                tracing::info!(?bundle, took = ?began.elapsed(), "compiled an app");
+            }
+            finish(&code)
+        });
+        let _ = match &outcome {
+            Ok(_) => fs::remove_file(&path),
+            Err(rejection) => {
+                let wait = next_wait(last_wait, rejection);
+                fs::write(&path, format!("{}\n{}", wait.as_secs(), rejection.0[0]))
+            }
+        };
+        outcome
+    }
+
+    fn keep_code(&self, bundle: &Bundle, engine: Engine, code: &Code) -> io::Result<()> {
+        if !bundle.is_slow_to_compile() {
+            return Ok(());
+        }
+        code.write(&self.code_path(bundle.hash()), &self.code_key(bundle, engine)?)
+    }
+
+    fn kept_code(&self, bundle: &Bundle, engine: Engine) -> Option<Code> {
+        let path = bundle.is_slow_to_compile().then(|| self.code_path(bundle.hash()))?;
+        Code::read(&path, &self.code_key(bundle, engine).ok()?)
+    }
+
+    fn code_path(&self, bundle: [u8; 32]) -> PathBuf {
+        self.directory.join(format!("{}.code", blake3::Hash::from(bundle)))
+    }
+
+    /// It depends on all that the code does. Packages can give two builds one modification time, but not one change time.
+    fn code_key(&self, bundle: &Bundle, engine: Engine) -> io::Result<[u8; 32]> {
+        let file = fs::metadata(THIS_PROGRAM)?;
+        let label = (bundle.hash(), engine, file.len(), file.ctime(), file.ctime_nsec());
+        Ok(blake3::keyed_hash(&self.secret, format!("{label:?}").as_bytes()).into())
     }
 }
 
@@ -90,7 +162,7 @@ fn read(path: &Path) -> Option<(Duration, String)> {
 
 /// A file's name for these bytes under this build.
 fn name(bytes: &[u8]) -> String {
-    let build = fs::metadata("/proc/self/exe").map(|file| (file.len(), file.mtime())).unwrap_or_default();
+    let build = fs::metadata(THIS_PROGRAM).map(|file| (file.len(), file.mtime())).unwrap_or_default();
     blake3::Hasher::new().update(format!("{build:?}").as_bytes()).update(bytes).finalize().to_string()
 }
 

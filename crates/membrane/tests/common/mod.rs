@@ -10,7 +10,7 @@ use statite_membrane::{
     Assets, Bindings, Bundle, Cut, Engine, Finish, Image, Lines, LogLevel, Manifest, Program, SystemBindings,
     Wasm,
 };
-use statite_protocol::{App, ClientId, Emission, Event, Trap};
+use statite_protocol::{App, BundleHash, ClientId, Emission, Event, Trap};
 
 pub const EVERYTHING: &str = "[capabilities]
 clock = true
@@ -67,6 +67,25 @@ pub fn started(bundle: &Bundle, engine: Engine) -> Wasm {
     let mut wasm = born(bundle, engine);
     record(&mut wasm, &start()).unwrap();
     wasm
+}
+
+pub struct Offering(pub Bundle);
+
+impl Bindings for Offering {
+    fn probe(&mut self) -> u64 {
+        0
+    }
+
+    fn log(&mut self, _: LogLevel, _: &str) {}
+
+    fn bundle(&mut self, hash: BundleHash) -> Result<Bundle, String> {
+        (hash == self.0.hash()).then(|| self.0.clone()).ok_or("it is not here".into())
+    }
+}
+
+pub fn unstarted(old: &Bundle, new: &Bundle, engine: Engine) -> (Wasm, Event) {
+    let wasm = Wasm::new(&Program::load(old, engine).unwrap(), Box::new(Offering(new.clone()))).unwrap();
+    (wasm, Event::Upgrade { bundle: new.hash() })
 }
 
 /// A copy of the image's bytes.

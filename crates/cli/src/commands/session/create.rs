@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use bytes::Bytes;
 use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use serde_json::json;
-use statite_admin::{Call, NameError, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey};
-use statite_client::{CellId, ProcessId};
+use statite_admin::{AssetSource, NameError, NewSession, Operator, OperatorError, SessionSurvey, Survey};
+use statite_client::CellId;
 use statite_membrane::Bundle;
 use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
@@ -148,27 +148,16 @@ pub fn site_in_force(operator: &Operator, name: Option<&str>) -> Result<(SiteId,
     })
 }
 
-/// `app` is a project's directory, or the hash of a bundle that some host has.
+/// `app` is a project's directory, or the hash of a bundle that some host has. The operator is told where its assets are.
 pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bytes> {
-    match blake3::Hash::from_hex(app) {
-        Ok(hash) => {
-            let bytes = deployed(operator, survey.answering().map(|(process, _)| process), hash)?;
-            Ok(movable(Bundle::decode(bytes).into_diagnostic()?)?.bytes().clone())
-        }
-        Err(_) => Ok(movable_bundle(Path::new(app))?.bytes().clone()),
-    }
-}
-
-fn deployed(
-    operator: &mut Operator,
-    mut hosts: impl Iterator<Item = ProcessId>,
-    hash: blake3::Hash,
-) -> Result<Bytes> {
-    let fetch = |host| match operator.call(host, &Call::GetBundle(hash.into())) {
-        Ok(Reply::Bytes(bundle)) if blake3::hash(&bundle) == hash => Some(bundle),
-        _ => None,
+    let Ok(hash) = blake3::Hash::from_hex(app) else {
+        let bundle = movable_bundle(Path::new(app))?;
+        operator.assets = AssetSource::Memory(bundle.loaded_parts());
+        return Ok(bundle.bytes().clone());
     };
-    hosts
-        .find_map(fetch)
-        .ok_or_else(|| miette!("no host that answers has the app {hash}; run `statite deploy`"))
+    let mut hosts = Vec::from_iter(survey.answering().map(|(process, _)| process));
+    let bytes = (operator.download(&mut hosts, hash.into()))
+        .map_err(|_| miette!("no host that answers has the app {hash}; run `statite deploy`"))?;
+    operator.assets = AssetSource::Hosts(hosts);
+    Ok(movable(Bundle::decode(bytes).into_diagnostic()?)?.bytes().clone())
 }

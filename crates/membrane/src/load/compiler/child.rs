@@ -42,6 +42,7 @@ fn serve(parent: u32) -> Result<(), Box<dyn Error>> {
     let _ = fs::write("/proc/self/oom_score_adj", "1000");
     // SAFETY: the call only reads the limit that it is given.
     unsafe { libc::setrlimit(libc::RLIMIT_CORE, &libc::rlimit { rlim_cur: 0, rlim_max: 0 }) };
+    statite_sys::prefer(statite_sys::Slices::Long);
 
     let mut input = Vec::new();
     io::stdin().read_to_end(&mut input)?;
