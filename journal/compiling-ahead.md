@@ -1,5 +1,3 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Compiling ahead
 
 A large module is compiled on several cores, when it is deployed or when a session is heading for the host, and its code stays on the disk.
@@ -7,7 +5,7 @@ A large module is compiled on several cores, when it is deployed or when a sessi
 ## The problem
 
 A first session of a vision app took 20 s to start. The operator's command compiled the module on three engines to admit it, and only then did each founder compile it again. Each used one thread for each of the module's
-two variants. Every later host paid the same after it had been invited, which under a fast sky made it late ([K5](../bugs/k5-loosened-tests.md)), and so did every host after a restart.
+two variants. Every later host paid the same after it had been invited, which under a fast sky made it late ([K5](bugs/k5-loosened-tests.md)), and so did every host after a restart.
 
 ## What each change gains
 
@@ -31,6 +29,25 @@ Hints to later hosts were not timed alone. `large_assets:go_ahead_of_their_sessi
 
 The hint is a message between hosts' processes, outside the protocol: nothing depends on it, and the simulator need not know of it. Apps under 128 KiB, such as the reference app, send none and keep no code.
 A hinted host writes to its disk only, so a hint takes no memory from the sessions that are there.
+
+## Whose code is run
+
+This was first built in [commit `b38d524f`](unreleased/README.md), and the figures above are from there. They were not measured again.
+There a file of code ended in a plain checksum, so whoever could write to the base directory could have a host run anything, outside the sandbox.
+
+| Option | |
+|---|---|
+| Rely on the directory's permissions | Until now a stranger's file there could at worst be a wrong app. Disks are also restored from backups and copied between machines |
+| A key in the directory | It would be copied or replaced along with the files |
+| **A key made from the host's credential** | Chosen. It is elsewhere, survives renewals, and whoever has it is the host anyway |
+
+The key also covers the bundle, the engine and the program's file, since another build may rewrite modules differently. That file was known by its length and its modification time in seconds,
+which reproducible packages set to a constant. It is now known by its change time, which nobody can set. So a reinstallation compiles each app once more.
+
+## Waiting for it
+
+A trial deployed an app and created its session at once, and then waited with no word of why. `statite deploy --wait` asks each host until it has compiled the app. The call answers at once and starts the work if nothing has,
+so it also covers a host that had the bundle already, but has since been upgraded. A host that cannot compile the app or store its code gives the reason.
 
 ## What was not done
 

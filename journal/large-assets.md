@@ -1,5 +1,3 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Large assets
 
 Assets of over 8 MiB are cut into parts of 4 MiB, each stored and fetched exactly as a bundle is. A host reads them into memory once, checked, and all copies and workers share that.
@@ -43,6 +41,17 @@ One run with 2,047 MiB of random bytes: a debug build, three hosts on one disk, 
 | An emptied host is whole again | 15.4 s, or 1.1 Gbit/s | Paced and synced writes. A laser link would need 6.9 s |
 | All three restart, until the session serves | 4.3 s | Reading 6 GiB from the one disk |
 | Resident memory of each host | 2,215 to 2,257 MiB | |
+
+## Bringing it into the release
+
+This was first built in [commit `b38d524f`](unreleased/README.md), and the figures above are from there. They were not measured again. Fixes that had been made meanwhile changed four things.
+
+- A part is fetched as a bundle is: a peer that sends nothing for 2 s is asked again last. That peer also goes last for the app's other parts, or 512 parts would each wait for it.
+- A read that fails for want of file descriptors or memory does not make a part count as lost.
+- A save of what a recovery left out links a part that it cannot read, as it does a bundle. If it cannot read the bundle, it does not know the parts, and they must come from the app's own files.
+- Room for assets allows for what upgrades have borrowed ([T903](bugs/t903-upgrade-passes-the-memory-limit.md)).
+
+Keeping a deployed app on only 16 hosts was left behind.
 
 ## Left alone
 
