@@ -34,6 +34,42 @@ fn behind_a_backlog_the_loss_of_any_member_is_answered_with_a_refusal_that_ends(
     }
 }
 
+/// T1951. A closing session says that it is congested, so that the client stops repeating its inputs.
+#[test]
+fn a_few_outputs_from_a_closing_session_do_not_put_off_the_refusal() {
+    let mut stage = Stage::without_clients();
+    let [first, other] = [1, 2].map(|client| stage.join(client));
+    stage.quit(first);
+    stage.sink_away = true;
+    ["broadcast", "effect"].into_iter().for_each(|it| stage.send(other, it));
+    stage.settle(other);
+    stage.close(false);
+    let pid = stage.reopen(first, 0, 0);
+    stage.processes[pid].cut_off = true;
+    stage.send(pid, "too late");
+    stage.run(1000);
+    stage.processes[pid].cut_off = false;
+    stage.run(1000);
+    assert_eq!((stage.processes[pid].outputs.len(), stage.processes[pid].refusals.len()), (1, 1));
+}
+
+/// Known issue T1950.
+#[test]
+#[should_panic(expected = "neither served nor refused")]
+fn so_is_the_loss_of_a_voter_that_is_being_swapped_out() {
+    let mut stage = Stage::serving();
+    stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(800));
+    stage.upcoming = vec![3];
+    stage.run(1000);
+    (0..4000).for_each(|_| stage.offer());
+    stage.wanted = vec![0, 1, 3];
+    stage.run_until("the swap has begun", |stage| stage.voters(0).is_none());
+    stage.kill(2);
+    let offered = stage.acknowledged + stage.backlog() as u64;
+    stage.run(2000);
+    assert!(stage.is_refused() || stage.acknowledged > offered, "the client was neither served nor refused");
+}
+
 /// The source would have replaced the follower after a second. The simulator found this.
 #[test]
 fn the_loss_of_a_follower_is_answered_though_the_source_is_lost_soon_after() {
