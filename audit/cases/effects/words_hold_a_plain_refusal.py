@@ -1,0 +1,28 @@
+"""A service refuses an order, and its text happens to hold words that could mean that the key is still running."""
+
+from harness import Cluster, case, demand, expected_to_fail, wait
+from ordinary_services import reply, serve, statuses
+
+
+def refuse_with(status, text):
+    _, client = serve(Cluster(), lambda _, body: reply(status, text) if body == b"first" else reply(201))
+    client.send(b"first", b"second")
+    wait(lambda: client.output_count >= 2, 20)
+    demand(statuses(client) == [status, 201], f"after 20 s the app had the answers {statuses(client)}")
+
+
+@case("H1808", seconds=25)
+@expected_to_fail("after 20 s the app had")
+def among_allowed_values():
+    refuse_with(422, b'{"error": "status must be one of OPEN, IN_PROGRESS, DONE"}')
+
+
+@case("H1808", seconds=25)
+@expected_to_fail("after 20 s the app had")
+def across_two_words():
+    refuse_with(404, b"no such part: cabin flight recorder")
+
+
+@case("H1808")
+def control():
+    refuse_with(422, b'{"error": "status must be one of OPEN, DONE"}')

@@ -1,0 +1,9 @@
+Open. **O1806: if a service's certificate is not trusted, `status` says only that no answer has come.** Nothing is lost.
+
+- **Trigger.** The service has the certificate that `openssl req -x509` makes, which is marked as an authority. OpenSSL accepts it, and rustls does not.
+- **Cause.** `StuckCall` has no room for an error, so only the source's log has the reason.
+- **Fix to try.** Put the last error in `StuckCall`, and say in the manual that a certificate needs `CA:FALSE`.
+
+Found in a trial of the product as a new user would use it.
+
+    audit/cases/run O1806
