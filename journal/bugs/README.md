@@ -1,6 +1,7 @@
 # Bugs
 
-One file for each bug, which begins with "Fixed" or "Open". A bug that is partly fixed is open. Each says who found it. The README lists [the open ones](../../README.md#known-issues), worst first.
+One file for each bug, which begins with "Fixed", "Open" or "Outside the fault model". A bug that is partly fixed is open. Each says who found it. [The known issues](../../docs/known-issues.md) are the open ones.
+One that no rule can tell from a harmless history is [outside the fault model](../../docs/promises.md#outside-it), and keeps its case.
 
 | Letter | Area |
 |---|---|

@@ -1,4 +1,4 @@
-Partly fixed. **O924: a gateway's prompt 502, or its own repeat, gave a false 409 even if the service said "in progress".**
+Outside the fault model. **O924: a gateway's prompt 502, or its own repeat, gave a false 409 even if the service said "in progress".**
 
 Found by a review of the code and the journal, and then reproduced. A tester who followed up others' leads found the repeat, also with nginx.
 

@@ -1,4 +1,4 @@
-Open. **R1560: with only one host's disk put back, a session serves without acknowledged inputs if both stations go back and a second host is emptied or revoked.**
+Outside the fault model. **R1560: with only one host's disk put back, a session serves without acknowledged inputs if both stations go back and a second host is emptied or revoked.**
 
 - **Promise.** P4 and P7 (Q5, Q7, Q25). `docs/promises.md` excuses an unseen rollback only if "two of a crew's disks are put back".
 - **Trigger.** One follower loses power a moment before the other two hosts, and keeps its disk. One host returns from a backup, and the third empty or revoked. Both stations return from backups, and the client that saw more is away.

@@ -1,4 +1,4 @@
-Partly fixed. **S902: One client's corrupt record stops a healthy session.** It is fixed for the headset's library. For other clients the session cannot tell.
+Outside the fault model. **S902: One client's corrupt record stops a healthy session.** It is fixed for the headset's library. For other clients the session cannot tell.
 
 **Promise:** Q22, Q48, Q15. It is the price of R221.
 
