@@ -1,4 +1,4 @@
-"""The app of files/jobs.c, and a check of all that it tells a client."""
+"""The app of files/apps/jobs.c, and a check of all that it tells a client."""
 
 import random
 import struct
@@ -25,7 +25,7 @@ def app(network_limits: str = "") -> Path:
     """Its workers are `v`, for video, and `n`, for a network."""
     workers = f"[workers.v]\nunanswered_jobs = 256\n[workers.n]\n{network_limits}"
     directory: Path = apps.with_manifest("clock = true", workers)
-    subprocess.run(["sh", PROJECT / "sdk/c/build.sh", directory / "app", FILES / "jobs.c"], check=True)
+    subprocess.run(["sh", PROJECT / "sdk/c/build.sh", directory / "app", FILES / "apps/jobs.c"], check=True)
     return directory
 
 
