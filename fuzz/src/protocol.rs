@@ -106,6 +106,7 @@ pub fn requests() -> Vec<Vec<u8>> {
         Request::Status,
         Request::Close { session, force: false },
         Request::Resume { session, resume: Default::default() },
+        Request::EndSuspension { session, position: Default::default(), drops_event: true },
     ];
     vec![requests.map(|request| wire::encode(&request)).join(SEPARATOR)]
 }

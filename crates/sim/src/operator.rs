@@ -193,7 +193,13 @@ impl World {
         requests.resumes += 1;
         requests.accepted_loss |= resume.accept_loss;
         requests.barred.extend(&resume.bar);
-        if self.operate(*source, Request::Resume { session: id, resume })? == Some(Response::Done) {
+        let request = match status.state {
+            Some(State::Suspended { position, .. }) => {
+                Request::EndSuspension { session: id, position, drops_event: false }
+            }
+            _ => Request::Resume { session: id, resume },
+        };
+        if matches!(self.operate(*source, request)?, Some(Response::Done | Response::Pending)) {
             self.tally.count("resumptions by an operator");
         }
         Ok(())

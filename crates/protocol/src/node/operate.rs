@@ -8,7 +8,7 @@ use super::offers::Purpose;
 use super::replica::Replica;
 use crate::source::Source;
 use crate::wire::{HostStatus, Request, Response, Tombstone, Trace};
-use crate::{ClientId, HostId, HungDisk, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
+use crate::{ClientId, HostId, HungDisk, Position, Progress, Saving, SessionId, SessionSpec, Time, Upgrade};
 
 impl Node {
     pub fn operate(&mut self, now: Time, request: Request) -> Response {
@@ -17,6 +17,8 @@ impl Node {
         | Request::LogSaving { session, .. }
         | Request::Bar { session, .. }
         | Request::AwaitUpgrades { session, .. }
+        | Request::AwaitNote { session, .. }
+        | Request::EndSuspension { session, .. }
         | Request::Upgrade { session, .. }
         | Request::UpgradeFailingInputs { session, .. }) = request
         else {
@@ -66,8 +68,16 @@ impl Node {
                 self.source(now, session).and_then(|it| it.show_loss(mark))
             }
             Request::SeedMark(session) => self.source(now, session).and_then(Source::seed_mark),
-            Request::ResumeWithoutEvent(session) => {
-                self.source(now, session).and_then(Source::resume_without_event)
+            Request::EndSuspension { session, position, drops_event } => {
+                return self.end_suspension(now, session, position, drops_event);
+            }
+            Request::AwaitNote { session, through } => {
+                let committed = self.replicas.get(&session).and_then(|it| it.member.ledger_position());
+                return if committed.is_some_and(|it| it.index >= through) {
+                    Response::Done
+                } else {
+                    Response::Pending
+                };
             }
             Request::Drain(draining) => {
                 self.operator_draining = draining;
@@ -151,6 +161,18 @@ impl Node {
             source.bar(client);
         }
         Response::Pending
+    }
+
+    fn end_suspension(&mut self, now: Time, session: SessionId, at: Position, drops_event: bool) -> Response {
+        let Some(Replica { member, source: Some(source), wake, .. }) = self.replicas.get_mut(&session) else {
+            return Response::Pending;
+        };
+        *wake = now;
+        match source.end_suspension(member, at, drops_event) {
+            Ok(true) => Response::Done,
+            Ok(false) => Response::Pending,
+            Err(why) => Response::Refused(why),
+        }
     }
 
     fn log_saving(&mut self, now: Time, session: SessionId, saving: Saving) -> Response {

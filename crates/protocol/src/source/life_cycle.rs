@@ -13,8 +13,8 @@ use crate::ledger::EVERY_RECOVERY;
 use crate::member::{Consensus, LocalClients, Member};
 use crate::wire::Resume;
 use crate::{
-    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Saving, Seq,
-    SessionId, Tenure, Time,
+    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position, Saving,
+    Seq, SessionId, Tenure, Time,
 };
 
 pub(super) struct LifeCycle {
@@ -23,7 +23,8 @@ pub(super) struct LifeCycle {
     pub confirmation: Option<Confirmation>,
     /// A client has objected after this term had served. Clients believe no dispute from such a term.
     pub is_disputed_late: bool,
-    suspended: bool,
+    /// The entry with the failure that has suspended the session.
+    suspended: Option<Position>,
     /// The suspension is one that ends by itself, and when it does, once this source has begun to wait.
     awaits_memory: bool,
     retry_at: Option<Time>,
@@ -65,7 +66,7 @@ impl LifeCycle {
             notes: Vec::new(),
             confirmation: Confirmation::of(ledger, consensus.crew(), consensus.objections_until),
             is_disputed_late: false,
-            suspended: ledger.suspension.is_some(),
+            suspended: ledger.suspension.as_ref().map(|it| it.position),
             awaits_memory: ledger.suspension.as_ref().is_some_and(|it| it.awaits_memory),
             retry_at: None,
             closure: ledger.closure,
@@ -127,18 +128,23 @@ impl LifeCycle {
     }
 
     pub fn is_suspended(&self) -> bool {
-        self.suspended
+        self.suspended.is_some()
     }
 
-    pub fn suspend(&mut self, awaits_memory: bool) {
-        (self.suspended, self.awaits_memory, self.retry_at) = (true, awaits_memory, None);
+    /// Not while a recovered log is unconfirmed, since that may need no operator.
+    pub fn is_stopped_by(&self, suspension: Position) -> bool {
+        self.suspended == Some(suspension) && self.is_confirmed()
+    }
+
+    pub fn suspend(&mut self, position: Position, awaits_memory: bool) {
+        (self.suspended, self.awaits_memory, self.retry_at) = (Some(position), awaits_memory, None);
     }
 
     pub fn retry_if_due(&mut self, ctx: &mut Context) {
-        if self.suspended && self.awaits_memory && self.is_otherwise_open() {
+        if self.is_suspended() && self.awaits_memory && self.is_otherwise_open() {
             let at = *self.retry_at.get_or_insert(ctx.now + MEMORY_RETRY);
             if ctx.is_due(at) {
-                self.suspended = false;
+                self.suspended = None;
                 self.notes.push(Note::Retrying);
             }
         }
@@ -246,8 +252,7 @@ impl LifeCycle {
         }
     }
 
-    /// Clears one reason why the session is stopped: an unconfirmed recovery if there is one, or else a failed
-    /// turn.
+    /// Ends the wait of an unconfirmed recovery, if there is one.
     pub fn resume(&mut self, resume: Resume) -> Result<(), String> {
         if self.is_closed_since() {
             return Err(CLOSED_SINCE.into());
@@ -261,28 +266,30 @@ impl LifeCycle {
         if self.closure != Closure::Open {
             return Err("the session is closing, and runs no more turns".into());
         }
-        if std::mem::take(&mut self.suspended) {
-            self.notes.push(Note::Resumed);
-        }
         Ok(())
     }
 
+    /// Only for a session that [is stopped by](Self::is_stopped_by) its suspension.
+    pub fn end_suspension(&mut self) -> Result<(), String> {
+        self.resume(Resume::default())?;
+        self.notes.extend(self.suspended.take().map(|_| Note::Resumed));
+        Ok(())
+    }
+
+    /// The same.
     pub fn resume_without_event(&mut self, has_kept_event: bool, has_steps: bool) -> Result<(), String> {
-        let was_suspended = self.suspended;
         // A step that only waits for memory has not failed, as far as the app knows.
         let is_that_event = has_kept_event && !(has_steps && self.awaits_memory);
-        if was_suspended && !is_that_event && (has_steps || self.awaits_memory) {
+        if !is_that_event && (has_steps || self.awaits_memory) {
             return Err(if has_steps { HALF_HANDLED } else { AWAITS_MEMORY }.into());
         }
-        if !was_suspended && self.confirmation.is_none() {
-            return Err("the session is no longer suspended, so this request has dropped no event".into());
-        }
-        self.resume(Resume::default())?;
-        self.notes.extend(was_suspended.then_some(Note::EventGivenUp));
+        let given_up = self.suspended.map(|position| Note::GivenUp(position.into()));
+        self.end_suspension()?;
+        self.notes.extend(given_up);
         Ok(())
     }
 
-    /// This and [`resume`](Self::resume) are decided in the order of the log, so only one of two rivals succeeds.
+    /// This and resuming are decided in the order of the log, so only one of two rivals succeeds.
     pub fn log_owner(&mut self, owner: Owner, is_own: bool) -> Result<(), String> {
         // Members copy the owner into their tombstones as soon as they see the close.
         if self.closure == Closure::Closed || self.ownership.recorded == Some(owner) {
@@ -290,7 +297,7 @@ impl LifeCycle {
         }
         owner.check_follows(self.ownership.recorded)?;
         let awaits_operator =
-            self.suspended || self.confirmation.as_ref().is_some_and(Confirmation::is_disputed);
+            self.is_suspended() || self.confirmation.as_ref().is_some_and(Confirmation::is_disputed);
         let is_stopped = (awaits_operator && self.closure == Closure::Open) || self.is_closed_since();
         if !is_own && self.ownership.tenure == Tenure::Current && !is_stopped {
             return Err("the session is neither suspended nor closed, and can still emit".into());
@@ -329,7 +336,7 @@ impl LifeCycle {
     }
 
     pub fn is_open_for_turns(&self) -> bool {
-        !self.suspended && self.is_otherwise_open()
+        !self.is_suspended() && self.is_otherwise_open()
     }
 
     fn is_otherwise_open(&self) -> bool {

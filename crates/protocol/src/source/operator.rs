@@ -9,12 +9,14 @@ use super::pipeline::Pipeline;
 use crate::member::Member;
 use crate::wire::{Hello, Request, Resume, Role, State};
 use crate::{
-    ClientId, Closure, HostId, Index, Owner, Rank, Rejected, Saving, Seq, SessionId, StationId, Time, Upgrade,
+    ClientId, Closure, HostId, Index, Owner, Position, Rank, Rejected, Saving, Seq, SessionId, StationId,
+    Time, Upgrade,
 };
 
 /// Long enough for an operator to ask every host twice. A restore can be held up for this long.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(10);
 const STILL_LOADING: &str = "the source is still loading the session's state; try again";
+const NO_LONGER_SUSPENDED: &str = "the session is no longer suspended on that event, which was not dropped";
 const MAY_HAVE_ENDED: &str = "its stations may have lost the record of a forced close or a restore, so resuming needs \
                               that risk to be accepted";
 
@@ -65,8 +67,28 @@ impl Source {
         Ok(())
     }
 
-    pub fn resume_without_event(&mut self) -> Result<(), String> {
-        self.pipeline.as_mut().and_then(Pipeline::resume_without_event).ok_or(STILL_LOADING)?
+    /// Returns whether the suspension that began at `position` has ended as asked, and that is committed. Only what is
+    /// committed can show how it ended, since a rival's request or this one's may yet be lost.
+    pub fn end_suspension(
+        &mut self,
+        member: &Member,
+        position: Position,
+        drops_event: bool,
+    ) -> Result<bool, String> {
+        let has_begun = member.ledger_position().is_some_and(|it| it.index >= position.index);
+        let Some(committed) = member.ledger().filter(|_| has_begun) else { return Ok(false) };
+        if committed.suspension.as_ref().is_none_or(|it| it.position != position) {
+            return match committed.given_up.contains(position) {
+                Some(is_dropped) if is_dropped == drops_event => Ok(member.is_confirmed()),
+                Some(true) => Err("another command has dropped that event".into()),
+                Some(false) => Err(NO_LONGER_SUSPENDED.into()),
+                None => {
+                    Err("so many later events have been dropped that the fate of that one is not known"
+                        .into())
+                }
+            };
+        }
+        self.pipeline.as_mut().map_or(Ok(()), |it| it.end_suspension(position, drops_event)).map(|()| false)
     }
 
     /// Does nothing while the pipeline is not open, since the operator asks until the owner is committed.

@@ -42,6 +42,7 @@ mod stage;
 mod stalls;
 mod stations;
 mod status;
+mod suspensions;
 mod tokens;
 mod tombstones;
 mod undo;

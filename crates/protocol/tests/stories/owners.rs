@@ -26,8 +26,8 @@ fn ask_source(stage: &mut Stage, owner: Owner) -> Response {
 }
 
 fn resume_at_once(stage: &mut Stage) -> Response {
-    let (source, session) = (stage.source().unwrap(), stage.spec.id());
-    stage.operate(source, Request::Resume { session, resume: Resume::default() })
+    let Some(State::Suspended { position, .. }) = stage.state() else { panic!("it is not suspended") };
+    stage.ask_to_end_suspension(position, false)
 }
 
 #[track_caller]
@@ -56,7 +56,7 @@ fn of_a_resumption_and_two_restores_that_reach_the_source_at_once_only_the_first
     assert!(is_refused(resume_at_once(&mut stage)));
 
     let (mut stage, _) = suspended();
-    assert_eq!(resume_at_once(&mut stage), Response::Done);
+    assert_eq!(resume_at_once(&mut stage), Response::Pending);
     assert!(is_refused(ask_source(&mut stage, copy(1, 1))));
     stage.await_state(|state| *state == State::Serving);
     assert!(is_refused(ask_source(&mut stage, copy(1, 1))));

@@ -1,5 +1,7 @@
 //! `statite session resume`.
 
+mod requests;
+
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -9,6 +11,7 @@ use statite_admin::{Call, Liveness, Operator, OperatorError, Search, SessionSurv
 use statite_protocol::wire::{Request, Resume, State, Trace};
 use statite_protocol::{ClientId, Dispute, Rank};
 
+use self::requests::{ask_until_changed, await_note, end_suspension};
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
@@ -152,10 +155,6 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         }
     } else if session.state() != Some(&State::Serving) {
         bail!("{name} cannot be resumed: {}", describe(&session));
-    } else if let Some(source) = session.source().filter(|_| resume.accept_loss) {
-        // Hosts that hold something which a recovery left out keep it until this.
-        let request = Request::Resume { session: session.id(), resume: resume.clone() };
-        operator.call(source, &Call::Node(request)).into_diagnostic()?;
     }
     let mut has_dropped = false;
     if needs.is_none() {
@@ -175,7 +174,18 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
                 "no host has stored that a silent one may have given a save of {name}; try again"
             );
         }
-        (session, has_dropped) = ask_until_changed(operator, session, &resume, &args)?;
+        let was_serving = session.state() == Some(&State::Serving);
+        let was_suspended = matches!(session.state(), Some(State::Suspended { .. }));
+        let late_acceptance = (resume.accept_loss && !awaits_confirmation(&session)).then_some(&resume);
+        if let Some(&State::Suspended { position, .. }) = session.state() {
+            end_suspension(operator, &mut session, position, &args)?;
+            has_dropped = args.drop_event;
+        } else {
+            session = ask_until_changed(operator, session, &resume, &args)?;
+        }
+        if late_acceptance.is_some() || (!was_serving && !was_suspended) {
+            await_note(operator, &mut session, late_acceptance, &args)?;
+        }
     }
 
     // Only the confirmation of a recovery bars them by itself, and that may have come before this command's request.
@@ -351,39 +361,4 @@ fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<Strin
         && (given.without_service || !differs)
         && objectors.iter().all(|client| given.bar.contains(client));
     Ok((!is_accepted).then_some(flags))
-}
-
-/// Repeats the request, because it is lost if the source fails. It stops once the session's state changes: the operator
-/// accepted only the halt that was shown, and must not lift a later one. Also returns whether it has dropped an event.
-fn ask_until_changed(
-    operator: &mut Operator,
-    mut session: SessionSurvey,
-    resume: &Resume,
-    args: &Args,
-) -> Result<(SessionSurvey, bool)> {
-    let (first, was_unconfirmed) = (session.state().cloned(), awaits_confirmation(&session));
-    let is_same_halt = |now: &SessionSurvey| match was_unconfirmed {
-        true => awaits_confirmation(now),
-        false => now.state() == first.as_ref() && !matches!(first, Some(State::Serving | State::Restoring)),
-    };
-    let (mut agreed_in, mut refusal) = (None, None);
-    let changed = operator.within(args.wait, |operator| {
-        let term = session.status().term;
-        let request = match args.drop_event {
-            true => Request::ResumeWithoutEvent(session.id()),
-            false => Request::Resume { session: session.id(), resume: resume.clone() },
-        };
-        if let Some(source) = session.source().filter(|_| is_same_halt(&session) && agreed_in != Some(term)) {
-            let outcome = operator.call(source, &Call::Node(request));
-            agreed_in = outcome.is_ok().then_some(term);
-            refusal = outcome.err().filter(|error| matches!(error, OperatorError::Refused { .. }));
-        }
-        session = operator.follow(&session)?;
-        (session.source().is_some() && session.state().is_some() && !is_same_halt(&session)).then_some(())
-    });
-    // A session that waits for memory resumes by itself, and then runs the event that was to be dropped.
-    match refusal.filter(|_| changed.is_none() || args.drop_event) {
-        Some(refusal) => Err(refusal).into_diagnostic(),
-        None => Ok((session, args.drop_event && agreed_in.is_some() && changed.is_some())),
-    }
 }

@@ -45,11 +45,11 @@ fn no_turn_or_upgrade_runs_once_a_station_shows_a_close_or_another_owner() {
 fn a_session_stays_suspended_if_the_event_to_be_dropped_would_run_all_the_same() {
     for (awaits_memory, has_steps) in [(true, false), (false, true)] {
         let mut it = open();
-        it.suspend(awaits_memory);
+        it.suspend(at(1, 5), awaits_memory);
         assert!(it.resume_without_event(false, has_steps).is_err());
         assert!(it.is_suspended() && it.notes.is_empty());
         it.resume_without_event(true, has_steps).unwrap();
-        assert_eq!(it.notes, [Note::Resumed, Note::EventGivenUp]);
+        assert_eq!(it.notes, [Note::Resumed, Note::GivenUp(at(1, 5).into())]);
     }
 }
 

@@ -52,8 +52,27 @@ impl Stage {
         // A source that has only just caught up has yet to open its pipeline.
         self.copy();
         self.run(5);
+        if let Some(State::Suspended { position, .. }) = self.state() {
+            return self.end_suspension(position, false);
+        }
         let (source, session) = (self.source().unwrap(), self.spec.id());
         self.operate(source, Request::Resume { session, resume })
+    }
+
+    pub fn ask_to_end_suspension(&mut self, position: Position, drops_event: bool) -> Response {
+        let request = Request::EndSuspension { session: self.spec.id(), position, drops_event };
+        self.source().map_or(Response::Pending, |source| self.operate(source, request))
+    }
+
+    /// Asks until it is done or refused.
+    #[track_caller]
+    pub fn end_suspension(&mut self, position: Position, drops_event: bool) -> Response {
+        let mut response = Response::Pending;
+        self.run_until("the source answers", |stage| {
+            response = stage.ask_to_end_suspension(position, drops_event);
+            response != Response::Pending
+        });
+        response
     }
 
     pub fn seed_mark(&mut self) -> Response {

@@ -20,7 +20,7 @@ fn a_save_counts_only_once_its_own_note_is_committed_and_stations_are_then_told(
 fn a_suspended_session_gives_up_its_state_unless_it_is_closing() {
     let gives_up = [Closure::Open, Closure::Closing].map(|closure| {
         let mut it = open();
-        it.suspend(false);
+        it.suspend(at(1, 5), false);
         it.close(closure);
         it.log_owner(COPY, false).is_ok()
     });
@@ -31,7 +31,7 @@ fn a_suspended_session_gives_up_its_state_unless_it_is_closing() {
 fn only_a_lack_of_memory_is_retried_and_not_once_a_copy_has_the_state() {
     let stays = [(true, false), (false, false), (true, true)].map(|(awaits_memory, is_taken)| {
         let (mut it, mut host) = (open(), Host::new(HostId(0), <_>::default(), 0));
-        it.suspend(awaits_memory);
+        it.suspend(at(1, 5), awaits_memory);
         if is_taken {
             it.give_way_to(COPY);
         }
