@@ -166,10 +166,10 @@ mod tests {
     use super::*;
     use crate::fixtures::{member, ms};
 
-    /// The rate after 6 s in which nearly every report is delayed by up to `jitter` beyond `least`,
+    /// The rate at each moment of 6 s in which nearly every report is delayed by up to `jitter` beyond `least`,
     /// whatever the rate is.
-    fn rate_after_six_seconds(least: u64, jitter: u64) -> f64 {
-        let mut pacer = Pacer::default();
+    fn rates_for_six_seconds(least: u64, jitter: u64) -> Vec<f64> {
+        let (mut pacer, mut rates) = (Pacer::default(), Vec::new());
         for now in (0..6_000).step_by(5) {
             for follower in (1..=2).filter(|_| now % 45 == 0) {
                 let random = xxhash_rust::xxh3::xxh3_64_with_seed(&[follower as u8], now);
@@ -179,8 +179,23 @@ mod tests {
             if pacer.poll(ms(now), true) <= ms(now) {
                 pacer.charge(ms(now), pacer.batch_bytes().min(1 << 20));
             }
+            rates.extend(pacer.limit.as_ref().map(|it| it.rate));
         }
-        pacer.limit.unwrap().rate
+        rates
+    }
+
+    fn rate_after_six_seconds(least: u64, jitter: u64) -> f64 {
+        rates_for_six_seconds(least, jitter).pop().unwrap()
+    }
+
+    /// T1733. The reference load is 880 kB a second.
+    #[test]
+    #[should_panic(expected = "the backlog grew")]
+    fn jitter_alone_never_lets_a_backlog_grow_for_a_whole_second() {
+        let rates = rates_for_six_seconds(0, 30);
+        let slowest =
+            rates.chunks(200).map(|second| second.iter().sum::<f64>() / 200.0).fold(f64::MAX, f64::min);
+        assert!(slowest > 880_000.0, "the backlog grew, since a second ran only {slowest:.0} bytes");
     }
 
     #[test]
