@@ -57,13 +57,13 @@ fn stored_types_change_only_with_the_version() {
         ("Ancestor", shape::<Ancestor>(&[]), "72ba2457"),
         ("Tombstone", shape::<Tombstone>(&[]), "7cc22cf7"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
-        ("Recording", shape::<Recording>(&[]), "d486397c"),
-        ("Note", shape::<Note>(&[]), "315d243f"),
+        ("Recording", shape::<Recording>(&[]), "8ae27e82"),
+        ("Note", shape::<Note>(&[]), "dcd7ddb6"),
         ("Crew", shape::<Crew>(&[]), "c7eb526a"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "df9519a7"),
-        ("Ledger", shape::<Ledger>(&[]), "1aba61aa"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "3c2ffa79"),
+        ("Ledger", shape::<Ledger>(&[]), "e1e37cba"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
-        ("Header", shape::<Header>(&[]), "a86b994a"),
+        ("Header", shape::<Header>(&[]), "6a93d7f6"),
     ];
     let changed =
         Vec::from_iter(shapes.iter().filter(|(_, now, known)| now != known).map(|it| (it.0, &it.1)));

@@ -205,8 +205,9 @@ fn a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outa
 #[test]
 fn congestion_excuses_no_silence_with_the_last_output() {
     let is_refused_with = |produced| {
-        let late = Emit { congested: true, outputs: vec![Bytes::new()], ..emit(1, 0, produced) };
-        is_refused([(1500, late)].into_iter())
+        let outputs = |tenth| Vec::from_iter((tenth == 15).then(Bytes::new));
+        let congested = |tenth| Emit { congested: true, outputs: outputs(tenth), ..emit(1, 0, produced) };
+        is_refused((1..19).map(|tenth| (100 * tenth, congested(tenth))))
     };
     assert!(is_refused_with(1) && !is_refused_with(2));
 }

@@ -46,6 +46,7 @@ mod stage;
 mod stalls;
 mod stations;
 mod status;
+mod suspensions;
 mod tokens;
 mod tombstones;
 mod undo;
