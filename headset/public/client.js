@@ -21,28 +21,152 @@ const MAX_STUCK_OUTPUT_BYTES = 8 << 20;
 const HEAD_START_MS = 1000;
 const CUT_OFF_MS = 450;
 const TURN_MS = 2 * REFUSE_MS;
-class Uplink {
-    openingMs;
+const TRACKS = 16;
+const MAX_LIVE_BYTES = 16 << 20;
+const SMALL_BYTES = 2 << 10;
+const STALLED_MS = 500;
+const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
+const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
+class RecentBytes {
     acknowledgements = [];
     bytes = 0;
-    constructor(openingMs) {
-        this.openingMs = openingMs;
-    }
-    onAcknowledged(bytes) {
+    add(bytes) {
         this.acknowledgements.push({ at: performance.now(), bytes });
         this.bytes += bytes;
     }
-    limit() {
-        const since = performance.now() - QUEUE_MS - this.openingMs;
+    since(since) {
         while ((this.acknowledgements[0]?.at ?? since) < since)
             this.bytes -= this.acknowledgements.shift()?.bytes ?? 0;
-        return LEAST_UNDER_WAY + this.bytes;
+        return this.bytes;
+    }
+}
+class Uplink extends RecentBytes {
+    openingMs;
+    constructor(openingMs) {
+        super();
+        this.openingMs = openingMs;
+    }
+    limit() {
+        return LEAST_UNDER_WAY + this.since(performance.now() - QUEUE_MS - this.openingMs);
+    }
+}
+class Pacing {
+    queueBytes;
+    queueMs;
+    underWay = [];
+    arrived = new RecentBytes();
+    bytesUnderWay = 0;
+    roundTripMs = 0;
+    measuredAt = -Infinity;
+    isDraining = false;
+    constructor(queueBytes, queueMs) {
+        this.queueBytes = queueBytes;
+        this.queueMs = queueMs;
+    }
+    hasRoom(now) {
+        const isFull = this.bytesUnderWay >= this.arrived.since(now - this.roundTripMs - this.queueMs) + this.queueBytes;
+        this.isDraining ||= isFull && now - this.measuredAt > Math.max(MEASURE_MS, MEASURE_ROUND_TRIPS * this.roundTripMs);
+        return !isFull && !this.isDraining;
+    }
+    onSent(now, input, bytes) {
+        this.underWay.push({ input, bytes, at: now, isFirst: this.underWay.length === 0 });
+        this.bytesUnderWay += bytes;
+    }
+    onAcknowledged(now, through) {
+        while ((this.underWay[0]?.input ?? Infinity) <= through) {
+            const { bytes, at, isFirst } = this.underWay.shift();
+            if (isFirst)
+                [this.roundTripMs, this.measuredAt] = [now - at, now];
+            this.roundTripMs = Math.min(this.roundTripMs, 1.25 * (now - at));
+            this.arrived.add(bytes);
+            this.bytesUnderWay -= bytes;
+        }
+        this.isDraining &&= this.underWay.length > 0;
+    }
+}
+class Track {
+    begun;
+    waiting = [];
+    waitingBytes = 0;
+    hasGap = false;
+    sentBytes = 0;
+    get next() {
+        return this.begun ?? this.waiting[0];
+    }
+    startsWithUseless(now) {
+        const [first] = this.waiting;
+        return first !== undefined && (now > first.staleAfter || (first.dependent && this.hasGap));
+    }
+    takeWaiting(isDropped) {
+        const input = this.waiting.shift();
+        [this.waitingBytes, this.hasGap] = [this.waitingBytes - input.bytes, isDropped];
+        return input;
+    }
+}
+class LiveInputs {
+    handlers;
+    tracks = [];
+    lastTicket = 0;
+    round = 0;
+    pacing = { small: new Pacing(32 << 10, 100), large: new Pacing(16 << 10, 1) };
+    constructor(handlers) {
+        this.handlers = handlers;
+    }
+    add(parts, { lifetimeMs, track: number = 0, dependent = false }) {
+        if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0))
+            throw new RangeError("`lifetimeMs` must be a positive number");
+        const track = (this.tracks[checkedTrack(number)] ??= new Track());
+        const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
+        track.waiting.push(input);
+        track.waitingBytes += input.bytes;
+        track.sentBytes = Math.max(track.sentBytes, this.round);
+        while (this.tracks.reduce((total, each) => total + each.waitingBytes, 0) > MAX_LIVE_BYTES) {
+            this.dropFirstOf(this.tracks.reduce((fullest, each) => (each.waitingBytes > fullest.waitingBytes ? each : fullest)));
+        }
+        return input.ticket;
+    }
+    take(now, input, hasRoom) {
+        let track;
+        for (const each of this.tracks.filter(Boolean)) {
+            while (each.startsWithUseless(now))
+                this.dropFirstOf(each);
+            if (each.next && each.sentBytes < (track?.sentBytes ?? Infinity) && hasRoom(this.pacingOf(each.next)))
+                track = each;
+        }
+        if (!track)
+            return undefined;
+        const whole = track.begun ?? track.takeWaiting(false);
+        const part = whole.parts.shift() ?? new Uint8Array();
+        this.pacingOf(whole).onSent(now, input, cost([part]));
+        this.round = Math.max(this.round, track.sentBytes);
+        track.sentBytes += cost([part]);
+        track.begun = whole.parts.length > 0 ? whole : undefined;
+        if (!track.begun && this.handlers.liveSent)
+            queueMicrotask(() => this.handlers.liveSent?.(whole.ticket, input));
+        return part;
+    }
+    onAcknowledged(through) {
+        for (const pacing of Object.values(this.pacing))
+            pacing.onAcknowledged(performance.now(), through);
+    }
+    pacingOf(input) {
+        return input.bytes > SMALL_BYTES ? this.pacing.large : this.pacing.small;
+    }
+    dropFirstOf(track) {
+        const { ticket } = track.takeWaiting(true);
+        queueMicrotask(() => this.handlers.liveDropped?.(ticket));
     }
 }
 export class Session {
     token;
     handlers;
+    options;
+    live;
+    pieces = [];
+    probedAt = 0;
+    redials = 0;
     position;
+    standing;
     keptBytes;
     term = 0;
     closed = false;
@@ -76,9 +200,11 @@ export class Session {
     watchedAt = performance.now();
     mayExcuse = true;
     watchdog;
-    constructor(url, token, handlers, position) {
+    constructor(url, token, handlers, position, options = {}) {
         this.token = token;
         this.handlers = handlers;
+        this.options = options;
+        options.tracks?.forEach(checkedTrack);
         this.urls = [url].flat();
         if (this.urls.length === 0)
             throw new RangeError("a session needs at least one address");
@@ -101,18 +227,19 @@ export class Session {
     send(payload) {
         if (this.closed)
             throw new Error("the session is closed");
-        if (!(payload instanceof Uint8Array))
-            throw new TypeError("an input must be a Uint8Array");
-        if (payload.length > MAX_PAYLOAD)
-            throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
-        if (this.keptBytes >= MAX_KEPT_BYTES)
+        const copy = checkedCopy(payload);
+        if (this.keptBytes >= MAX_KEPT_BYTES || this.isAfresh)
             return undefined;
-        if (this.pending === 0)
-            this.waitingSince = performance.now();
-        this.keptBytes += cost([payload]);
-        const kept = this.position.unacknowledged.push(new Uint8Array(payload));
+        const number = this.keep(copy);
         this.pump();
-        return this.position.acknowledged + kept;
+        return number;
+    }
+    sendLive(payload, options) {
+        if (this.closed)
+            throw new Error("the session is closed");
+        const ticket = (this.live ??= new LiveInputs(this.handlers)).add([payload].flat().map(checkedCopy), options);
+        this.pump();
+        return ticket;
     }
     renew(token) {
         this.token = token;
@@ -130,10 +257,27 @@ export class Session {
         this.excuseAbsence(performance.now());
         clearInterval(this.watchdog);
         this.hangUp();
+        while (this.keepLive(Infinity, () => true))
+            ;
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
         this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
         this.position.check = checksum(this.position);
         return this.position;
+    }
+    get isAfresh() {
+        return this.options.afresh === true && !this.position.served && this.pending === 0;
+    }
+    keep(payload) {
+        if (this.pending === 0)
+            this.waitingSince = performance.now();
+        this.keptBytes += cost([payload]);
+        return this.position.acknowledged + this.position.unacknowledged.push(payload);
+    }
+    keepLive(now, hasRoom) {
+        const part = this.live?.take(now, this.position.acknowledged + this.pending + 1, hasRoom);
+        if (part)
+            this.keep(part);
+        return part !== undefined;
     }
     watch() {
         const now = performance.now();
@@ -143,11 +287,28 @@ export class Session {
             this.onSilence(now);
         if (this.socket && this.urls.length > 1)
             this.watchStation(now);
+        if (this.socket && (this.live || this.options.tracks?.length))
+            this.probeWhileHanging(now, this.socket);
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
             [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
         }
+    }
+    probeWhileHanging(now, socket) {
+        const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
+        const hangsAfter = this.connectedAt + PROBE_MS * 2 ** Math.max(0, this.redials - 1);
+        if (!isHanging() || now < Math.max(hangsAfter, this.probedAt + PROBE_MS))
+            return;
+        this.probedAt = now;
+        const onAnswer = () => {
+            if (!isHanging())
+                return;
+            this.redials++;
+            this.hangUp();
+            this.connect();
+        };
+        void probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
     }
     excuseAbsence(now) {
         const absence = now - this.watchedAt;
@@ -262,7 +423,8 @@ export class Session {
         const { served, acknowledged, outputs, digest, seal } = this.position;
         const resume = served ? { acknowledged, outputs, digest, seal } : null;
         this.mayExcuse = true;
-        this.control({ type: "open", token: this.token, resume, output_parts: true, confirms: true });
+        const [afresh, { tracks }] = [this.isAfresh, this.options];
+        this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
     }
     adopt(socket, dialledAt) {
         [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
@@ -282,8 +444,8 @@ export class Session {
     hangUp() {
         discard(this.socket);
         this.dropSpare();
-        this.socket = this.cutOffSince = undefined;
-        this.parts = [];
+        this.socket = this.cutOffSince = this.standing = undefined;
+        [this.parts, this.pieces] = [[], []];
         this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
         [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
     }
@@ -291,7 +453,7 @@ export class Session {
         if (this.unservedSince === undefined)
             this.beginWaitAtSilence();
         this.hangUp();
-        this.station = (this.station + 1) % this.urls.length;
+        [this.station, this.redials] = [(this.station + 1) % this.urls.length, 0];
     }
     reconnect() {
         const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
@@ -308,8 +470,16 @@ export class Session {
                 this.pump();
                 this.setCongested(false);
                 return this.handlers.opened?.(message);
+            case "position":
+                this.standing = message;
+                return;
+            case "echo":
+                return this.control(message);
             case "moved":
                 [this.position.served, this.position.seal] = [true, message.seal];
+                this.takeStanding();
+                if (this.closed)
+                    return;
                 this.isStationRefused = false;
                 if (this.stage === "opening")
                     this.stage = "served";
@@ -349,6 +519,14 @@ export class Session {
                 return this.handlers.failed?.(message.code, message.message);
         }
     }
+    takeStanding() {
+        if (!this.standing)
+            return;
+        const { acknowledged, outputs, digest, missed } = this.standing;
+        this.standing = undefined;
+        Object.assign(this.position, { acknowledged, outputs, digest });
+        this.handlers.joinedAfresh?.({ acknowledged, outputs, missed });
+    }
     onPending(input) {
         const unsettled = (this.position.unsettled ??= []);
         if (input <= (unsettled.at(-1) ?? 0))
@@ -373,7 +551,8 @@ export class Session {
         this.position.acknowledged = through;
         this.keptBytes -= cost(saved);
         this.sentBytes -= cost(saved);
-        this.uplink.onAcknowledged(cost(saved));
+        this.uplink.add(cost(saved));
+        this.live?.onAcknowledged(through);
         this.sent -= saved.length;
         this.waitingSince = performance.now();
         if (this.unservedSince !== undefined && through >= this.awaited) {
@@ -386,6 +565,8 @@ export class Session {
     }
     onOutput(frame) {
         const head = new DataView(frame);
+        if (this.options.tracks && head.getBigUint64(0) === 0n)
+            return this.onPiece(head, new Uint8Array(frame, 18));
         if (head.getBigUint64(0) === PART) {
             this.parts.push(new Uint8Array(frame, 8));
             return this.remind(performance.now(), PART_CONFIRM_MS);
@@ -407,27 +588,61 @@ export class Session {
         if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES)
             this.reconnect();
     }
+    onPiece(head, piece) {
+        const [number, track, isLast] = [Number(head.getBigUint64(8)), head.getUint8(16), head.getUint8(17) === 1];
+        const pieces = (this.pieces[track] ??= []);
+        if (!isLast)
+            return void pieces.push(piece);
+        const last = (this.position.transients ??= {});
+        const missed = Math.max(0, number - (last[track] ?? 0) - 1);
+        last[track] = number;
+        const payload = joined(pieces.splice(0), piece);
+        this.handlers.transient?.({ track, number, missed, payload });
+    }
     confirm() {
         if (this.window > 0 && this.position.outputs > 0)
             this.control({ type: "confirm", through: this.position.outputs });
     }
     pump() {
+        let isIdle = this.sendKept();
+        if (!this.live)
+            return;
+        const now = performance.now();
+        const isStalled = this.pending > 0 && now - this.waitingSince > STALLED_MS;
+        const isServed = this.stage !== "opening" && !this.isRefused && !this.isCongested && !isStalled;
+        while (this.keepLive(now, (pacing) => isServed && isIdle && pacing.hasRoom(now)))
+            isIdle = this.sendKept();
+    }
+    sendKept() {
         const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
         while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
-            if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
-                return;
+            if ((this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
+                return false;
+            if (!payload)
+                return true;
             if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW)
-                return;
+                return false;
             const frame = new Uint8Array(8 + payload.length);
             new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
             frame.set(payload, 8);
             this.sentBytes += cost([payload]);
             this.socket?.send(frame);
         }
+        return false;
     }
     control(message) {
         this.socket?.send(JSON.stringify(message));
+    }
+}
+async function probe(url) {
+    const signal = AbortSignal.timeout(PROBE_LIFE_MS);
+    try {
+        await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+        return "answered";
+    }
+    catch {
+        return signal.aborted ? "silent" : "failed";
     }
 }
 function discard(socket) {
@@ -436,6 +651,18 @@ function discard(socket) {
     socket.onopen = socket.onmessage = socket.onclose = null;
     socket.onerror = () => { };
     socket.close();
+}
+function checkedCopy(payload) {
+    if (!(payload instanceof Uint8Array))
+        throw new TypeError("an input must be a Uint8Array");
+    if (payload.length > MAX_PAYLOAD)
+        throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
+    return new Uint8Array(payload);
+}
+function checkedTrack(track) {
+    if (Number.isInteger(track) && track >= 0 && track < TRACKS)
+        return track;
+    throw new RangeError(`there is no track ${track}: they are numbered from 0 to ${TRACKS - 1}`);
 }
 function joined(parts, last) {
     if (parts.length === 0)

@@ -1,5 +1,6 @@
 // A client for `statite terminal`, as docs/terminal-protocol.md describes it. It numbers inputs, keeps
 // them until they are acknowledged, reconnects by itself, and delivers outputs once and in order.
+// It is one file, since programs load it from a terminal as one.
 
 const RECONNECT_MS = 200;
 /** A terminal that is silent for this long is lost. A client that has lost one, and has had no service for as long, reports a refusal itself. */
@@ -42,6 +43,16 @@ const HEAD_START_MS = 1000;
 const CUT_OFF_MS = 450;
 /** While no station reaches the session, each is tried for this long. */
 const TURN_MS = 2 * REFUSE_MS;
+const TRACKS = 16;
+const MAX_LIVE_BYTES = 16 << 20;
+/** A live input of over this size would delay others noticeably. */
+const SMALL_BYTES = 2 << 10;
+/** No live input is sent while others have waited this long for any acknowledgement. */
+const STALLED_MS = 500;
+/** A stream of live inputs that is full times its round trip this often, or after this many of them. */
+const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
+/** How often a client with live data tests a link on which its connection hangs, and for how long. */
+const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
 
 export interface Opened {
   session: string;
@@ -57,8 +68,43 @@ export interface Refusal {
   can_reopen: boolean;
 }
 
+export interface Options {
+  /** The tracks, from 0 to 15, whose transient outputs this client wants. */
+  tracks?: readonly number[];
+  /** Without a position: carry on from the session's record, also after the client has expired or fallen behind. The app is told. */
+  afresh?: boolean;
+}
+
+/** Where a client that joins afresh carries on from. */
+export interface Standing {
+  acknowledged: number;
+  outputs: number;
+  /** If it had been removed: why, and the last output that it had confirmed. Every later one was dropped. */
+  missed?: { reason: string; after: number } | null;
+}
+
+export interface LiveOptions {
+  /** The input is dropped unless it can begin to be sent within this time. */
+  lifetimeMs: number;
+  /** From 0 to 15. Each track keeps its order, and gets an equal share of the link. */
+  track?: number;
+  /** The input is dropped if the one before it on its track was. */
+  dependent?: boolean;
+}
+
+export interface Transient {
+  track: number;
+  /** Counts all that the app has sent to this client on the track, from 1. */
+  number: number;
+  /** How many numbers lie between this and the last that came. */
+  missed: number;
+  payload: Uint8Array;
+}
+
 export interface Handlers {
   opened?(opened: Opened): void;
+  /** With the option `afresh`, before any other news of the session. */
+  joinedAfresh?(standing: Standing): void;
   /** The session is served by this host now. */
   moved?(host: number, term: number): void;
   /** Inputs up to this one will never be lost. */
@@ -73,6 +119,11 @@ export interface Handlers {
   /** The app has finished with an input that was pending. If it failed, `inputFailed` has been called first. */
   inputSettled?(input: number): void;
   output?(number: number, payload: Uint8Array): void;
+  transient?(output: Transient): void;
+  /** All parts of a live input have been sent, the last with this number. They are like any other inputs from now on. */
+  liveSent?(ticket: number, input: number): void;
+  /** No part of this live input has been sent, or will be. */
+  liveDropped?(ticket: number): void;
   congested?(congested: boolean): void;
   refused?(refusal: Refusal): void;
   /** The session serves this client, for the first time or after a refusal or a lost terminal. */
@@ -96,6 +147,8 @@ export interface Position {
   /** The inputs that have been reported as pending, and not yet as settled. */
   unsettled?: number[];
   unacknowledged: Uint8Array[];
+  /** The number of the last transient output on each track. */
+  transients?: Record<number, number>;
   /** The `Date.now()` since which inputs have waited without service, if they have. */
   unservedSince?: number;
 }
@@ -111,31 +164,182 @@ type Control =
   | { type: "pending"; input: number }
   | { type: "settled"; first: number; last: number }
   | { type: "alive"; unanswered_ms?: number }
+  | ({ type: "position"; digest: string } & Standing)
+  | { type: "echo"; id: number }
   | { type: "reopened" };
 
-/** How many bytes of inputs one connection has lately carried. */
-class Uplink {
+/** How many bytes have lately been acknowledged. */
+class RecentBytes {
   private readonly acknowledgements: { at: number; bytes: number }[] = [];
   private bytes = 0;
 
-  /** Opening takes several round trips. Counting over that time too lets the limit grow on a link of any length. */
-  constructor(private readonly openingMs: number) {}
-
-  onAcknowledged(bytes: number): void {
+  add(bytes: number): void {
     this.acknowledgements.push({ at: performance.now(), bytes });
     this.bytes += bytes;
   }
 
+  /** Earlier ones are forgotten. */
+  since(since: number): number {
+    while ((this.acknowledgements[0]?.at ?? since) < since) this.bytes -= this.acknowledgements.shift()?.bytes ?? 0;
+    return this.bytes;
+  }
+}
+
+/** How many bytes of inputs one connection has lately carried. */
+class Uplink extends RecentBytes {
+  /** Opening takes several round trips. Counting over that time too lets the limit grow on a link of any length. */
+  constructor(private readonly openingMs: number) {
+    super();
+  }
+
   /** How much may be sent and not yet acknowledged. */
   limit(): number {
-    const since = performance.now() - QUEUE_MS - this.openingMs;
-    while ((this.acknowledgements[0]?.at ?? since) < since) this.bytes -= this.acknowledgements.shift()?.bytes ?? 0;
-    return LEAST_UNDER_WAY + this.bytes;
+    return LEAST_UNDER_WAY + this.since(performance.now() - QUEUE_MS - this.openingMs);
+  }
+}
+
+/**
+ * How much live input a connection may be given: what was acknowledged in the last round trip, and a little more. Only that
+ * little can then be queued ahead of another input, however large the buffers on the way are.
+ */
+class Pacing {
+  private readonly underWay: { input: number; bytes: number; at: number; isFirst: boolean }[] = [];
+  private readonly arrived = new RecentBytes();
+  private bytesUnderWay = 0;
+  private roundTripMs = 0;
+  private measuredAt = -Infinity;
+  /** All must arrive, so that the next input times the path. One that had become longer would starve the stream. */
+  private isDraining = false;
+
+  /** The slowest link's queue may hold `queueBytes`, and what it carries in `queueMs`. */
+  constructor(
+    private readonly queueBytes: number,
+    private readonly queueMs: number,
+  ) {}
+
+  hasRoom(now: number): boolean {
+    const isFull = this.bytesUnderWay >= this.arrived.since(now - this.roundTripMs - this.queueMs) + this.queueBytes;
+    this.isDraining ||= isFull && now - this.measuredAt > Math.max(MEASURE_MS, MEASURE_ROUND_TRIPS * this.roundTripMs);
+    return !isFull && !this.isDraining;
+  }
+
+  onSent(now: number, input: number, bytes: number): void {
+    this.underWay.push({ input, bytes, at: now, isFirst: this.underWay.length === 0 });
+    this.bytesUnderWay += bytes;
+  }
+
+  onAcknowledged(now: number, through: number): void {
+    while ((this.underWay[0]?.input ?? Infinity) <= through) {
+      const { bytes, at, isFirst } = this.underWay.shift()!;
+      if (isFirst) [this.roundTripMs, this.measuredAt] = [now - at, now];
+      // The timed input may have met a stall. The margin leaves room for jitter.
+      this.roundTripMs = Math.min(this.roundTripMs, 1.25 * (now - at));
+      this.arrived.add(bytes);
+      this.bytesUnderWay -= bytes;
+    }
+    this.isDraining &&= this.underWay.length > 0;
+  }
+}
+
+interface LiveInput {
+  ticket: number;
+  parts: Uint8Array[];
+  bytes: number;
+  staleAfter: number;
+  dependent: boolean;
+}
+
+class Track {
+  begun: LiveInput | undefined;
+  readonly waiting: LiveInput[] = [];
+  waitingBytes = 0;
+  /** The last input to leave `waiting` was dropped. */
+  private hasGap = false;
+  /** The track with the lowest goes next. */
+  sentBytes = 0;
+
+  get next(): LiveInput | undefined {
+    return this.begun ?? this.waiting[0];
+  }
+
+  startsWithUseless(now: number): boolean {
+    const [first] = this.waiting;
+    return first !== undefined && (now > first.staleAfter || (first.dependent && this.hasGap));
+  }
+
+  takeWaiting(isDropped: boolean): LiveInput {
+    const input = this.waiting.shift()!;
+    [this.waitingBytes, this.hasGap] = [this.waitingBytes - input.bytes, isDropped];
+    return input;
+  }
+}
+
+/** Inputs with a lifetime. They wait here without numbers, and are numbered only as they can be sent. */
+class LiveInputs {
+  private readonly tracks: Track[] = [];
+  private lastTicket = 0;
+  /** The `sentBytes` of the track that went last. One that has been idle starts from here. */
+  private round = 0;
+  private readonly pacing = { small: new Pacing(32 << 10, 100), large: new Pacing(16 << 10, 1) };
+
+  constructor(private readonly handlers: Handlers) {}
+
+  add(parts: Uint8Array[], { lifetimeMs, track: number = 0, dependent = false }: LiveOptions): number {
+    if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0)) throw new RangeError("`lifetimeMs` must be a positive number");
+    const track = (this.tracks[checkedTrack(number)] ??= new Track());
+    const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
+    track.waiting.push(input);
+    track.waitingBytes += input.bytes;
+    track.sentBytes = Math.max(track.sentBytes, this.round);
+    while (this.tracks.reduce((total, each) => total + each.waitingBytes, 0) > MAX_LIVE_BYTES) {
+      this.dropFirstOf(this.tracks.reduce((fullest, each) => (each.waitingBytes > fullest.waitingBytes ? each : fullest)));
+    }
+    return input.ticket;
+  }
+
+  /** Drops what is useless. If a part may be sent, returns it, and it becomes input number `input`. */
+  take(now: number, input: number, hasRoom: (pacing: Pacing) => boolean): Uint8Array | undefined {
+    let track: Track | undefined;
+    for (const each of this.tracks.filter(Boolean)) {
+      while (each.startsWithUseless(now)) this.dropFirstOf(each);
+      if (each.next && each.sentBytes < (track?.sentBytes ?? Infinity) && hasRoom(this.pacingOf(each.next))) track = each;
+    }
+    if (!track) return undefined;
+    const whole = track.begun ?? track.takeWaiting(false);
+    const part = whole.parts.shift() ?? new Uint8Array();
+    this.pacingOf(whole).onSent(now, input, cost([part]));
+    this.round = Math.max(this.round, track.sentBytes);
+    track.sentBytes += cost([part]);
+    track.begun = whole.parts.length > 0 ? whole : undefined;
+    if (!track.begun && this.handlers.liveSent) queueMicrotask(() => this.handlers.liveSent?.(whole.ticket, input));
+    return part;
+  }
+
+  onAcknowledged(through: number): void {
+    for (const pacing of Object.values(this.pacing)) pacing.onAcknowledged(performance.now(), through);
+  }
+
+  private pacingOf(input: LiveInput): Pacing {
+    return input.bytes > SMALL_BYTES ? this.pacing.large : this.pacing.small;
+  }
+
+  /** Handlers are called afterwards, when the sender has its ticket and may send or close. */
+  private dropFirstOf(track: Track): void {
+    const { ticket } = track.takeWaiting(true);
+    queueMicrotask(() => this.handlers.liveDropped?.(ticket));
   }
 }
 
 export class Session {
+  private live: LiveInputs | undefined;
+  /** By track, the pieces so far of the transient output that is arriving. */
+  private pieces: Uint8Array[][] = [];
+  /** When the link was last tested, and how many connections in a row have been given up because it worked. */
+  private probedAt = 0;
+  private redials = 0;
   private readonly position: Position;
+  /** Where the session has told a client that joins afresh to carry on from. It counts once the client is served. */
+  private standing: (Standing & { digest: string }) | undefined;
   private keptBytes: number;
   private term = 0;
   private closed = false;
@@ -189,7 +393,9 @@ export class Session {
     private token: string,
     private readonly handlers: Handlers,
     position?: Position,
+    private readonly options: Options = {},
   ) {
+    options.tracks?.forEach(checkedTrack);
     this.urls = [url].flat();
     if (this.urls.length === 0) throw new RangeError("a session needs at least one address");
     // Otherwise a mistake in the second would show only when the first station fails.
@@ -209,19 +415,26 @@ export class Session {
     this.connect();
   }
 
-  /** Returns the input's number, or `undefined` if too much awaits acknowledgement to take it now. */
+  /** Returns the input's number, or `undefined` if too much awaits acknowledgement to take it now, or if a client that joins afresh has yet to be served. */
   send(payload: Uint8Array): number | undefined {
     if (this.closed) throw new Error("the session is closed");
-    // Not every caller has types, and the copy below would make other bytes of anything else.
-    if (!(payload instanceof Uint8Array)) throw new TypeError("an input must be a Uint8Array");
-    if (payload.length > MAX_PAYLOAD) throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
-    if (this.keptBytes >= MAX_KEPT_BYTES) return undefined;
-    if (this.pending === 0) this.waitingSince = performance.now();
-    this.keptBytes += cost([payload]);
-    // A copy, since an input that is sent again must have the same bytes.
-    const kept = this.position.unacknowledged.push(new Uint8Array(payload));
+    const copy = checkedCopy(payload);
+    if (this.keptBytes >= MAX_KEPT_BYTES || this.isAfresh) return undefined;
+    const number = this.keep(copy);
     this.pump();
-    return this.position.acknowledged + kept;
+    return number;
+  }
+
+  /**
+   * Queues an input that is dropped if it cannot be sent in time, and that never delays `send`'s. Give a large one in
+   * parts: each is an input for the app, other inputs pass between them, and either all are sent or none.
+   * Returns a ticket, which `liveSent` or `liveDropped` will name.
+   */
+  sendLive(payload: Uint8Array | readonly Uint8Array[], options: LiveOptions): number {
+    if (this.closed) throw new Error("the session is closed");
+    const ticket = (this.live ??= new LiveInputs(this.handlers)).add([payload].flat().map(checkedCopy), options);
+    this.pump();
+    return ticket;
   }
 
   /** Goes on with a newer token for the same client, without a pause. Call it before the old one expires. */
@@ -244,10 +457,30 @@ export class Session {
     this.excuseAbsence(performance.now());
     clearInterval(this.watchdog);
     this.hangUp();
+    // What has begun is finished by whoever takes the position over, and the rest is dropped.
+    while (this.keepLive(Infinity, () => true));
     const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
     this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
     this.position.check = checksum(this.position);
     return this.position;
+  }
+
+  /** A position with inputs in it is a record, even if it has never been served. */
+  private get isAfresh(): boolean {
+    return this.options.afresh === true && !this.position.served && this.pending === 0;
+  }
+
+  /** Returns the input's number. */
+  private keep(payload: Uint8Array): number {
+    if (this.pending === 0) this.waitingSince = performance.now();
+    this.keptBytes += cost([payload]);
+    return this.position.acknowledged + this.position.unacknowledged.push(payload);
+  }
+
+  private keepLive(now: number, hasRoom: (pacing: Pacing) => boolean): boolean {
+    const part = this.live?.take(now, this.position.acknowledged + this.pending + 1, hasRoom);
+    if (part) this.keep(part);
+    return part !== undefined;
   }
 
   private watch(): void {
@@ -256,11 +489,31 @@ export class Session {
     this.pump();
     if (this.socket && now - this.heardAt >= REFUSE_MS) this.onSilence(now);
     if (this.socket && this.urls.length > 1) this.watchStation(now);
+    if (this.socket && (this.live || this.options.tracks?.length)) this.probeWhileHanging(now, this.socket);
     if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
       [this.isRefused, this.awaited] = [true, 0];
       const message = "the terminal was lost, and the session has not served this client since";
       this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
     }
+  }
+
+  /**
+   * A connection that was dialled during an outage can hang for seconds after it. Browsers open one WebSocket at a time,
+   * and slow down if many fail. So plain requests find out when the link is back, and only then is it dialled again.
+   */
+  private probeWhileHanging(now: number, socket: WebSocket): void {
+    const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
+    // The first redial may be given a dead connection from a pool. After that, an upgrade gets twice as long each time.
+    const hangsAfter = this.connectedAt + PROBE_MS * 2 ** Math.max(0, this.redials - 1);
+    if (!isHanging() || now < Math.max(hangsAfter, this.probedAt + PROBE_MS)) return;
+    this.probedAt = now;
+    const onAnswer = () => {
+      if (!isHanging()) return;
+      this.redials++;
+      this.hangUp();
+      this.connect();
+    };
+    void probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
   }
 
   /** While the program was busy or suspended it read nothing and dialled nothing, so that time says nothing of the session. */
@@ -383,8 +636,9 @@ export class Session {
     const { served, acknowledged, outputs, digest, seal } = this.position;
     const resume = served ? { acknowledged, outputs, digest, seal } : null;
     this.mayExcuse = true;
+    const [afresh, { tracks }] = [this.isAfresh, this.options];
     // Nothing of a message is seen until it is whole, so a large one on a slow link would pass for a silent terminal.
-    this.control({ type: "open", token: this.token, resume, output_parts: true, confirms: true });
+    this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
   }
 
   private adopt(socket: WebSocket, dialledAt: number): void {
@@ -404,8 +658,8 @@ export class Session {
   private hangUp(): void {
     discard(this.socket);
     this.dropSpare();
-    this.socket = this.cutOffSince = undefined;
-    this.parts = [];
+    this.socket = this.cutOffSince = this.standing = undefined;
+    [this.parts, this.pieces] = [[], []];
     this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
     [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
   }
@@ -413,7 +667,7 @@ export class Session {
   private leaveStation(): void {
     if (this.unservedSince === undefined) this.beginWaitAtSilence();
     this.hangUp();
-    this.station = (this.station + 1) % this.urls.length;
+    [this.station, this.redials] = [(this.station + 1) % this.urls.length, 0];
   }
 
   private reconnect(): void {
@@ -435,8 +689,15 @@ export class Session {
         // Each connection starts without congestion, and is told only of changes.
         this.setCongested(false);
         return this.handlers.opened?.(message);
+      case "position":
+        this.standing = message;
+        return;
+      case "echo":
+        return this.control(message);
       case "moved":
         [this.position.served, this.position.seal] = [true, message.seal];
+        this.takeStanding();
+        if (this.closed) return;
         this.isStationRefused = false;
         if (this.stage === "opening") this.stage = "served";
         this.pump();
@@ -473,6 +734,14 @@ export class Session {
     }
   }
 
+  private takeStanding(): void {
+    if (!this.standing) return;
+    const { acknowledged, outputs, digest, missed } = this.standing;
+    this.standing = undefined;
+    Object.assign(this.position, { acknowledged, outputs, digest });
+    this.handlers.joinedAfresh?.({ acknowledged, outputs, missed });
+  }
+
   /** Each connection is told of them afresh. */
   private onPending(input: number): void {
     const unsettled = (this.position.unsettled ??= []);
@@ -498,7 +767,8 @@ export class Session {
     this.position.acknowledged = through;
     this.keptBytes -= cost(saved);
     this.sentBytes -= cost(saved);
-    this.uplink.onAcknowledged(cost(saved));
+    this.uplink.add(cost(saved));
+    this.live?.onAcknowledged(through);
     this.sent -= saved.length;
     this.waitingSince = performance.now();
     if (this.unservedSince !== undefined && through >= this.awaited) {
@@ -511,6 +781,7 @@ export class Session {
 
   private onOutput(frame: ArrayBuffer): void {
     const head = new DataView(frame);
+    if (this.options.tracks && head.getBigUint64(0) === 0n) return this.onPiece(head, new Uint8Array(frame, 18));
     if (head.getBigUint64(0) === PART) {
       this.parts.push(new Uint8Array(frame, 8));
       return this.remind(performance.now(), PART_CONFIRM_MS);
@@ -533,27 +804,63 @@ export class Session {
     if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.reconnect();
   }
 
+  private onPiece(head: DataView, piece: Uint8Array): void {
+    const [number, track, isLast] = [Number(head.getBigUint64(8)), head.getUint8(16), head.getUint8(17) === 1];
+    const pieces = (this.pieces[track] ??= []);
+    if (!isLast) return void pieces.push(piece);
+    const last = (this.position.transients ??= {});
+    const missed = Math.max(0, number - (last[track] ?? 0) - 1);
+    last[track] = number;
+    const payload = joined(pieces.splice(0), piece);
+    this.handlers.transient?.({ track, number, missed, payload });
+  }
+
   private confirm(): void {
     if (this.window > 0 && this.position.outputs > 0) this.control({ type: "confirm", through: this.position.outputs });
   }
 
-  /** Before its first `moved` a client sends nothing, so that opening afresh again is always truthful. */
   private pump(): void {
+    let isIdle = this.sendKept();
+    if (!this.live) return;
+    const now = performance.now();
+    const isStalled = this.pending > 0 && now - this.waitingSince > STALLED_MS;
+    const isServed = this.stage !== "opening" && !this.isRefused && !this.isCongested && !isStalled;
+    while (this.keepLive(now, (pacing) => isServed && isIdle && pacing.hasRoom(now))) isIdle = this.sendKept();
+  }
+
+  /**
+   * Returns whether all are sent, and there is room for another.
+   * Before its first `moved` a client sends nothing, so that opening afresh again is always truthful.
+   */
+  private sendKept(): boolean {
     const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
     while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
-      if (!payload || (this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES) return;
-      if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW) return;
+      if ((this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES) return false;
+      if (!payload) return true;
+      if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW) return false;
       const frame = new Uint8Array(8 + payload.length);
       new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
       frame.set(payload, 8);
       this.sentBytes += cost([payload]);
       this.socket?.send(frame);
     }
+    return false;
   }
 
   private control(message: object): void {
     this.socket?.send(JSON.stringify(message));
+  }
+}
+
+/** Tests a station with a plain request. */
+async function probe(url: string): Promise<"answered" | "failed" | "silent"> {
+  const signal = AbortSignal.timeout(PROBE_LIFE_MS);
+  try {
+    await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+    return "answered";
+  } catch {
+    return signal.aborted ? "silent" : "failed";
   }
 }
 
@@ -563,6 +870,19 @@ function discard(socket: WebSocket | undefined): void {
   // A dial that is given up ends in an error. The `ws` package ends the process for one that nobody listens to.
   socket.onerror = () => {};
   socket.close();
+}
+
+/** A copy, since an input that is sent again must have the same bytes. */
+function checkedCopy(payload: Uint8Array): Uint8Array {
+  // Not every caller has types, and a copy would make other bytes of anything else.
+  if (!(payload instanceof Uint8Array)) throw new TypeError("an input must be a Uint8Array");
+  if (payload.length > MAX_PAYLOAD) throw new RangeError(`an input is at most ${MAX_PAYLOAD} bytes`);
+  return new Uint8Array(payload);
+}
+
+function checkedTrack(track: number): number {
+  if (Number.isInteger(track) && track >= 0 && track < TRACKS) return track;
+  throw new RangeError(`there is no track ${track}: they are numbered from 0 to ${TRACKS - 1}`);
 }
 
 function joined(parts: Uint8Array[], last: Uint8Array): Uint8Array {

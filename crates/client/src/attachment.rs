@@ -24,7 +24,8 @@ pub(crate) struct Attachment {
     pub rejection: Option<String>,
     /// The token that it rejected, and whether it said that it is revoked.
     rejected: Option<(Certificate, bool)>,
-    origin: Instant,
+    /// When the client's clock read zero.
+    pub origin: Instant,
     flushed_at: Time,
     /// Only one absence is excused until a source is heard again, so that a program that is always late still learns of an outage.
     may_excuse: bool,

@@ -38,5 +38,8 @@ pub use transport::{Arrival, OpenError, Options, OtherGrant, locate};
 pub use session::{Refused, Session};
 pub use statite_cluster::{Cluster, FileError, read_secret};
 pub use statite_net::{BindError, CellId, ClusterKey, Credential, Grant, ProcessId};
-pub use statite_protocol::{ClientEvent, ClientSettings, InputFailure, OfferError, Seal, Seq, Start};
+pub use statite_protocol::{
+    ClientEvent, ClientSettings, InputFailure, LiveInput, Missed, OfferError, Removal, Seal, Seq, Start,
+    Track, Tracks, TransientOutput,
+};
 pub use updates::{Updates, catch_up};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use statite_net::{Credential, Waker};
 use statite_protocol::wire::Refusal;
-use statite_protocol::{Client, ClientEvent, OfferError, Seal, Seq, Time};
+use statite_protocol::{Client, ClientEvent, LiveInput, OfferError, Seal, Seq, Time};
 
 use crate::Cluster;
 use crate::attachment::Attachment;
@@ -22,6 +22,7 @@ pub struct Session {
     shared: Arc<Shared>,
     waker: Waker,
     renewer: Renewer,
+    origin: Instant,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -57,10 +58,11 @@ impl Session {
             attachment.transport.lock().endpoint.waker(),
         );
         let (theirs, renewer) = (shared.clone(), attachment.transport.lock().renewer.clone());
+        let origin = attachment.origin;
         let thread = thread::Builder::new()
             .name("statite-client".into())
             .spawn(move || run(attachment, &theirs, batch_interval));
-        Ok(Self { shared, waker, renewer, thread: Some(thread.map_err(OpenError::Thread)?) })
+        Ok(Self { shared, waker, renewer, origin, thread: Some(thread.map_err(OpenError::Thread)?) })
     }
 
     /// Numbers an input and keeps it until it is acknowledged. Blocks while too many are kept.
@@ -79,6 +81,14 @@ impl Session {
                 }
             }
         }
+    }
+
+    /// Queues an input that is dropped if it cannot be sent in time. It never blocks, and never delays [`send`](Self::send)'s.
+    /// Returns a ticket, which [`ClientEvent::LiveSent`] or [`ClientEvent::LiveDropped`] will name.
+    pub fn send_live(&self, input: LiveInput) -> Result<u64, OfferError> {
+        let ticket = self.shared.state.lock().client.offer_live(Time::at(self.origin.elapsed()), input);
+        self.waker.wake();
+        ticket
     }
 
     /// Blocks until inputs up to `number` can no longer be lost, or the session is refused.

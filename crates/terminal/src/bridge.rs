@@ -15,10 +15,11 @@ use tungstenite::Message;
 use crate::Shared;
 use crate::arrivals::{Arrivals, time_to_drain};
 use crate::kept_outputs::KeptOutputs;
-use crate::messages::{self, Code, Fault, FromHeadset, Resume, SealText, ToHeadset};
+use crate::messages::{self, Code, Fault, FromHeadset, Open, Resume, SealText, ToHeadset};
 use crate::opening::{Headset, Opening, check_token};
 use crate::registry::Registration;
 use crate::socket::{End, blocked};
+use crate::transients::Transients;
 
 /// How much unacknowledged input a headset may have here. The headset must enforce this itself, because if the
 /// terminal stopped reading it would also block the confirmations that a congested session may be waiting for.
@@ -57,6 +58,8 @@ pub(crate) struct Bridge {
     bytes_since_ping: usize,
     digest: Digest,
     output_parts: bool,
+    /// Present if the headset wants any, until it has been told of a close.
+    transients: Option<Box<Transients>>,
     warned: bool,
     heard_at: Instant,
     alive_at: Instant,
@@ -67,11 +70,13 @@ pub(crate) struct Bridge {
 impl Bridge {
     /// Turns the headset away if it fails.
     pub fn open(mut headset: Headset, opening: Opening, hub: &mut Hub, shared: Arc<Shared>) -> Option<Self> {
-        let Opening { token, grant, resume, output_parts, confirms, registration } = opening;
+        let Opening { token, grant, request, registration } = opening;
+        let Open { resume, afresh, tracks, output_parts, confirms, .. } = request;
         let (start, acknowledged, digest) = match resume {
             Some(Resume { acknowledged, outputs, digest, .. }) => {
                 (Start::At { acknowledged, outputs, digest: Some(digest) }, acknowledged, digest)
             }
+            None if afresh == Some(true) => (Start::Afresh, Seq(0), Digest::default()),
             None => (Start::Fresh, Seq(0), Digest::default()),
         };
         let settings = ClientSettings {
@@ -79,8 +84,10 @@ impl Bridge {
             confirm_on_delivery: false,
             displace_at_once: false,
             seal: resume.and_then(|it| it.seal).map(|text| text.0),
+            tracks: tracks.into_iter().flatten().collect(),
             ..<_>::default()
         };
+        let transients = (!settings.tracks.is_empty()).then(|| Transients::new().into());
         let options = Options { start, settings, bind: shared.settings.bind };
         // While hosts reject this station, its headsets are served as a plain terminal's are.
         let station = shared.station.clone().filter(|station| !station.is_rejected());
@@ -116,6 +123,7 @@ impl Bridge {
             bytes_since_ping: 0,
             digest,
             output_parts,
+            transients,
             warned: false,
             heard_at: now,
             alive_at: now,
@@ -176,6 +184,9 @@ impl Bridge {
         while let Some(event) = self.driver.next_event() {
             self.tell(event)?;
         }
+        if let Some(transients) = &mut self.transients {
+            transients.write_to(&mut self.headset.socket)?;
+        }
         if let Some(rejection) =
             self.driver.rejection().filter(|_| self.renewal.is_none() && self.driver.needs_new_token())
         {
@@ -213,8 +224,9 @@ impl Bridge {
                     self.arrivals.on_confirmed(through, now);
                     self.driver.confirm(through);
                 }
+                Some(FromHeadset::Echo { id }) => self.transients.iter_mut().for_each(|it| it.on_echo(id)),
                 Some(FromHeadset::Renew { token }) => self.begin_renewal(token),
-                Some(FromHeadset::Open { .. }) => {
+                Some(FromHeadset::Open(_)) => {
                     return Err(Code::BadMessage.because("a connection opens only once").into());
                 }
                 Some(FromHeadset::Unknown) | None => {}
@@ -285,6 +297,18 @@ impl Bridge {
             ClientEvent::Congested(congested) => ToHeadset::Congested { congested }.into(),
             ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),
             ClientEvent::Reopened => ToHeadset::Reopened.into(),
+            ClientEvent::Position { acknowledged, outputs, digest, missed } => {
+                (self.next_input, self.digest) = (acknowledged.next(), digest);
+                self.arrivals = Arrivals::after(outputs, self.arrivals.confirms, Instant::now());
+                let (digest, missed) = (format!("{:016x}", digest.0), missed.map(Into::into));
+                ToHeadset::Position { acknowledged, outputs, digest, missed }.into()
+            }
+            ClientEvent::Transient(output) => {
+                self.transients.iter_mut().for_each(|transients| transients.push(&output));
+                return Ok(());
+            }
+            // A headset keeps its live inputs until it has numbered them.
+            ClientEvent::LiveSent { .. } | ClientEvent::LiveDropped { .. } => return Ok(()),
         };
         self.write(message)?;
         match () {
@@ -306,7 +330,7 @@ impl Bridge {
     /// A proxy that has answered the pings may still hold outputs. The Close frame comes after those, so the session keeps
     /// them until it is answered. A headset that stops reading at its final refusal is silent, and is waited for as such.
     fn begin_closing(&mut self) -> Result<(), End> {
-        self.closes_by = Some(Instant::now() + AWAY_AFTER);
+        (self.closes_by, self.transients) = (Some(Instant::now() + AWAY_AFTER), None);
         blocked(self.headset.socket.write(Message::Ping(self.arrivals.ping(LAST_PING).into())))?;
         blocked(self.headset.socket.close(None)).map(drop)
     }

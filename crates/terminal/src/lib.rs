@@ -17,6 +17,7 @@ mod opening;
 mod origin;
 mod registry;
 mod socket;
+mod transients;
 mod uplink;
 
 use std::io;

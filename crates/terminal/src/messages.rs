@@ -3,7 +3,7 @@
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::wire::{Reason, Refusal};
-use statite_protocol::{Digest, Ending, HostId, Removal, Seal, Seq, Term};
+use statite_protocol::{Digest, Ending, HostId, Missed, Piece, Removal, Seal, Seq, Term, Track};
 use tungstenite::Message;
 
 /// A headset that takes outputs in parts hears something every 0.7 s on a link of 24 kbit/s.
@@ -12,13 +12,9 @@ const PART_BYTES: usize = 2 << 10;
 #[derive(Debug, PartialEq, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(crate) enum FromHeadset {
-    Open {
-        token: String,
-        resume: Option<Resume>,
-        #[serde(default)]
-        output_parts: bool,
-        #[serde(default)]
-        confirms: bool,
+    Open(Open),
+    Echo {
+        id: Seq,
     },
     Confirm {
         through: Seq,
@@ -33,6 +29,20 @@ pub(crate) enum FromHeadset {
     },
     #[serde(other)]
     Unknown,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub(crate) struct Open {
+    pub token: String,
+    pub resume: Option<Resume>,
+    /// Without `resume`: the headset takes the session's record of it, if there is one.
+    pub afresh: Option<bool>,
+    pub tracks: Option<Vec<Track>>,
+    #[serde(default)]
+    pub output_parts: bool,
+    /// The headset promises to confirm each output soon after it has arrived.
+    #[serde(default)]
+    pub confirms: bool,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -84,7 +94,29 @@ pub(crate) enum ToHeadset {
     Refused { reason: &'static str, message: String, saved_through: Seq, can_reopen: bool },
     Reopened,
     Alive { unanswered_ms: u64 },
+    Position { acknowledged: Seq, outputs: Seq, digest: String, missed: Option<MissedOutputs> },
+    Echo { id: Seq },
     Error(Fault),
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct MissedOutputs {
+    reason: &'static str,
+    after: Seq,
+}
+
+impl From<Missed> for MissedOutputs {
+    fn from(Missed { why, after }: Missed) -> Self {
+        Self { reason: name_of(why), after }
+    }
+}
+
+fn name_of(removal: Removal) -> &'static str {
+    match removal {
+        Removal::Expired => "expired",
+        Removal::FellBehind => "fell_behind",
+        Removal::Barred => "barred",
+    }
 }
 
 /// Why the terminal ends a connection. It says nothing about the session.
@@ -144,9 +176,7 @@ impl From<Refusal> for ToHeadset {
             Reason::Ended(Ending::Closed) => "closed",
             Reason::Ended(Ending::Discarded) => "discarded",
             Reason::Ended(Ending::Lost) => "lost",
-            Reason::Removed(Removal::Expired) => "expired",
-            Reason::Removed(Removal::FellBehind) => "fell_behind",
-            Reason::Removed(Removal::Barred) => "barred",
+            Reason::Removed(removal) => name_of(removal),
             Reason::OutOfStep { .. } => "out_of_step",
             Reason::Displaced { .. } => "displaced",
         };
@@ -166,4 +196,10 @@ pub(crate) fn output(
     let (parts, rest) = payload.split_at(parts * PART_BYTES);
     let parts = parts.chunks(PART_BYTES).map(|part| [&[0xff; 8], part].concat());
     parts.chain([[&number.0.to_be_bytes(), &digest.0.to_be_bytes(), rest].concat()]).map(Message::binary)
+}
+
+/// It begins with the number that no output has.
+pub(crate) fn piece(piece: &Piece) -> Message {
+    let marks = [piece.track.number(), piece.is_last.into()];
+    Message::binary([&[0; 8], &piece.number.0.to_be_bytes(), &marks[..], &piece.bytes].concat())
 }

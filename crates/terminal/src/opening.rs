@@ -9,7 +9,7 @@ use statite_net::Invalid;
 use statite_protocol::SessionId;
 
 use crate::Shared;
-use crate::messages::{Code, Fault, FromHeadset, Resume};
+use crate::messages::{Code, Fault, FromHeadset, Open};
 use crate::registry::Registration;
 use crate::socket::{self, End, Socket, read_by};
 
@@ -24,10 +24,7 @@ pub(crate) struct Headset {
 pub(crate) struct Opening {
     pub token: Credential,
     pub grant: Grant,
-    pub resume: Option<Resume>,
-    pub output_parts: bool,
-    /// The headset promises to confirm each output soon after it has arrived.
-    pub confirms: bool,
+    pub request: Open,
     pub registration: Registration,
 }
 
@@ -54,16 +51,14 @@ pub(crate) fn admit(mut socket: Socket, slot: Slot, shared: &Arc<Shared>) {
 
 fn read_opening(socket: &mut Socket, shared: &Shared) -> Result<Opening, End> {
     let deadline = Instant::now() + OPEN_WITHIN;
-    let (token, resume, output_parts, confirms) = loop {
+    let request = loop {
         match FromHeadset::parse(read_by(socket, deadline)?)? {
-            Some(FromHeadset::Open { token, resume, output_parts, confirms }) => {
-                break (token, resume, output_parts, confirms);
-            }
+            Some(FromHeadset::Open(request)) => break request,
             Some(_) => return Err(Code::BadMessage.because("the first message must be `open`").into()),
             None => {}
         }
     };
-    let token = check_token(&token, shared)?;
+    let token = check_token(&request.token, shared)?;
     let grant =
         token.grant().ok_or_else(|| Code::BadToken.because(OpenError::NotAToken(token.identity())))?;
     if shared.settings.site.is_some_and(|served| served != grant.site) {
@@ -75,7 +70,7 @@ fn read_opening(socket: &mut Socket, shared: &Shared) -> Result<Opening, End> {
     let registration =
         shared.registry.take(&token).ok_or_else(|| Code::Unavailable.because("the terminal is full"))?;
     tracing::info!(session = SessionId(grant.session).to_string(), client = grant.client, "opened");
-    Ok(Opening { token, grant, resume, output_parts, confirms, registration })
+    Ok(Opening { token, grant, request, registration })
 }
 
 /// Hosts check it too, but while none can be reached a forged token would occupy one of the terminal's limited

@@ -7,7 +7,7 @@ use std::thread;
 
 use miette::{IntoDiagnostic, Result, WrapErr, miette};
 use statite_admin::NewSession;
-use statite_client::{ClientEvent, Grant, Options, Session};
+use statite_client::{ClientEvent, ClientSettings, Grant, Options, Session, Tracks};
 use statite_lab::feed::{Event, Stamped};
 use statite_lab::scenario::Source;
 use statite_membrane::Bundle;
@@ -74,7 +74,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let id = operator.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
     let site = lab.sky.stable_name(site).expect("every sky has a site");
     let token = local_cluster.key.token(Grant { session: id.0, client: 0, site, cell: operator.cell() });
-    let session = Session::open(&local_cluster.cluster, token, Options::default()).into_diagnostic()?;
+    let options =
+        Options { settings: ClientSettings { tracks: Tracks::ALL, ..<_>::default() }, ..<_>::default() };
+    let session = Session::open(&local_cluster.cluster, token, options).into_diagnostic()?;
     println!(
         "{name} is session {id}. The console is at {}\n\
          Other commands reach it with --cluster {}\n\
@@ -131,6 +133,9 @@ fn show_clients_side(session: &Session, is_command: bool) {
                 String::from_utf8_lossy(&payload).lines().for_each(|line| say("output", line));
             }
             ClientEvent::Output { payload, .. } => say("output", &describe(&payload)),
+            ClientEvent::Transient(output) => {
+                say(&format!("track {}", output.track), &describe(&output.payload))
+            }
             // Hosts serve nobody until they have compiled the app and run its start.
             ClientEvent::Refused(refusal) if source.is_none() && refusal.reason == Reason::Unreachable => {
                 say("starting", "the app has not answered yet");
@@ -153,7 +158,7 @@ fn show_clients_side(session: &Session, is_command: bool) {
             ClientEvent::Reopened if std::mem::take(&mut is_refused) => {
                 say("reopened", "the session answers again")
             }
-            ClientEvent::Reopened | ClientEvent::Acknowledged(_) | ClientEvent::Congested(_) => {}
+            _ => {}
         }
     }
 }
