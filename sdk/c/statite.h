@@ -31,8 +31,13 @@ enum statite_level { STATITE_ERROR, STATITE_WARN, STATITE_INFO, STATITE_DEBUG };
 
 /* The first turn. The payload is the arguments that the session was created with. */
 STATITE_HANDLER(statite_start)(size_t len);
-/* A client attached for the first time. */
+/* A client attached for the first time, or has joined afresh after it was removed. */
 STATITE_HANDLER(statite_joined)(uint32_t client);
+/* A client has left. One that is away has been silent for 2 s, and may return. The others can only join again. */
+enum statite_departure { STATITE_AWAY, STATITE_EXPIRED, STATITE_FELL_BEHIND, STATITE_BARRED };
+STATITE_HANDLER(statite_left)(uint32_t client, enum statite_departure why);
+/* A client is back, before its next input. If it is `afresh` it has lost all that it knew, and may not have been away. */
+STATITE_HANDLER(statite_returned)(uint32_t client, uint32_t afresh);
 /* Each client's inputs arrive exactly once and in order. */
 STATITE_HANDLER(statite_input)(uint32_t client, size_t len);
 STATITE_HANDLER(statite_timer)(uint64_t id);
@@ -53,6 +58,21 @@ __attribute__((export_name("statite_retry"))) int32_t statite_retry(int32_t fail
  * nanoseconds, as a uint64_t. Otherwise it is empty. */
 __attribute__((export_name("statite_collect"))) void statite_collect(void);
 
+/* A job's result, exactly once for each. Unless the status is STATITE_JOB_DONE, the payload is the reason. */
+enum { STATITE_JOB_DONE, STATITE_JOB_FAILED, STATITE_JOB_TIMED_OUT, STATITE_JOB_CANCELLED, STATITE_JOB_UNAVAILABLE };
+STATITE_HANDLER(statite_job_done)(uint64_t job, uint32_t status, size_t len);
+
+/* These two are not turns. They are called in a worker: another instance of the module, with variables of its own.
+ * The first comes before any job, and its payload is the worker's name. The second's payload is the job's arguments. */
+enum {
+    /* The job has had its result, and is run only for the state that it leaves. */
+    STATITE_JOB_WARM_UP = 1,
+    /* The job continues one that this instance has not run. */
+    STATITE_JOB_LOST_STATE = 2,
+};
+STATITE_HANDLER(statite_worker_start)(size_t len);
+STATITE_HANDLER(statite_job_run)(uint32_t flags, size_t len);
+
 /* Host calls. */
 
 /* Copies up to `capacity` bytes of the turn's payload, and returns its whole length. */
@@ -67,6 +87,13 @@ STATITE_CALL(suspend) __attribute__((noreturn)) void statite_suspend(const char 
 enum { STATITE_GONE = 1 };
 STATITE_CALL(send) int32_t statite_send(uint32_t client, const void *payload, size_t len);
 STATITE_CALL(broadcast) int32_t statite_broadcast(const void *payload, size_t len);
+
+/* output: up to 1 MiB that a slow or absent client simply misses. It reaches only clients that have asked for its track,
+ * from 0 to 15. If it is `dependent`, they get it only if they got the one before it. Returns 0, or why not. */
+STATITE_CALL(send_transient)
+int32_t statite_send_transient(uint32_t client, uint32_t track, uint32_t dependent, const void *payload, size_t len);
+STATITE_CALL(broadcast_transient)
+int32_t statite_broadcast_transient(uint32_t track, uint32_t dependent, const void *payload, size_t len);
 
 /* clock: nanoseconds since the session started. It never goes back. */
 STATITE_CALL(clock) uint64_t statite_clock(void);
@@ -94,6 +121,13 @@ STATITE_CALL(effect)
 int64_t statite_effect(const char *path, size_t path_len, const void *body, size_t body_len);
 /* In `statite_answer`, 1 if the payload is only the start of the service's body. The status is the true one. */
 STATITE_CALL(answer_is_cut) uint32_t statite_answer_is_cut(void);
+
+/* Has a worker that statite.toml names run a job, once this turn is safe. `args` may be up to 1 MiB. Unless `continues`
+ * is 0, the job needs the state that this worker's previous job left. Returns the job's number, or why not. */
+STATITE_CALL(job_submit)
+int64_t statite_job_submit(const char *worker, size_t worker_len, const void *args, size_t len, uint32_t continues);
+/* In statite_job_run: appends to the result. More than 64 KiB in all fails the job. Returns 0, or why not. */
+STATITE_CALL(job_return) int32_t statite_job_return(const void *bytes, size_t len);
 
 /* During statite_export: appends to the data that the new version gets. Returns 0, or why not. */
 STATITE_CALL(export_data) int32_t statite_export_data(const void *bytes, size_t len);

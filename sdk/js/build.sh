@@ -20,9 +20,11 @@ fetch() {
 
 # `statite` says what the manifest grants. A build by hand needs Python 3.11 to read that.
 [ -n "${STATITE_GRANTS+set}" ] || STATITE_GRANTS=$(python3 -c 'import sys, tomllib
-print(*(name for name, value in tomllib.load(sys.stdin.buffer).get("capabilities", {}).items() if value))' <statite.toml)
+manifest = tomllib.load(sys.stdin.buffer)
+grants = {**manifest.get("capabilities", {}), "workers": manifest.get("workers")}
+print(*(name for name, value in grants.items() if value))' <statite.toml)
 grants=
-for capability in log probe service timers; do
+for capability in log probe service timers workers; do
     case " $STATITE_GRANTS " in *" $capability "*) grants="$grants -DGRANTS_$capability" ;; esac
 done
 

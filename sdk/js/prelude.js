@@ -2,11 +2,13 @@
 // runtime.c calls this function with the host calls, and sends each event to the object that it returns.
 (host) => {
   const DECLINED = [
-    "the message is over 64 KiB",
-    "too many outputs in one turn, timers, or unanswered effects",
-    "the path is not allowed",
-    "there is no such asset",
+    "the message is over 64 KiB, or the job's arguments or the transient output are over 1 MiB",
+    "too many outputs in one turn, timers, or unanswered effects or jobs",
+    "the path is not allowed, or the call cannot be made here",
+    "there is no such asset or worker",
   ];
+  const JOB_STATUSES = ["done", "failed", "timedOut", "cancelled", "unavailable"];
+  const DEPARTURES = ["away", "expired", "fell_behind", "barred"];
   const NANOSECONDS_PER_MS = 1e6;
   // 200 years, which keeps deadlines within 64 bits.
   const LONGEST_DELAY_MS = 200 * 365 * 86400e3;
@@ -21,6 +23,7 @@
 
   const timers = new Map();
   const effects = new Map();
+  const submitted = new Map();
   const unhandled = new Map();
   // For each rejected promise that an interval's callback has returned, how many more of its ticks may fail.
   const rejectedTicks = new WeakMap();
@@ -42,18 +45,21 @@
   // What the handler of an input or a joining has returned, in its own turn.
   let returned;
   let isClientsTurn = false;
-  // What `start` and `joined` have returned, if it may not have settled. The host knows only of inputs' handlers.
+  // What `start`, `joined`, `left` and `returned` have returned, if it may not have settled. The host knows only of inputs' handlers.
   let otherHandlers = [];
   let app;
   // The exports of main.js, once it has loaded.
   let loaded;
   let loadEndsAt;
-  // Until then, the session's arguments and the clients that have joined, which the app has yet to be given.
+  // Until then, the session's arguments and who has joined, left and returned, which the app has yet to be given.
   let untold;
   // An upgrade is over when its turn is, so it must not be left waiting for a timer or an answer.
   let isUpgrading = false;
   // The promise of what `exportData` returns.
   let data;
+  // In a worker, the exports of its module, and whether a job has yet to return.
+  let worker;
+  let isInJob = false;
 
   function checked(result) {
     if (typeof result === "number" && result < 0) throw new Error(DECLINED[-result - 1]);
@@ -75,6 +81,22 @@
   function numbered(client) {
     if (client === client >>> 0 || client === String(client >>> 0)) return client >>> 0;
     throw new TypeError(`expected a client's number, not ${show(client)}`);
+  }
+
+  function transient(payload, { track = 0, dependent = false } = {}) {
+    if (track !== (track & 15)) throw new RangeError(`expected a track from 0 to 15, not ${show(track)}`);
+    return [track, dependent ? 1 : 0, bytes(payload)];
+  }
+
+  // It is read straight into its array, so a large one needs no room for a second copy.
+  function asset(name, { offset = 0, length = Infinity } = {}) {
+    const isCount = (count) => count >= 0 && count === Math.floor(count);
+    if (!isCount(offset) || !isCount(length)) throw new RangeError("expected an offset and a length in whole bytes");
+    const path = bytes(String(name));
+    const size = checked(host.asset_read(path, 0, new Uint8Array()));
+    const part = new Uint8Array(Math.min(length, Math.max(size - offset, 0)));
+    if (part.length > 0) host.asset_read(path, offset, part);
+    return part;
   }
 
   function show(value) {
@@ -108,13 +130,20 @@
     bytes,
     send: (client, payload) => checked(host.send(numbered(client), bytes(payload))) === 0,
     broadcast: (payload) => void checked(host.broadcast(bytes(payload))),
+    sendTransient: (client, ...rest) => void checked(host.send_transient(numbered(client), ...transient(...rest))),
+    broadcastTransient: (...rest) => void checked(host.broadcast_transient(...transient(...rest))),
     clock: () => host.clock() / NANOSECONDS_PER_MS,
-    asset: (name) => checked(host.asset(name)),
+    asset,
     probe: () => granted(host.probe, "probe")(),
     random(length) {
       const result = new Uint8Array(length);
       host.random(result);
       return result;
+    },
+    job(name, args = "", { continues = false } = {}) {
+      if (!host.job_submit) throw new Error("name a worker in statite.toml, and build again");
+      const job = checked(host.job_submit(bytes(name), bytes(args), continues ? 1 : 0));
+      return new Promise((resolve) => submitted.set(job, resolve));
     },
     effect(path, body = "") {
       const effect = checked(granted(host.effect, "service")(bytes(path), bytes(body)));
@@ -155,8 +184,8 @@
   // An id that has been an object's key is a string.
   globalThis.clearTimeout = globalThis.clearInterval = (id) => cancel(typeof id === "string" ? Number(id) : id);
 
-  function required(main, name) {
-    if (typeof main[name] !== "function") throw new TypeError(`main.js must export a function \`${name}\``);
+  function required(main, name, who = "main.js") {
+    if (typeof main[name] !== "function") throw new TypeError(`${who} must export a function \`${name}\``);
     return main[name];
   }
 
@@ -184,7 +213,7 @@
   }
 
   function start(args) {
-    untold = { args, clients: [] };
+    untold = { args, clients: [], events: [] };
     return load().then((main) => watched(main.start?.(args)));
   }
 
@@ -216,7 +245,17 @@
   function joined(client) {
     isClientsTurn = true;
     untold?.clients.push(client);
+    untold?.events.push(["joined", client]);
     app.then((main) => (returned = watched(main.joined?.(client))));
+  }
+
+  const wants = (handler) => !loaded || typeof loaded[handler] === "function";
+
+  // A failure to load has been reported already, and must not suspend the session again whenever a client leaves.
+  function presence(handler, ...args) {
+    isClientsTurn = true;
+    untold?.events.push([handler, ...args]);
+    app.then((main) => wants(handler) && (returned = watched(main[handler](...args))), () => {});
   }
 
   function endFirstTurn() {
@@ -257,9 +296,10 @@
       payload = payload.slice(NOT_LOADED.length);
       // Otherwise it is an app's own data, which happens to begin in that way.
       if (!saysNotLoaded(payload)) {
-        const [args, clients] = JSON.parse(host.decode(payload));
+        // An earlier SDK lists only the clients that have joined.
+        const [args, clients, events = clients.map((client) => ["joined", client])] = JSON.parse(host.decode(payload));
         start(Uint8Array.from(args));
-        return clients.forEach(joined);
+        return events.forEach(([handler, ...rest]) => (handler === "joined" ? joined(...rest) : presence(handler, ...rest)));
       }
     }
     isUpgrading = true;
@@ -272,7 +312,8 @@
     isUpgrading = true;
     unhandled.clear();
     try {
-      const exporting = loaded ? required(loaded, "exportData") : () => JSON.stringify([[...untold.args], untold.clients]);
+      const untoldData = () => JSON.stringify([[...untold.args], untold.clients, untold.events]);
+      const exporting = loaded ? required(loaded, "exportData") : untoldData;
       data = Promise.resolve(exporting());
     } catch (error) {
       throw show(error);
@@ -293,6 +334,14 @@
     for (const id of timers.keys()) host.timer_cancel(id);
   }
 
+  async function runJob(flags, args) {
+    if (!worker) throw new Error("the worker's module waits for something that will not come");
+    isInJob = true;
+    const result = await required(worker, "run", "a worker")(args, { isWarmUp: (flags & 1) > 0, hasLostState: (flags & 2) > 0 });
+    host.job_return(bytes(result ?? ""));
+    isInJob = false;
+  }
+
   // Handlers run inside promises, so what they throw is reported in the same way whether or not they are async.
   return {
     start,
@@ -306,11 +355,23 @@
       return data;
     },
     joined,
+    left: (client, why) => presence("left", client, DEPARTURES[why]),
+    returned: (client, afresh) => presence("returned", client, afresh > 0),
+    get wantsLeft() {
+      return wants("left");
+    },
+    get wantsReturned() {
+      return wants("returned");
+    },
     input: handle,
     handle,
     timer,
     // Nothing waits for an answer that an earlier version asked for.
     answer: (effect, status, body, cut) => take(effects, effect)?.(body ? { status, body, cut } : Promise.reject(exhausted)),
+    jobDone: (job, status, body) =>
+      take(submitted, job)?.(body ? { status: JOB_STATUSES[status], body } : Promise.reject(exhausted)),
+    startWorker: (name) => import(`workers/${host.decode(name)}.js`).then((module) => (worker = module)),
+    runJob,
     // A job that has no promise, such as a `FinalizationRegistry`'s callback.
     threw: (reason) => Promise.reject(reason),
     rejected: (promise, reason) => unhandled.set(promise, reason),
@@ -334,8 +395,9 @@
       if (isPastFirstTurn) suspendForUnhandled();
       else if (unhandled.size > 0) throwUnhandled();
       isPastFirstTurn = isRetry = hasRunOut = false;
-      if (!loaded && effects.size === 0 && host.clock() > loadEndsAt) host.hold_inputs(0);
+      if (!loaded && effects.size + submitted.size === 0 && host.clock() > loadEndsAt) host.hold_inputs(0);
       if (isUpgrading) throw "`importData` cannot wait for a later turn";
+      if (isInJob) throw "the job waits for something that will not come";
     },
     get hasSuspension() {
       return suspension !== undefined;

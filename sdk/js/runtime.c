@@ -246,16 +246,9 @@ HOST_CALL(decode) {
     return decoded;
 }
 
-/* Takes a string. */
-HOST_CALL(asset) {
-    size_t len;
-    const char *name = JS_ToCString(js, argv[0]);
-    if (!name) return JS_EXCEPTION;
-    char *found = read_asset(name, &len);
-    JSValue asset = found ? JS_NewUint8ArrayCopy(js, (uint8_t *)found, len) : JS_NewInt32(js, STATITE_NOT_FOUND);
-    js_free(js, found);
-    JS_FreeCString(js, name);
-    return asset;
+HOST_CALL(asset_read) {
+    Bytes name = bytes(argv[0]), into = bytes(argv[2]);
+    return JS_NewInt32(js, statite_asset_read((const char *)name.at, name.len, number(argv[1]), into.at, into.len));
 }
 
 HOST_CALL(send) {
@@ -266,6 +259,16 @@ HOST_CALL(send) {
 HOST_CALL(broadcast) {
     Bytes payload = bytes(argv[0]);
     return JS_NewInt32(js, statite_broadcast(payload.at, payload.len));
+}
+
+HOST_CALL(send_transient) {
+    Bytes payload = bytes(argv[3]);
+    return JS_NewInt32(js, statite_send_transient(number(argv[0]), number(argv[1]), number(argv[2]), payload.at, payload.len));
+}
+
+HOST_CALL(broadcast_transient) {
+    Bytes payload = bytes(argv[2]);
+    return JS_NewInt32(js, statite_broadcast_transient(number(argv[0]), number(argv[1]), payload.at, payload.len));
 }
 
 HOST_CALL(export_data) {
@@ -327,12 +330,29 @@ HOST_CALL(effect) {
 }
 #endif
 
+/* These are the app's own jobs. Everywhere else in this file, a job is QuickJS's: the next step of a promise. */
+#ifdef GRANTS_workers
+HOST_CALL(job_submit) {
+    Bytes worker = bytes(argv[0]), args = bytes(argv[1]);
+    return JS_NewInt64(js, statite_job_submit((const char *)worker.at, worker.len, args.at, args.len, number(argv[2])));
+}
+
+HOST_CALL(job_return) {
+    Bytes result = bytes(argv[0]);
+    return JS_NewInt32(js, statite_job_return(result.at, result.len));
+}
+#endif
+
 #define ENTRY(name) JS_CFUNC_DEF(#name, 2, host_##name)
 
 static const JSCFunctionListEntry host_calls[] = {
-    ENTRY(encode), ENTRY(decode), ENTRY(asset), ENTRY(send), ENTRY(broadcast),
+    ENTRY(encode), ENTRY(decode), ENTRY(asset_read), ENTRY(send), ENTRY(broadcast),
     ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
     ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(is_fulfilled),
+    ENTRY(send_transient), ENTRY(broadcast_transient),
+#ifdef GRANTS_workers
+    ENTRY(job_submit), ENTRY(job_return),
+#endif
 #ifdef GRANTS_log
     ENTRY(log),
 #endif
@@ -578,15 +598,41 @@ void statite_collect(void) {
 
 void statite_joined(uint32_t client) { turn("joined", 1, (JSValue[]){JS_NewUint32(js, client)}); }
 
+/* An app without the handler runs no JavaScript, so that a client's leaving cannot fail a turn of one that is out of memory. */
+static void presence(const char *name, const char *is_wanted, uint32_t client, uint32_t detail) {
+    if (JS_ToBool(js, get(is_wanted))) turn(name, 2, (JSValue[]){JS_NewUint32(js, client), JS_NewUint32(js, detail)});
+}
+
+void statite_left(uint32_t client, enum statite_departure why) { presence("left", "wantsLeft", client, why); }
+
+void statite_returned(uint32_t client, uint32_t afresh) { presence("returned", "wantsReturned", client, afresh); }
+
 void statite_input(uint32_t client, size_t len) {
     turn("input", 2, (JSValue[]){JS_NewUint32(js, client), payload(len)});
 }
 
 void statite_timer(uint64_t id) { turn("timer", 1, (JSValue[]){JS_NewInt64(js, id)}); }
 
+/* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
+static JSValue answer_if_it_fits(size_t len) {
+    return next_step == RUN_ONE_JOB && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
+}
+
+#ifdef GRANTS_workers
+void statite_job_done(uint64_t job, uint32_t status, size_t len) {
+    turn("jobDone", 3, (JSValue[]){JS_NewInt64(js, job), JS_NewUint32(js, status), answer_if_it_fits(len)});
+}
+
+void statite_worker_start(size_t len) {
+    create_engine();
+    turn("startWorker", 1, (JSValue[]){payload(len)});
+}
+
+void statite_job_run(uint32_t flags, size_t len) { turn("runJob", 2, (JSValue[]){JS_NewUint32(js, flags), payload(len)}); }
+#endif
+
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
-    /* If the retry failed to take the answer too, the host would drop it and nothing would tell what waits for it. */
-    JSValue body = next_step == RUN_ONE_JOB && !has_room(len + ANSWER_OVERHEAD_BYTES) ? JS_UNDEFINED : payload(len);
+    JSValue body = answer_if_it_fits(len);
     JSValue cut = JS_NewBool(js, statite_answer_is_cut());
     turn("answer", 4, (JSValue[]){JS_NewInt64(js, effect), JS_NewUint32(js, status), body, cut});
 }

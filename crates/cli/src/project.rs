@@ -9,7 +9,9 @@ use statite_membrane::Bundle;
 pub fn build(project: &Path) -> miette::Result<()> {
     let (directory, manifest) = Bundle::read_manifest(project).into_diagnostic()?;
     let Some(command) = manifest.build else { return Ok(()) };
-    let grants: Vec<_> = manifest.capabilities.granted().map(|capability| capability.to_string()).collect();
+    let mut grants: Vec<_> =
+        manifest.capabilities.granted().map(|capability| capability.to_string()).collect();
+    grants.extend((!manifest.workers.is_empty()).then(|| "workers".into()));
     let shell = Command::new("sh")
         .args(["-c", &command])
         .env("STATITE_GRANTS", grants.join(" "))

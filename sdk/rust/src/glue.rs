@@ -41,7 +41,7 @@ impl<A: Import> Slot<A> {
     }
 }
 
-fn initialize() {
+pub(crate) fn initialize() {
     // Unless something calls the constructors, the linker has every handler run them, and the destructors too.
     #[cfg(target_os = "wasi")]
     {
@@ -59,7 +59,7 @@ fn abort(message: &str) -> ! {
     unsafe { sys::abort(message.as_ptr(), message.len()) }
 }
 
-fn payload(buffer: &mut Vec<u8>, len: usize) -> &[u8] {
+pub(crate) fn payload(buffer: &mut Vec<u8>, len: usize) -> &[u8] {
     if buffer.len() < len {
         buffer.resize(len, 0);
     }

@@ -27,6 +27,8 @@
 
 #[doc(hidden)]
 pub mod glue;
+pub mod jobs;
+mod live;
 mod sys;
 mod upgrade;
 
@@ -35,6 +37,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+pub use live::{Departure, Transient};
 pub use upgrade::{Export, Import};
 
 /// Each method is one turn. Nothing that a turn emits is seen until the turn is on two hosts' disks.
@@ -42,8 +45,14 @@ pub trait App: Sized + 'static {
     /// The first turn, with the arguments that the session was created with.
     fn start(args: &[u8]) -> Self;
 
-    /// A client attached for the first time. It gets this turn's broadcasts and all later ones.
+    /// A client attached for the first time, or has joined afresh after it was removed. It gets this turn's broadcasts and all later ones.
     fn joined(&mut self, _client: Client) {}
+
+    /// A client has left. This and [`returned`](Self::returned) are called only with `presence` in [`app!`].
+    fn left(&mut self, _client: Client, _why: Departure) {}
+
+    /// A client is back, before its next input. If it is `afresh` it has lost all that it knew, and may not have been away.
+    fn returned(&mut self, _client: Client, _afresh: bool) {}
 
     /// Each client's inputs arrive exactly once and in order.
     fn input(&mut self, from: Client, payload: &[u8]);
@@ -77,9 +86,9 @@ impl Client {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Error {
     TooLarge,
-    /// Too many outputs in one turn, timers, or unanswered effects.
+    /// Too many outputs in one turn, timers, or unanswered effects or jobs.
     TooMany,
-    /// A reserved timer id, or a path that would leave the service.
+    /// A reserved timer id, a track over 15, a path that would leave the service, or a call that a worker cannot make.
     Invalid,
     NotFound,
 }
@@ -87,10 +96,10 @@ pub enum Error {
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::TooLarge => "the message is over 64 KiB",
-            Self::TooMany => "too many outputs in one turn, timers, or unanswered effects",
-            Self::Invalid => "the timer id or the path is not allowed",
-            Self::NotFound => "there is no such asset",
+            Self::TooLarge => "the message is over 64 KiB, or the job's arguments or the transient output are over 1 MiB",
+            Self::TooMany => "too many outputs in one turn, timers, or unanswered effects or jobs",
+            Self::Invalid => "the timer id, track or path is not allowed, or the call cannot be made here",
+            Self::NotFound => "there is no such asset or worker",
         })
     }
 }
@@ -162,13 +171,16 @@ pub fn log(level: Level, line: impl AsRef<str>) {
 
 /// Reads a file from the bundle, by its path below the assets directory. Needs `assets`.
 pub fn asset(name: &str) -> Result<Vec<u8>, Error> {
-    // SAFETY: the host only reads the name, and writes only within the slice.
-    let read = |into: &mut [u8]| unsafe {
-        sys::asset_read(name.as_ptr(), name.len(), 0, into.as_mut_ptr(), into.len())
-    };
-    let mut bytes = vec![0; checked(read(&mut []))? as usize];
-    read(&mut bytes);
+    let mut bytes = vec![0; asset_part(name, 0, &mut [])?];
+    asset_part(name, 0, &mut bytes)?;
     Ok(bytes)
+}
+
+/// Copies what fits of an asset from `offset` on, and returns the asset's whole length. It needs no room for the rest.
+pub fn asset_part(name: &str, offset: usize, into: &mut [u8]) -> Result<usize, Error> {
+    // SAFETY: the host only reads the name, and writes only within the slice.
+    let len = unsafe { sys::asset_read(name.as_ptr(), name.len(), offset, into.as_mut_ptr(), into.len()) };
+    Ok(checked(len)? as usize)
 }
 
 /// Posts `body` to `path` of the granted service, once this turn is safe, and returns the effect's number.
@@ -185,29 +197,62 @@ pub fn answer_is_cut() -> bool {
     unsafe { sys::answer_is_cut() != 0 }
 }
 
-/// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import` or both for an app that
-/// implements [`Export`] or [`Import`].
+/// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import` or `jobs` for each of
+/// [`Export`], [`Import`] and [`jobs::Jobs`] that the app implements, and `presence` for [`App::left`].
 #[macro_export]
 macro_rules! app {
-    (@export $slot:ident) => {
+    (@export $slot:ident $app:ty) => {
         #[unsafe(no_mangle)]
         extern "C" fn statite_export() {
             $slot.with(|slot| slot.export())
         }
     };
-    (@import $slot:ident) => {
+    (@import $slot:ident $app:ty) => {
         #[unsafe(no_mangle)]
         extern "C" fn statite_import(len: usize) {
             $slot.with(|slot| slot.import(len))
         }
     };
-    ($app:ty $(, $upgrade:ident)*) => {
+    (@jobs $slot:ident $app:ty) => {
+        ::std::thread_local! {
+            static WORKER: $crate::jobs::WorkerSlot<<$app as $crate::jobs::Jobs>::Worker> =
+                const { $crate::jobs::WorkerSlot::new() };
+        }
+
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_job_done(job: u64, status: u32, len: usize) {
+            $slot.with(|slot| slot.turn(len, |app, body| $crate::jobs::deliver(app, job, status, body)))
+        }
+
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_worker_start(len: usize) {
+            WORKER.with(|worker| worker.start(len))
+        }
+
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_job_run(flags: u32, len: usize) {
+            WORKER.with(|worker| worker.run(flags, len))
+        }
+    };
+    (@presence $slot:ident $app:ty) => {
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_left(client: u32, why: u32) {
+            $slot.with(|slot| slot.turn(0, |app, _| $crate::App::left(app, $crate::Client(client), why.into())))
+        }
+
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_returned(client: u32, afresh: u32) {
+            let client = $crate::Client(client);
+            $slot.with(|slot| slot.turn(0, |app, _| $crate::App::returned(app, client, afresh != 0)))
+        }
+    };
+    ($app:ty $(, $feature:ident)*) => {
         const _: () = {
             use $crate::{App, Client, glue::Slot};
 
     ::std::thread_local!(static SLOT: Slot<$app> = const { Slot::new() });
 
-            $($crate::app!(@$upgrade SLOT);)*
+            $($crate::app!(@$feature SLOT $app);)*
 
             #[unsafe(no_mangle)]
             extern "C" fn statite_start(len: usize) {

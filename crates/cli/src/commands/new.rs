@@ -47,6 +47,8 @@ impl Language {
                 ("sdk/Cargo.toml", sdk!("rust/Cargo.toml")),
                 ("sdk/src/lib.rs", sdk!("rust/src/lib.rs")),
                 ("sdk/src/glue.rs", sdk!("rust/src/glue.rs")),
+                ("sdk/src/jobs.rs", sdk!("rust/src/jobs.rs")),
+                ("sdk/src/live.rs", sdk!("rust/src/live.rs")),
                 ("sdk/src/sys.rs", sdk!("rust/src/sys.rs")),
                 ("sdk/src/upgrade.rs", sdk!("rust/src/upgrade.rs")),
             ],
