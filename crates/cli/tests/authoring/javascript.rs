@@ -14,6 +14,7 @@ use statite_protocol::{
     Position, Seq,
 };
 
+mod live;
 mod loops;
 mod memory;
 mod outcomes;
@@ -101,7 +102,10 @@ impl Moving {
             Emission::Handling(Handling::Ended { ticket, failure: Some(_), .. }) => {
                 Some(format!("{ticket} failed"))
             }
-            Emission::Handling(_) => None,
+            Emission::Transient(it) => {
+                Some(format!("{:?} {} {} {:?}", it.to.map(|to| to.0), it.track, it.is_dependent, it.payload))
+            }
+            Emission::Handling(_) | Emission::Job(_) => None,
         };
         Ok(emitted.into_iter().filter_map(text).collect::<Vec<_>>().join(", "))
     }

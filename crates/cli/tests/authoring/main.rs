@@ -2,6 +2,7 @@
 
 mod imports;
 mod javascript;
+mod jobs;
 
 use std::{fs, path::Path, process::Command};
 

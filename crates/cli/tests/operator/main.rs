@@ -10,6 +10,7 @@ mod credentials;
 mod endings;
 mod fleet;
 mod leak;
+mod live;
 mod load;
 mod metrics;
 mod orbits;

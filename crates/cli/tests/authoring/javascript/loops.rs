@@ -121,6 +121,7 @@ impl Session {
                         self.settle(input, Fate::Failed)
                     }
                 }
+                Emission::Job(_) | Emission::Transient(_) => unreachable!("these apps make neither"),
                 Emission::Effect(_) => {
                     self.effects += 1;
                     self.unanswered.push_back(Seq(self.effects));
