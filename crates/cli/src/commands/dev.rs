@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 
 use miette::{IntoDiagnostic, Result, WrapErr, miette};
-use statite_admin::NewSession;
+use statite_admin::{AssetSource, NewSession};
 use statite_client::{ClientEvent, ClientSettings, Grant, Options, Session, Tracks};
 use statite_lab::feed::{Event, Stamped};
 use statite_lab::scenario::Source;
@@ -71,6 +71,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let events = lab.subscribe();
     let new = NewSession { args: args.args.into(), ..NewSession::new(name, site, bundle.bytes().clone()) };
     let mut operator = local_cluster.operator()?;
+    operator.assets = AssetSource::Memory(bundle.loaded_parts());
     let id = operator.create(&new).into_diagnostic().wrap_err("cannot start the app")?.id();
     let site = lab.sky.stable_name(site).expect("every sky has a site");
     let token = local_cluster.key.token(Grant { session: id.0, client: 0, site, cell: operator.cell() });

@@ -121,7 +121,7 @@ impl Session {
                         self.settle(input, Fate::Failed)
                     }
                 }
-                Emission::Job(_) | Emission::Transient(_) => unreachable!("these apps make neither"),
+                Emission::Transient(_) | Emission::Job(_) => panic!("the app emits no such thing"),
                 Emission::Effect(_) => {
                     self.effects += 1;
                     self.unanswered.push_back(Seq(self.effects));
