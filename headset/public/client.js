@@ -27,6 +27,7 @@ const SMALL_BYTES = 2 << 10;
 const STALLED_MS = 500;
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
 const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
+const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 class RecentBytes {
     acknowledgements = [];
     bytes = 0;
@@ -165,6 +166,8 @@ export class Session {
     pieces = [];
     probedAt = 0;
     redials = 0;
+    canProbe = false;
+    failures = [];
     position;
     standing;
     keptBytes;
@@ -396,6 +399,7 @@ export class Session {
     }
     onHeard() {
         [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
+        this.failures[this.station] = 0;
         if (this.heardAt - this.silentAt >= STEADY_MS)
             this.allowedSilence = REFUSE_MS;
         if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
@@ -419,6 +423,22 @@ export class Session {
         if (!this.closed)
             this.adopt(new WebSocket(this.urls[this.station]), performance.now());
     }
+    connectUnlessDown() {
+        const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
+        if (!seemsDown || !this.canProbe || this.closed)
+            return this.connect();
+        void probe(this.urls[this.station]).then((outcome) => {
+            if (outcome !== "failed")
+                return this.connect();
+            this.station = (this.station + 1) % this.urls.length;
+            setTimeout(() => this.connectUnlessDown(), RECONNECT_MS);
+        });
+    }
+    onFirstMoved() {
+        this.stage = "served";
+        if (!this.canProbe)
+            void probe(this.urls[this.station]).then((outcome) => (this.canProbe ||= outcome === "answered"));
+    }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
         const resume = served ? { acknowledged, outputs, digest, seal } : null;
@@ -439,7 +459,10 @@ export class Session {
             else
                 this.onOutput(data);
         };
-        socket.onerror = socket.onclose = () => this.reconnect();
+        socket.onerror = socket.onclose = () => {
+            this.failures[this.station] = (this.failures[this.station] ?? 0) + 1;
+            this.reconnect();
+        };
     }
     hangUp() {
         discard(this.socket);
@@ -458,7 +481,7 @@ export class Session {
     reconnect() {
         const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
         this.leaveStation();
-        setTimeout(() => this.connect(), pause);
+        setTimeout(() => this.connectUnlessDown(), pause);
         this.handlers.disconnected?.();
     }
     onControl(message) {
@@ -482,7 +505,7 @@ export class Session {
                     return;
                 this.isStationRefused = false;
                 if (this.stage === "opening")
-                    this.stage = "served";
+                    this.onFirstMoved();
                 this.pump();
                 if (message.term > this.term) {
                     this.term = message.term;

@@ -53,6 +53,8 @@ const STALLED_MS = 500;
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
 /** How often a client with live data tests a link on which its connection hangs, and for how long. */
 const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
+/** A station that has failed this often in a row is dialled only once a probe has not failed, or after this long. */
+const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 
 export interface Opened {
   session: string;
@@ -337,6 +339,10 @@ export class Session {
   /** When the link was last tested, and how many connections in a row have been given up because it worked. */
   private probedAt = 0;
   private redials = 0;
+  /** A probe has been answered, so no policy of the page's forbids them. */
+  private canProbe = false;
+  /** By station, how many connections have failed since it was last heard. */
+  private readonly failures: number[] = [];
   private readonly position: Position;
   /** Where the session has told a client that joins afresh to carry on from. It counts once the client is served. */
   private standing: (Standing & { digest: string }) | undefined;
@@ -607,6 +613,7 @@ export class Session {
 
   private onHeard(): void {
     [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
+    this.failures[this.station] = 0;
     if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedSilence = REFUSE_MS;
     if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
       this.unservedSince = undefined;
@@ -632,6 +639,22 @@ export class Session {
     if (!this.closed) this.adopt(new WebSocket(this.urls[this.station]!), performance.now());
   }
 
+  /** Firefox delays a dial by half as long again for each that has failed, up to a minute. It does not delay probes. */
+  private connectUnlessDown(): void {
+    const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
+    if (!seemsDown || !this.canProbe || this.closed) return this.connect();
+    void probe(this.urls[this.station]!).then((outcome) => {
+      if (outcome !== "failed") return this.connect();
+      this.station = (this.station + 1) % this.urls.length;
+      setTimeout(() => this.connectUnlessDown(), RECONNECT_MS);
+    });
+  }
+
+  private onFirstMoved(): void {
+    this.stage = "served";
+    if (!this.canProbe) void probe(this.urls[this.station]!).then((outcome) => (this.canProbe ||= outcome === "answered"));
+  }
+
   private open(): void {
     const { served, acknowledged, outputs, digest, seal } = this.position;
     const resume = served ? { acknowledged, outputs, digest, seal } : null;
@@ -652,7 +675,10 @@ export class Session {
       else this.onOutput(data);
     };
     // Node.js 20 reports a refused connection with an error, and no close.
-    socket.onerror = socket.onclose = () => this.reconnect();
+    socket.onerror = socket.onclose = () => {
+      this.failures[this.station] = (this.failures[this.station] ?? 0) + 1;
+      this.reconnect();
+    };
   }
 
   private hangUp(): void {
@@ -674,7 +700,7 @@ export class Session {
     // The pause keeps a client from dialling without rest while every station is down.
     const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
     this.leaveStation();
-    setTimeout(() => this.connect(), pause);
+    setTimeout(() => this.connectUnlessDown(), pause);
     this.handlers.disconnected?.();
   }
 
@@ -699,7 +725,7 @@ export class Session {
         this.takeStanding();
         if (this.closed) return;
         this.isStationRefused = false;
-        if (this.stage === "opening") this.stage = "served";
+        if (this.stage === "opening") this.onFirstMoved();
         this.pump();
         if (message.term > this.term) {
           this.term = message.term;

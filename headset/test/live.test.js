@@ -21,10 +21,12 @@ function linked(t, bytesPerMs, options) {
     }
     close() {}
   };
+  t.mock.method(globalThis, "fetch", async () => {});
   const handlers = {
     liveSent: (ticket, input) => link.sent.push([ticket, input]),
     liveDropped: (ticket) => link.dropped.push(ticket),
     transient: (output) => link.transients.push(output),
+    joinedAfresh: (standing) => (link.standing = standing),
   };
   link.session = new Session("ws://terminal", "token", handlers, undefined, options);
   t.after(() => link.session.close());
@@ -106,8 +108,10 @@ test("pieces are joined by track, what was missed is counted, and echoes are ret
 
 test("a client that joins afresh numbers nothing until it is served, and then carries on", (t) => {
   const link = linked(t, 1000, { afresh: true });
-  link.say({ type: "position", acknowledged: 41, outputs: 7, digest: "1".repeat(16) });
+  const standing = { acknowledged: 41, outputs: 7, missed: { reason: "expired", after: 3 } };
+  link.say({ type: "position", digest: "1".repeat(16), ...standing });
   assert.equal(link.session.send(new Uint8Array(1)), undefined);
   link.say({ type: "moved", host: 0, term: 1 });
   assert.equal(link.session.send(new Uint8Array(1)), 42);
+  assert.deepEqual(link.standing, standing);
 });
