@@ -76,6 +76,13 @@ Three things had changed underneath, and none caused a conflict.
 - **Attempts.** A host's attempt at "away" counted as the first of two at "removed". The kind of change is now part of an attempt.
 - **The wait for a note** was reported only to the stream of outputs (T15). The stream of transient outputs took it for a queue.
 
+In the clients and SDKs:
+
+- **A JavaScript module always exports the handlers for presence,** since it is built before `main.js` is read. As first written, every app then ran JavaScript whenever a client left, and one near its limit on memory could be suspended for that. The runtime now asks first whether `main.js` has the handler.
+- **An app that has not loaded** passes on who has joined when it is upgraded. It now passes on who has left too, since the session would not tell the new version again.
+- **Outputs now come in parts,** and a close is passed on before the connection ends. Pieces are told from parts before either is joined, and none is written after the close.
+- **A client that is told `expired` does not join afresh by itself.** Its unacknowledged inputs may or may not have run, and only its program can decide what to send again.
+
 ### Joining afresh after a removal
 
 A headset that was away for over an hour needed an operator and a new token.

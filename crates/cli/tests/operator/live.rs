@@ -28,8 +28,10 @@ fn live_inputs_are_sent_or_dropped_and_a_process_without_a_record_carries_on() {
     let manifest = "name = 'mirror'\nmodule = 'mirror.wasm'\n[capabilities]\noutput = true";
     fs::write(fleet.path("mirror.toml"), manifest).unwrap();
     let id = fleet.json("session create job --app mirror.toml")["id"].as_str().unwrap().to_owned();
-    let settings = ClientSettings { tracks: Tracks::ALL, ..<_>::default() };
-    let open = || fleet.client_with(&id, 0, Options { start: Start::Afresh, settings, ..<_>::default() }).0;
+    let settings = || ClientSettings { tracks: Tracks::ALL, ..<_>::default() };
+    let open = || {
+        fleet.client_with(&id, 0, Options { start: Start::Afresh, settings: settings(), ..<_>::default() }).0
+    };
     let input = |text: &'static str, lifetime| LiveInput {
         parts: vec![text.into()],
         lifetime,
