@@ -32,7 +32,7 @@ impl Worker for Echo {
 statite_sdk::app!(Teller, jobs, presence);
 "#;
 
-const TABLES: &str = "assets = 'assets'\n[capabilities]\noutput = true\nassets = true\n[workers.echo]";
+const TABLES: &str = "[capabilities]\noutput = true\nassets = 'assets'\n[workers.echo]";
 
 #[test]
 #[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]

@@ -60,8 +60,8 @@ fn wasm_toolchain_a_version_that_has_not_loaded_passes_on_who_has_left() {
     for event in [joined.clone(), expired, joined, Event::Upgrade { bundle: app.bundle.hash() }] {
         app.turn(event).unwrap();
     }
-    let answer = Event::Answer { effect: Seq(2), status: 200, body: "".into() };
-    assert_eq!(app.turn(answer).unwrap(), "2 joined, 2 expired, 2 joined");
+    let answer = |effect| Event::Answer { effect: Seq(effect), status: 200, body: "".into() };
+    assert_eq!([1, 2].map(|effect| app.turn(answer(effect)).unwrap()), ["", "2 joined, 2 expired, 2 joined"]);
 }
 
 #[test]
