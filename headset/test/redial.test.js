@@ -38,7 +38,10 @@ async function waitAfterOutage(t, { urls, downMs, growth, mayFetch = true }) {
   t.after(() => session.close());
   async function runUntil(isOver) {
     const began = Date.now();
-    for (; !isOver(Date.now() - began); await new Promise(setImmediate)) t.mock.timers.tick(50), present?.step();
+    for (; !isOver(Date.now() - began); await new Promise(setImmediate)) {
+      t.mock.timers.tick(50);
+      present?.step();
+    }
     return Date.now() - began;
   }
   await runUntil(() => isServed);
