@@ -107,7 +107,7 @@ pub struct Limits {
     /// With 1, the first suspends it.
     #[schemars(range(min = 1, max = 16))]
     pub suspend_after_failures: u32,
-    /// How long a client may be away before it is refused for good. Outages are not counted.
+    /// How long a client may be away before its outputs are dropped, and it has to join afresh. Outages are not counted.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub client_expiry: Duration,
