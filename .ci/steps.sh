@@ -23,6 +23,16 @@ step() {
 
 has_passed() { grep -q "^$1 ok " "$STATE/results"; }
 
+# Usage: claim_cores COUNT. Confines this run to cores that no other run uses until it ends.
+claim_cores() {
+  local cores
+  # Steps do not inherit a coprocess's pipes, so nothing that they leave behind keeps the claim.
+  coproc CLAIM { exec python3 -B .ci/cores.py /tmp "$1"; }
+  disown
+  read -r cores <&"${CLAIM[0]}" || exit
+  taskset --cpu-list --pid "$cores" $$ >/dev/null
+}
+
 begin() {
   STATE=$(mktemp -d)
   mkdir -p $LOGS
@@ -41,8 +51,8 @@ stop() {
 # Usage: report NAME... Fails unless each of these has run and passed.
 report() {
   local name failed=()
-  printf '\n%-10s %-7s %8s %8s\n' step verdict start took
-  sort -k3,3n "$STATE/results" | xargs -L1 printf '%-10s %-7s %6s s %6s s\n'
+  printf '\n%-11s %-7s %8s %8s\n' step verdict start took
+  sort -k3,3n "$STATE/results" | xargs -L1 printf '%-11s %-7s %6s s %6s s\n'
   for name; do
     has_passed "$name" && continue
     failed+=("$name")

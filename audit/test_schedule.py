@@ -82,6 +82,12 @@ class Scheduling(unittest.TestCase):
         cases = [owner(1, memory_gib=6), *(sharer(memory_gib=2) for _ in range(9))]
         self.assertEqual(len(start_all(Schedule(cases, range(32), memory_gib=11))), 3)
 
+    def test_a_sample_covers_files_before_it_takes_a_second_case_of_one(self):
+        costs = {"a:cheap": 1, "a:second": 2, "a:control": 1, "b:dear": 5, "b:control": 1, "c:too_dear": 50}
+        cases = [schedule.Needs(name, cost, 1, 1, False) for name, cost in costs.items()]
+        self.assertEqual([case.name for case in schedule.sample(cases, 6)], ["a:cheap", "b:dear"])
+        self.assertEqual([case.name for case in schedule.sample(cases, 8)], ["a:cheap", "b:dear", "a:second"])
+
 
 class Times(unittest.TestCase):
     def test_the_table_takes_only_sound_measurements_of_cases_that_still_exist(self):

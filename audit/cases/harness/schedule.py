@@ -5,6 +5,7 @@ is a fault. So the pool must never be full, and a case that declares whole cores
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
@@ -24,6 +25,26 @@ class Needs:
     memory_gib: float
     owns_cores: bool
 
+    @property
+    def cost(self) -> float:
+        return self.seconds * self.cores
+
+
+def sample(cases: Iterable[Needs], core_seconds: float) -> list[Needs]:
+    """As many files as fit, each by its cheapest case, then their second cheapest, and so on. Controls come last."""
+    taken_of_file: Counter[str] = Counter()
+    ranked = []
+    for case in sorted(cases, key=lambda case: ("control" in case.name.partition(":")[2], case.cost, case.name)):
+        file = case.name.partition(":")[0]
+        ranked.append((taken_of_file[file], case))
+        taken_of_file[file] += 1
+    chosen = []
+    for _, case in sorted(ranked, key=lambda each: each[0]):
+        if case.cost <= core_seconds:
+            chosen.append(case)
+            core_seconds -= case.cost
+    return chosen
+
 
 class Schedule:
     """The lower half of the cores is the pool. The others are given to one case at a time, and join the pool once no
@@ -37,7 +58,7 @@ class Schedule:
         longest_first = sorted(cases, key=lambda case: -case.seconds)
         self.sharers = [case for case in longest_first if not self.cores_to_own(case)]
         # Narrow cases fill the gaps between wide ones, which would seldom find a gap of their own.
-        self.owners = sorted(filter(self.cores_to_own, longest_first), key=lambda case: -case.seconds * case.cores)
+        self.owners = sorted(filter(self.cores_to_own, longest_first), key=lambda case: -case.cost)
 
     def is_over(self) -> bool:
         return not (self.owners or self.sharers or self.running)
