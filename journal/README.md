@@ -107,7 +107,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | Decision | Outcome |
 |---|---|
 | [What the fixes cost](cost-of-the-fixes.md) | About 9 ms more latency on the farm, and a longer pause |
-| [The time that CI takes](ci-time.md) | Its steps overlap, and cases start by what they use |
+| [The time that CI takes](ci-time.md) | Its steps overlap, timed cases own their cores, and a quick run checks one change |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
 | [The simulator's excuses](simulator-excuses.md) | Each is bounded, listed in the promises and counted. With the seeds and mutants that were run afterwards |

@@ -108,3 +108,62 @@ Beside `cargo test`, and with more cases started than there were cores, cases fa
 
 T906's control still failed once in its set-up. It measures the source's best speed and then loads it to 45% of that. Beside other cases the source found itself too slow after 8 s, and moved the session, as it should.
 That case and T905's now declare 16 cores. Their load, timing and demands are unchanged.
+
+## Cases own the cores that they declare
+
+At `3b93b6a9` there were 1,410 cases, and chance failures had cost three landings. Declared cores only limited how many cases ran. Nothing kept a neighbour off a timed case's core,
+and a failure came with no record of what the machine had been doing.
+
+Now half of the cores are a pool, and the others go to cases that declare whole cores. Such a case can use the pool as well. A thread that computes for 50 ms at a time, on three cores beside six busy sessions:
+
+| The others may use | Its median share of a core | Its worst |
+|---|---|---|
+| All three cores, as before | 0.52 | 0.33 |
+| Two of them | 1.00 | 0.99 |
+
+| Option | Why not |
+|---|---|
+| Confine each case to exactly what it declares | Declarations are means. A JavaScript case declares 2 and needs 22 s of processor time to compile, which it spreads over all idle cores. The lab stops polling below 16 visible cores, and hosts report the cores that they see. So cases would be more starved than before, and would test other code |
+| Let a case use every core that no other owns | Each start would have to move all running threads, racing their forks and undoing the pins that the lab and four cases set. A pool that only grows needs no thread moved |
+| Control groups, with a weight or a set of cores for each case | They need root or a delegated group. Not tried |
+| Run all owners first, and then all that share | Owners would have no pool to burst into |
+
+JavaScript cases that declare nothing count as 2 cores, but share: that figure is their cost, and they are not judged on time. The pool has two small cases for each core, as the whole machine had when only small cases were left.
+A case's own cores are the last in its mask, which is where the lab's polling threads and the cases that pin hosts look. `repair_takes_too_long` and `dense_on_two_cores` pinned elsewhere, and now pin there.
+
+### The order, simulated
+
+The real scheduler was run in virtual time for 32 cores, without the brake for a busy pool. In the second column each case takes 50 to 100% of its declared time, or 15 to 50% if it is online.
+
+| | Declared times | Guessed times |
+|---|---|---|
+| Before, with the advisory cases among the rest | 1,563 s | 1,032 s |
+| Deciding cases, then advisory ones, with owners ordered by seconds × cores | 1,398 + 301 s | 918 + 208 s |
+| By seconds | 1,414 + 300 s | 924 + 209 s |
+| By seconds × cores² | 1,387 + 391 s | 908 + 260 s |
+| Widest first | 1,394 + 471 s | 910 + 317 s |
+
+Owners may overtake each other, which fills the gaps. The advisory cases' turn is as long as the longest of them, with most cores idle. So the reference app's tests, which are not timed and had the machine to themselves, now run beside it.
+
+### Building first
+
+QuickJS with each of four sets of grants, SQLite's shell, the solver and the shims in `files/` are built during the build: 130 s of processor time, which two cases of SQLite and the first JavaScript cases used to spend beside timed ones.
+A registry that fails now fails the step `prepare`. Shims that a case writes itself take a moment and stay there. So does the Rust app of O945, whose build is its demand and fetches nothing.
+
+### Measuring
+
+A case counts its own processor time just before it ends, since the kernel adds nothing to a parent's count for processes that die with their namespace. Stolen time is from `/proc/stat`.
+Stalls are seen by a sleeping thread on each core, since a hypervisor stops one core at a time.
+
+The table of measured costs that lost above is now kept, as `audit/cases/times.tsv`. A command refreshes it, and a case without a row uses what it declares, so a rename costs nothing.
+
+## `.ci/run quick`
+
+On three cores, and after the build, a change to `station` took 79 s of tests and 54 s of cases. The tests for a change to `protocol` took 339 s there, of which the simulator's seeds were 125. It was not timed on 8.
+
+It runs the tests of the changed packages and of their dependents, every changed case, and 100 s of cases from the areas that the change maps to. `.ci/touched.py` has the map.
+
+- `cargo test --package` chooses other features, and compiles Wasmtime again. So all tests are built as usual, and a Cargo runner leaves out those of other packages. nextest's `rdeps` would do that too, but has the faults listed above.
+- Every package is below `statite`, whose tests take minutes. They run only if it has changed itself.
+- An area takes many minutes on 8 cores, so the sample takes each file's cheapest case that is no control, and then the next.
+- Each run locks a file for each core that it uses: 8 for a quick run, and all for a full one. A run that waits holds none, so a stream of quick runs can keep a full one waiting. `audit/cases/run` by itself takes no lock.

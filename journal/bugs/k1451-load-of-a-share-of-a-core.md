@@ -13,6 +13,12 @@ In the next run `dead_hosts_objection_stands:control` failed in its set-up, with
 A fifth of the time still counted as idle, so the runner kept starting more. It now discounts idle time by what has been withheld.
 In the same minutes `first_source_keeps_a_spoiled_session:in_the_first_term` and T901's `it_cannot_be_moved` failed in their set-ups too. So a case that is already running can still fail when that begins.
 
+A neighbouring case could slow a core in the same way, and a failure did not say which had happened. Cases now [own the cores that they declare](../ci-time.md#cases-own-the-cores-that-they-declare),
+and each failure is printed with the time that the hypervisor withheld and the machine's longest stall.
+
+## What is left
+Owning a core does not keep the hypervisor from taking it. A case that is running then can still fail. Its report now shows that, and it still counts as a failure.
+
 ## Cost
 On such a machine the cases take longer. The cases of T901 and T907 have loads of 56% and 60%, and so the same weakness. Their loads are part of their demands.
 
